@@ -21,6 +21,7 @@ fn main() {
         measure_round(dimension);
     }
     measure_server();
+    measure_addition();
     if std::env::args().any(|argument| argument == "pedersen") {
         measure_plain_pedersen();
     }
@@ -57,18 +58,35 @@ fn measure_server() {
     measure("baseline: add_aes_mask", 15, || {
         add_aes_mask(&seed, &mut mask_sum)
     });
+}
 
-    // The uploads together exceed the last-level cache, so each is read from memory.
+/// Adds uploads to one chunk of the sum at a time, as the aggregator does. Together they exceed the
+/// last-level cache, so each is read from memory.
+fn measure_addition() {
+    const UPLOAD_COUNT: usize = 26;
+    const CHUNK_SIZE: usize = 256 << 10;
+
+    println!("{UPLOAD_COUNT} uploads of dimension {FULL_DIMENSION}");
     let size = create_inputs(FULL_DIMENSION).0.upload_size();
-    let uploads = vec![vec![1u8; size]; 32];
-    let mut uploads = uploads.iter().cycle();
+    let uploads = vec![vec![1u8; size]; UPLOAD_COUNT];
     let mut sum = vec![1; size];
-    measure("add_masked", 63, || {
-        add_masked(&mut sum, uploads.next().unwrap())
+    let mut measure_kernel = |name, kernel: fn(&mut [u8], &[&[u8]])| {
+        measure(name, 15, || {
+            for (index, chunk) in black_box(&mut sum).chunks_mut(CHUNK_SIZE).enumerate() {
+                let addends: Vec<_> = (uploads.iter())
+                    .map(|upload| &upload[index * CHUNK_SIZE..][..chunk.len()])
+                    .collect();
+                kernel(chunk, &addends);
+            }
+        })
+    };
+    measure_kernel("add_masked", |sum, addends| {
+        addends.iter().for_each(|addend| add_masked(sum, addend))
     });
-    measure("roofline: XOR", 63, || {
-        for (sum, addend) in black_box(&mut sum).iter_mut().zip(uploads.next().unwrap()) {
-            *sum ^= addend;
+    measure_kernel("add_masked_batch", add_masked_batch);
+    measure_kernel("roofline: read", |sum, addends| {
+        for offset in (0..sum.len()).step_by(64) {
+            black_box(addends.iter().fold(0, |bits, addend| bits ^ addend[offset]));
         }
     });
 }

@@ -65,4 +65,4 @@ pub use layout::{Layout, LayoutError, MAX_CLIENTS, MAX_DIMENSION, MemberCountErr
 pub use mask::{UnmaskError, mask_update, unmask_sum};
 pub use pedersen::{Blinding, Commitment};
 pub use simd::Backend;
-pub use word::{WORD_SIZE, add_masked};
+pub use word::{WORD_SIZE, add_masked, add_masked_batch};

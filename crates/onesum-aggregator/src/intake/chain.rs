@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use onesum_crypto::{add_masked, add_masked_batch};
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_storage::{BlobBuffer, BlobStore};
 use rayon::prelude::*;
@@ -76,13 +77,15 @@ impl Chain {
                         }
                         None => chunk.fill(0),
                     }
-                    uploads.iter().try_for_each(|upload| {
-                        onesum_crypto::add_masked(
-                            chunk,
-                            upload.body.read_chunk(chunk_index, scratch)?,
-                        );
-                        std::io::Result::Ok(())
-                    })
+                    let mut resident_chunks = Vec::with_capacity(uploads.len());
+                    for body in uploads.iter().map(|upload| &upload.body) {
+                        match body.get_resident_chunk(chunk_index) {
+                            Some(addend) => resident_chunks.push(addend),
+                            None => add_masked(chunk, body.read_chunk(chunk_index, scratch)?),
+                        }
+                    }
+                    add_masked_batch(chunk, &resident_chunks);
+                    std::io::Result::Ok(())
                 })?;
             Ok(Arc::new(sum))
         });

@@ -129,4 +129,12 @@ impl StagedBody {
             }
         }
     }
+
+    /// Returns a full chunk if it is in memory.
+    pub fn get_resident_chunk(&self, chunk_index: usize) -> Option<&[u8]> {
+        match *self.0.filled_chunks.get(chunk_index)? {
+            ChunkLocation::Memory { buffer_index } => Some(&self.0.slot.buffers[buffer_index]),
+            ChunkLocation::Spilled(_) => None,
+        }
+    }
 }
