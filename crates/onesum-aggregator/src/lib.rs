@@ -20,7 +20,6 @@ mod config;
 mod error;
 mod finalization;
 mod health;
-mod heap;
 mod http;
 mod intake;
 mod ledger;

@@ -10,7 +10,6 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::finalization::run_finalizer;
-use crate::heap::run_heap_trimmer;
 use crate::http::build_router;
 use crate::intake::{run_announcer, run_committer, run_loss_detector, run_scheduler};
 use crate::maintenance::{
@@ -62,7 +61,6 @@ pub async fn serve_aggregator(
     tasks.spawn(run_scrubber(Arc::clone(&node)));
     tasks.spawn(run_store_probe(Arc::clone(&node)));
     tasks.spawn(run_replica_probe(Arc::clone(&node)));
-    tasks.spawn(run_heap_trimmer());
 
     let drain = async {
         shutdown.cancelled().await;

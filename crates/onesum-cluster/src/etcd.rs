@@ -8,9 +8,10 @@ use crate::{Node, layout};
 
 /// etcd's suggested maximum. Aggregators compact after each round, so the ledger stays far below it.
 const QUOTA_BYTES: u64 = 8 << 30;
-/// etcd keeps every Raft entry since its last snapshot in memory. An entry can reach 600 KB, so the
-/// default of 100,000 entries is too many.
-const SNAPSHOT_ENTRY_COUNT: u32 = 5_000;
+/// etcd holds in memory every Raft entry since its last snapshot, and the 5,000 before it for slow
+/// followers. This count lets that memory vary by 5%. A snapshot is a small file: the records are
+/// in the database already.
+const SNAPSHOT_ENTRY_COUNT: u32 = 250;
 
 pub(crate) struct EtcdMember<'a> {
     /// The member. It listens for clients on its first address and for peers on its second.

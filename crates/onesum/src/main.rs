@@ -1,6 +1,7 @@
 //! The `onesum` command line: parses arguments and dispatches to one module per command.
 
 mod commands;
+mod heap;
 mod logging;
 mod output;
 mod progress;

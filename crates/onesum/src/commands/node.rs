@@ -12,7 +12,7 @@ use onesum_transport::{ServerConfig, raise_open_file_limit};
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 
-use crate::runtime;
+use crate::{heap, runtime};
 
 /// File descriptors that clients' connections must leave for storage and for links to other nodes.
 const RESERVED_FILE_COUNT: u64 = 512;
@@ -47,6 +47,8 @@ pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
 pub fn run_store(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut config: StoreConfig = arguments.load_config()?;
     fit_open_file_limit(&mut config.server);
+    // One thread serves every connection, while up to hundreds do file I/O and allocate little.
+    heap::use_single_arena();
     serve_node(config, onesum_storage::run_store)
 }
 
@@ -67,6 +69,7 @@ fn serve_node<C, E: Into<anyhow::Error>>(
     config: C,
     run: impl AsyncFnOnce(C, CancellationToken) -> Result<(), E>,
 ) -> anyhow::Result<ExitCode> {
+    heap::start_heap_trimmer().context("cannot start a thread")?;
     runtime::block_on(async {
         run(config, runtime::listen_for_shutdown()?)
             .await

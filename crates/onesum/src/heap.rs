@@ -1,23 +1,35 @@
-//! Returns freed heap memory to the operating system.
+//! Keeps a node's resident memory near what it has in use.
 //!
 //! glibc gives threads separate arenas, and each arena keeps its own peak. A burst of connections
 //! peaks in different arenas each time, so resident memory otherwise climbs for hundreds of rounds
-//! to many times what is in use. `journal/fault-testing.md` has the measurements.
+//! to many times what is in use. `journal/soak.md` has the measurements.
 
 use std::time::Duration;
-
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
-
-use crate::error::Result;
+use std::{io, thread};
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Runs until a fatal error. Pooled buffers are never freed, so they stay resident.
-pub(crate) async fn run_heap_trimmer() -> Result<()> {
-    loop {
-        sleep(TRIM_INTERVAL).await;
-        spawn_blocking(trim_heap).await?;
+/// Starts a thread that returns freed memory to the operating system until the process exits.
+/// Pooled buffers are never freed, so they stay resident.
+pub fn start_heap_trimmer() -> io::Result<()> {
+    let trim_forever = || {
+        loop {
+            thread::sleep(TRIM_INTERVAL);
+            trim_heap();
+        }
+    };
+    let builder = thread::Builder::new().name("heap-trimmer".into());
+    builder.spawn(trim_forever).map(drop)
+}
+
+/// Makes all threads share the main arena, the only one whose end a trim releases. This suits a
+/// process in which one thread makes most allocations. Call it before any other thread starts.
+#[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
+pub fn use_single_arena() {
+    // SAFETY: `mallopt` only sets a parameter, and no other thread exists that could read it.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
     }
 }
 
