@@ -32,6 +32,11 @@ impl Request for AlarmRequest {
     type Response = AlarmResponse;
 }
 
+impl Request for StatusRequest {
+    const METHOD: &str = "/etcdserverpb.Maintenance/Status";
+    type Response = StatusResponse;
+}
+
 impl Request for DefragmentRequest {
     const METHOD: &str = "/etcdserverpb.Maintenance/Defragment";
     type Response = ();
@@ -177,6 +182,19 @@ pub struct Alarm {
     pub member_id: u64,
     #[prost(int32, tag = "2")]
     pub kind: i32,
+}
+
+#[derive(Clone, Message)]
+pub struct StatusRequest {}
+
+/// The sizes of one member's database, in bytes.
+#[derive(Message)]
+pub struct StatusResponse {
+    #[prost(int64, tag = "3")]
+    pub file_size: i64,
+    /// Excludes free pages.
+    #[prost(int64, tag = "9")]
+    pub used_size: i64,
 }
 
 #[derive(Clone, Message)]
