@@ -108,19 +108,11 @@ impl Injector {
     }
 
     /// Waits until a file size limit can stand in for the node's full disk. It would also fail a
-    /// starting launcher's copy of the binary, which is in memory. And an aggregator that cannot
-    /// open SQLite exits by design, for its supervisor to restart.
+    /// starting launcher's copy of the binary, which is in memory.
     pub(super) async fn wait_for_start(&self, node: &Component) -> Result<(), FaultError> {
-        let (name, uses_sqlite) = (
-            &node.name,
-            self.list_components(Role::Etcd).next().is_none(),
-        );
+        let name = &node.name;
         self.wait_until(&format!("the start of {name}"), async || match node.role {
             Role::Enclave => self.use_cluster(|cluster| cluster.get_pid(name)).map(drop),
-            Role::Aggregator if uses_sqlite => self
-                .fetch_text(&self.get_url(name), "/healthz")
-                .await
-                .map(drop),
             _ => Some(()),
         })
         .await

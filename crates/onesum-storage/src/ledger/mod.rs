@@ -108,7 +108,7 @@ pub enum LedgerError {
 
 /// Opens the ledger that `config` names. `tls` applies to `https` etcd endpoints.
 ///
-/// Connections to etcd are lazy, so this succeeds while the cluster is down.
+/// This succeeds while etcd is down or SQLite's disk is full: each call then tries to connect.
 pub async fn open_ledger(
     config: &LedgerConfig,
     tls: Option<&ClientTls>,

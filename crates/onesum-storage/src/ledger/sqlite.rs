@@ -4,6 +4,7 @@
 //! never wait for a writer. A killed process releases its locks; one that is paused inside a commit
 //! makes other commits time out until it resumes.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use onesum_fs::create_durable_directory;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::{
     CommitStatus, Ledger, LedgerError, Operation, Record, Transaction, Version, get_prefix_end,
@@ -27,8 +28,8 @@ const SCHEMA: &str = "
 
 /// Bounds a call, including its wait for a connection.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the retries of `open` while other processes hold locks.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the retries of one attempt to connect while other processes hold locks.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A commit holds the write lock for about a millisecond. SQLite's own busy handler backs off to
 /// 100 ms, which lets a busy process starve the others.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -37,6 +38,12 @@ const MAX_LOCK_POLLS: i32 = 5_000;
 const WAL_SIZE_LIMIT: i64 = 16 << 20;
 
 pub(super) struct SqliteLedger {
+    path: PathBuf,
+    /// Empty until a connection has succeeded. Every call tries again until then.
+    connections: OnceCell<Connections>,
+}
+
+struct Connections {
     writer: SharedConnection,
     /// Separate connections, so that a `get` waits for neither a commit nor a large scan.
     reader: SharedConnection,
@@ -46,34 +53,66 @@ pub(super) struct SqliteLedger {
 struct SharedConnection(Arc<Mutex<Connection>>);
 
 impl SqliteLedger {
+    /// Fails only if retrying cannot help. A full, failing or locked disk fails later calls instead.
     pub async fn open(path: PathBuf) -> Result<Self, LedgerError> {
-        run_blocking(move || {
-            let describe = |reason: &dyn std::fmt::Display| {
-                LedgerError::Configuration(format!("{}: {reason}", path.display()))
-            };
-            if let Some(parent) = Path::new(".").join(&path).parent() {
-                create_durable_directory(parent).map_err(|error| describe(&error))?;
-            }
-            let start_time = Instant::now();
-            loop {
-                match Self::try_open(&path) {
-                    Ok(Ok(ledger)) => return Ok(ledger),
-                    Ok(Err(schema_version)) => {
-                        return Err(describe(&format_args!(
-                            "schema version {schema_version} is not {SCHEMA_VERSION}; \
-                             use the release of onesum that wrote this file"
-                        )));
-                    }
-                    // The switch to WAL mode can fail as busy without calling the busy handler.
-                    Err(error) if is_busy(&error) && start_time.elapsed() < OPEN_TIMEOUT => {
-                        std::thread::sleep(LOCK_POLL_INTERVAL);
-                    }
-                    Err(error) if is_busy(&error) => return Err(error.into()),
-                    Err(error) => return Err(describe(&error)),
+        let ledger = Self {
+            path,
+            connections: OnceCell::new(),
+        };
+        match ledger.connect().await {
+            Err(error @ LedgerError::Configuration(_)) => Err(error),
+            _ => Ok(ledger),
+        }
+    }
+
+    async fn connect(&self) -> Result<&Connections, LedgerError> {
+        let open_connections = || {
+            let path = self.path.clone();
+            run_blocking(move || Connections::open(&path))
+        };
+        apply_timeout(self.connections.get_or_try_init(open_connections)).await
+    }
+}
+
+impl Connections {
+    fn open(path: &Path) -> Result<Self, LedgerError> {
+        let reject = |reason: &dyn std::fmt::Display| {
+            LedgerError::Configuration(format!("{}: {reason}", path.display()))
+        };
+        if let Some(parent) = Path::new(".").join(path).parent() {
+            create_durable_directory(parent).map_err(|error| match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                    LedgerError::Full(error.to_string())
                 }
+                _ => reject(&error),
+            })?;
+        }
+        let start_time = Instant::now();
+        loop {
+            let error = match Self::try_open(path) {
+                Ok(Ok(connections)) => return Ok(connections),
+                Ok(Err(schema_version)) => {
+                    return Err(reject(&format_args!(
+                        "schema version {schema_version} is not {SCHEMA_VERSION}; \
+                         use the release of onesum that wrote this file"
+                    )));
+                }
+                Err(error) => error,
+            };
+            match error.sqlite_error_code() {
+                // The switch to WAL mode can fail as busy without calling the busy handler.
+                Some(ErrorCode::DatabaseBusy) if start_time.elapsed() < CONNECT_TIMEOUT => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL);
+                }
+                // A full disk gives an I/O error if it is the WAL's index that cannot grow.
+                Some(
+                    ErrorCode::DatabaseBusy | ErrorCode::DiskFull | ErrorCode::SystemIoFailure,
+                ) => {
+                    return Err(error.into());
+                }
+                _ => return Err(reject(&error)),
             }
-        })
-        .await
+        }
     }
 
     /// The inner error is an unsupported schema version.
@@ -110,7 +149,7 @@ impl Ledger for SqliteLedger {
                 .query_row([key], read_record)
                 .optional()
         };
-        self.reader.run_query(query).await
+        self.connect().await?.reader.run_query(query).await
     }
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
@@ -124,19 +163,23 @@ impl Ledger for SqliteLedger {
                 .query_map(params![start, end], read_record)?
                 .collect()
         };
-        self.scanner.run_query(query).await
+        self.connect().await?.scanner.run_query(query).await
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         transaction.validate()?;
-        self.writer
-            .run_query(move |connection| apply_transaction(connection, &transaction))
-            .await
+        let query = move |connection: &mut Connection| apply_transaction(connection, &transaction);
+        let result = self.connect().await?.writer.run_query(query).await;
+        if matches!(result, Err(LedgerError::Full(_))) {
+            // After a checkpoint, the next commit reuses the WAL instead of extending it.
+            let _ = self.maintain().await;
+        }
+        result
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {
         // SQLite reuses free pages by itself. A passive checkpoint waits for no other process.
-        self.writer
+        (self.connect().await?.writer)
             .run_query(|connection| connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)"))
             .await
     }
@@ -155,8 +198,7 @@ impl SharedConnection {
             let mut connection = self.0.clone().lock_owned().await;
             Ok(run_blocking(move || query(&mut connection)).await?)
         };
-        let result = tokio::time::timeout(CALL_TIMEOUT, call).await;
-        result.unwrap_or(Err(LedgerError::Timeout(CALL_TIMEOUT)))
+        apply_timeout(call).await
     }
 }
 
@@ -169,8 +211,11 @@ impl From<rusqlite::Error> for LedgerError {
     }
 }
 
-fn is_busy(error: &rusqlite::Error) -> bool {
-    error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy)
+async fn apply_timeout<T>(
+    call: impl Future<Output = Result<T, LedgerError>>,
+) -> Result<T, LedgerError> {
+    let result = tokio::time::timeout(CALL_TIMEOUT, call).await;
+    result.unwrap_or(Err(LedgerError::Timeout(CALL_TIMEOUT)))
 }
 
 fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
