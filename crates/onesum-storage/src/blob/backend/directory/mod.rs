@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::direct_io::{read_content, write_content};
 use self::files::BlobFiles;
@@ -20,12 +20,17 @@ use crate::blocking::run_blocking;
 /// Bounds the threads, and the content, that a hung disk can retain.
 const MAX_CONCURRENT_CALLS: usize = 8;
 /// Each streaming transfer holds a thread and up to 6 MiB, for as long as its peer takes.
-const MAX_CONCURRENT_STREAMS: usize = 128;
+const MAX_LARGE_STREAMS: usize = 128;
+/// Receipts and readiness wait for small blobs, so those never queue behind large ones.
+const MAX_SMALL_STREAMS: usize = 128;
+/// The largest blob that counts as small, in bytes.
+const MAX_SMALL_SIZE: usize = 64 << 10;
 
 pub(in crate::blob) struct DirectoryBackend {
     files: Arc<BlobFiles>,
     call_permits: Arc<Semaphore>,
-    stream_permits: Arc<Semaphore>,
+    large_stream_permits: Arc<Semaphore>,
+    small_stream_permits: Arc<Semaphore>,
 }
 
 impl DirectoryBackend {
@@ -33,8 +38,18 @@ impl DirectoryBackend {
         Self {
             files: Arc::new(BlobFiles::new(root)),
             call_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
-            stream_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_STREAMS)),
+            large_stream_permits: Arc::new(Semaphore::new(MAX_LARGE_STREAMS)),
+            small_stream_permits: Arc::new(Semaphore::new(MAX_SMALL_STREAMS)),
         }
+    }
+
+    async fn acquire_stream_permit(&self, size: usize) -> OwnedSemaphorePermit {
+        let permits = match size {
+            ..=MAX_SMALL_SIZE => &self.small_stream_permits,
+            _ => &self.large_stream_permits,
+        };
+        let permit = permits.clone().acquire_owned().await;
+        permit.expect("the semaphore is never closed")
     }
 
     async fn run_call<T: Send + 'static>(

@@ -30,7 +30,7 @@ impl DirectoryBackend {
         size: usize,
         body: impl AsyncRead,
     ) -> Result<(), BackendError> {
-        let permit = self.stream_permits.clone().acquire_owned().await;
+        let permit = self.acquire_stream_permit(size).await;
         let (full_sender, mut full_receiver) = mpsc::unbounded_channel::<(BlobBuffer, usize)>();
         let (empty_sender, mut empty_receiver) = mpsc::unbounded_channel();
         for _ in 0..UPLOAD_BUFFER_COUNT.min(size.div_ceil(CHUNK_SIZE)) {
@@ -73,8 +73,11 @@ impl DirectoryBackend {
         &self,
         name: BlobName,
     ) -> Result<(usize, impl Stream<Item = io::Result<Bytes>> + use<>), BackendError> {
-        let permit = self.stream_permits.clone().acquire_owned().await;
-        let (file, size) = self.run_call(move |files| files.open_blob(&name)).await?;
+        let open_blob = |name: BlobName| self.run_call(move |files| files.open_blob(&name));
+        // The file is opened twice, so that a request that waits holds no descriptor for it.
+        let size = open_blob(name.clone()).await?.1;
+        let permit = self.acquire_stream_permit(size).await;
+        let (file, size) = open_blob(name).await?;
         let (sender, mut receiver) = mpsc::channel(1);
         spawn_blocking(move || {
             let _permit = permit;
