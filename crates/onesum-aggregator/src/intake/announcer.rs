@@ -36,10 +36,12 @@ pub(crate) async fn run_announcer(node: Arc<Node>) -> Result<()> {
             .wait_for(|head| find_unannounced_round(&node, head).is_some())
             .await;
         tokio::select! {
-            result = read_until_complete(&node) => result?,
+            // A leader does not start a read that it would abandon at once.
+            biased;
             () = node.wait_for_turn() => if let Err(error) = fetch_until_complete(&node).await {
                 node.back_off("announce", error).await?;
             },
+            result = read_until_complete(&node) => result?,
         }
     }
 }
@@ -51,9 +53,18 @@ impl Node {
         head: &Head,
         round: RoundNumber,
     ) -> Result<Arc<AnnouncedRound>> {
-        if let Some(announced) = self.read_announcement(head, round).await? {
-            return Ok(announced);
+        match self.read_announcement(head, round).await? {
+            Some(announced) => Ok(announced),
+            None => self.fetch_announcement(head, round).await,
         }
+    }
+
+    /// Asks the enclave, and puts its answer in the ledger.
+    async fn fetch_announcement(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Arc<AnnouncedRound>> {
         let announcement = self.quorum.fetch_announcement(round).await?;
         let put = head
             .require_pending_round()
@@ -127,7 +138,7 @@ async fn fetch_until_complete(node: &Node) -> Result<()> {
             // Replicas describe a round only within the lookahead of the last outcome they hold.
             node.quorum.relay_outcome(certificate).await?;
         }
-        node.load_announcement(&head, round).await?;
+        node.fetch_announcement(&head, round).await?;
     }
     Ok(())
 }

@@ -5,14 +5,32 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::error::Result;
 use crate::ledger::Clock;
 use crate::node::{Node, RETRY_INTERVAL};
+
+/// How long a starting node waits for the enclave before it takes uploads without its answer.
+const STARTUP_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Recovers from a loss before the node's first upload, if three replicas answer in time. Uploads
+/// must not depend on the enclave, so otherwise [`run_loss_detector`] finds the loss later.
+pub(super) async fn reconcile_with_enclave(node: &Node) -> Result<()> {
+    let Ok(Ok(survey)) = timeout(STARTUP_SURVEY_TIMEOUT, node.quorum.survey()).await else {
+        return Ok(());
+    };
+    if let Some(certified_round) = survey.last_outcome.map(|last| last.statement.round()) {
+        while node.view.refresh().await?.open_round() <= certified_round {
+            node.recover_from_loss(certified_round).await?;
+        }
+    }
+    Ok(())
+}
 
 /// Compares the replicas' latest probes with the ledger. Runs until a fatal error.
 pub(crate) async fn run_loss_detector(node: Arc<Node>) -> Result<()> {

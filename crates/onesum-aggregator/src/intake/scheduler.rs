@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use onesum_protocol::Document;
-use onesum_storage::{CommitStatus, LedgerError};
+use onesum_storage::CommitStatus;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::confirmation::{is_deadline_confirmed, record_confirmation, remove_absent_nodes};
+use super::loss::reconcile_with_enclave;
 use super::timer::{ClockStep, IntakeStatus};
-use crate::AggregatorError;
 use crate::error::Result;
 use crate::health::Unready;
 use crate::ledger::{Clock, Head, keys};
@@ -32,9 +32,6 @@ pub(crate) async fn run_scheduler(node: Arc<Node>) -> Result<()> {
         polls.tick().await;
         if let Err(error) = advance_clock(&node).await {
             node.timer.lock().record_failure();
-            if matches!(error, AggregatorError::Ledger(LedgerError::Full(_))) {
-                let _ = node.ledger.maintain().await;
-            }
             node.back_off("schedule", error).await?;
         }
     }
@@ -59,7 +56,7 @@ async fn reconcile_ledger(node: &Node) -> Result<()> {
             .iter()
             .find(|mark| mark.round >= log.round() && !mark.is_covered_by(&log))
         else {
-            return Ok(());
+            return reconcile_with_enclave(node).await;
         };
         tracing::error!(open_round = %log.round(), watermark_round = %lost.round, "the ledger lost records; closing the affected rounds");
         let close = head.build_recovery(
