@@ -2,6 +2,7 @@
 //!
 //! Load and faults make each series noisy upwards, while a leak raises its floor. So the lower
 //! quartile of the run's last quarter is compared with that of its second, the first being warm-up.
+//! Memory is also held to a lower limit if it rises in every quarter.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -15,6 +16,9 @@ use crate::faults::list_files;
 
 /// Growth within this share is noise.
 const MAX_GROWTH_SHARE: f64 = 0.1;
+/// Memory that rises by more than this share and these bytes in each quarter has not levelled off.
+const MAX_STEADY_GROWTH_SHARE: f64 = 0.03;
+const MAX_STEADY_GROWTH_BYTES: u64 = 256 << 10;
 /// etcd keeps five full log segments of 64 MB until its next snapshot, beside the one that it
 /// writes and a preallocated one.
 const MAX_ETCD_LOG_BYTES: u64 = 8 * 64_000_000;
@@ -178,12 +182,27 @@ impl Series {
             format!("{resource} of {name} grew from {early} to {late}; the limit is {limit}")
         })
     }
+
+    fn find_steady_growth(&self) -> Option<String> {
+        let [_, early, middle, late] = self.compute_floors()?;
+        let has_risen = |before: u64, after: u64| {
+            after
+                > before
+                    + MAX_STEADY_GROWTH_BYTES
+                    + (before as f64 * MAX_STEADY_GROWTH_SHARE) as u64
+        };
+        let Self { name, resource, .. } = self;
+        (*resource == Resource::MemoryBytes && has_risen(early, middle) && has_risen(middle, late))
+            .then(|| format!("{resource} of {name} kept rising: {early}, {middle}, then {late}"))
+    }
 }
 
 impl SoakReport {
     /// Describes each series that is not flat.
     pub fn list_failures(&self) -> Vec<String> {
-        let mut failures: Vec<_> = self.series.iter().filter_map(Series::find_growth).collect();
+        let mut failures: Vec<_> = (self.series.iter())
+            .filter_map(|series| series.find_growth().or_else(|| series.find_steady_growth()))
+            .collect();
         if self
             .series
             .iter()
@@ -254,6 +273,20 @@ mod tests {
             list_failures(Resource::MemoryBytes, count_bytes, 1_000).len(),
             1
         );
+    }
+
+    #[test]
+    fn memory_must_level_off() {
+        for (floors_mb, expected_failure_count) in [
+            ([12, 16, 17, 19], 1),
+            ([116, 143, 152, 158], 1),
+            ([73, 85, 82, 90], 0),
+            ([60, 150, 160, 161], 0),
+        ] {
+            let count_bytes = |index: u64| floors_mb[index as usize / 250] * 1_000_000;
+            let failures = list_failures(Resource::MemoryBytes, count_bytes, 1_000);
+            assert_eq!(failures.len(), expected_failure_count, "{floors_mb:?}");
+        }
     }
 
     #[test]
