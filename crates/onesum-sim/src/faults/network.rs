@@ -177,8 +177,9 @@ mod tests {
 
     use super::*;
 
-    /// Sends a byte over a link from `source` to `etcd-1` during `cut`. Returns whether it was held.
-    async fn is_request_held(source: Option<&str>, cut: Cut) -> bool {
+    /// Sends a byte over a link from `source` to `etcd-1` during `cut`. Returns whether it was held
+    /// for `duration`.
+    async fn is_request_held(source: Option<&str>, cut: Cut, duration: Duration) -> bool {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let mut network = Network::default();
         let link = Link {
@@ -193,9 +194,7 @@ mod tests {
         let node = cut.node.clone();
         network.add_cut(cut);
         caller.write_u8(7).await.unwrap();
-        let is_held = timeout(Duration::from_secs(3), callee.peek(&mut [0]))
-            .await
-            .is_err();
+        let is_held = timeout(duration, callee.peek(&mut [0])).await.is_err();
         drop(caller);
         network.remove_cut(&node);
         assert_eq!(callee.read_u8().await.unwrap(), 7);
@@ -229,8 +228,10 @@ mod tests {
             (None, cut("etcd-0", Some(1), None, false), false),
         ];
         let checks = cases.map(async |(source, cut, expected)| {
+            // A byte that passes may first wait for a search of all the machine's sockets.
+            let duration = Duration::from_secs(if expected { 3 } else { 60 });
             assert_eq!(
-                is_request_held(source, cut.clone()).await,
+                is_request_held(source, cut.clone(), duration).await,
                 expected,
                 "{cut:?}"
             );
