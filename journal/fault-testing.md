@@ -105,4 +105,5 @@ a change of leader. It passed under 295 faults, with 1,000 exact sums. The lower
 | Ledger, MB | 2.8 | 3.9 | 4.5 | 4.6 |
 | Blobs other than certificates, MB | 7.5 | 7.5 | 7.5 | 7.5 |
 
-The store's and etcd's memory are inside the soak's limit but still rising, so a longer run has to show that they level off.
+The store's and etcd's memory are inside the soak's limit but still rising.
+[The soak's journal](soak.md) has the causes.

@@ -102,6 +102,7 @@ between its reads, which may have contributed.
 
 **Unexplained.** One store missed its health probes for the last five minutes of the load while it still
 received 216 MB/s, and recovered when the load ended. Its limit of 128 transfers, which probes share, is my guess.
+[The storage review](storage-review.md#defects-fixed-later) reproduced that queue and removed it.
 
 ## Builds behind the figures
 

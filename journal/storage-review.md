@@ -23,7 +23,7 @@ real server or file system support the assumption. None was tested by cutting po
 | tonic's channel has no retry layer, so a commit is sent once. | Source | Yes |
 | `object_store` pages listings, ends a prefix with `/`, and retries 5xx and 429. | Source | Yes |
 | `object_store` maps every 404 to `NotFound`, a missing bucket too. | Source | Yes; the backend checks the error code. |
-| S3 lists and reads what it acknowledged. | Not checked | A requirement on the service. |
+| S3 lists and reads what it acknowledged. | S3's user guide | Yes; see [S3](#s3). |
 | Several processes can write and checkpoint one WAL. | SQLite's release notes | Yes from 3.51.3, which fixed a corrupting race. The bundled version is 3.55.0. |
 | SQLite's locks, busy handler and recovery work across killed processes. | Tests | Yes |
 | No `fsync` is retried on the same file, and `O_DIRECT` may be refused. | Code and tests | Yes; each retry writes a new file. |
@@ -61,10 +61,52 @@ finding 12, putting the count in the watermark's name would avoid reads, but nee
 The first test of finding 5 passed without the fix, because in-memory calls finished at their first
 poll and won a `select!` that real calls always lose. The fault injector now yields once per call.
 
+## S3
+
+Read for this section: the `PutObject`, `GetObject`, `DeleteObject` and `ListObjectsV2` texts of the API model in
+botocore 1.45.14; the user guide's source (awsdocs/amazon-s3-userguide at 1b918e0, June 2023, after which it was archived), in
+the relevant parts of the pages named below; and `object_store` 0.14.2. Nothing ran against AWS. The tests use MinIO, and a scripted
+server for the responses that MinIO does not give on demand.
+
+| Assumption | Page | Holds |
+|---|---|---|
+| An acknowledged PUT is whole and durable, and every later read or listing shows it. | Welcome, DataDurability, `PutObject` | Yes |
+| Concurrent PUTs of one key need no condition. | Welcome | Yes: the last wins, and a name fixes its content. |
+| A failed PUT may have applied, and can be repeated. | ErrorBestPractices | Yes |
+| 500 and 503 SlowDown are transient. | ErrorBestPractices, optimizing-performance | Yes; three retries with backoff. Each aggregator makes a few writes a second, against 3,500 per prefix. |
+| A blob fits in one PUT. | upload-objects | Yes: 1 GiB against 5 GB. |
+| Only `NoSuchKey` means an absent blob. | ErrorBestPractices, `GetObject`, DeleteMarker | Yes. The 403 for a missing key without `s3:ListBucket`, and for an archived object, counts as a failure. |
+| A listing needs no order, and has pages of 1,000. | `ListObjectsV2` | Yes |
+| A PUT with status 200 succeeded. | `PutObject` | Yes; `object_store` also requires an `ETag`. |
+| A listing with status 200 is a listing. | `ListObjectsV2` | **No**: finding 14. |
+| TLS makes a checksum unnecessary. | `PutObject` | **No**: finding 15. |
+| Versioning only retains deleted checkpoints. | `DeleteObject`, troubleshooting-versioning | **No**: finding 16. |
+| Every key is valid. | object-keys | **No**: finding 17. |
+| Path-style requests work. | VirtualHosting, `GetObject` | Not for directory buckets. AWS has announced their end, and still serves them. |
+
+| | Fault | Effect | Fix |
+|---|---|---|---|
+| 14 | Status 200 carries an error document or a proxy's page, or a truncated page has no token. | `object_store` returns an empty or partial listing. Without its watermarks, a restored ledger could publish a round that lacks receipted members. | Each page must have `IsTruncated`, and a token if that is true. A bad page is retried, and then fails the listing. |
+| 15 | Content is corrupted beyond the end of TLS, such as in a proxy. | A bucket may hold the only copy of a checkpoint, and acknowledges it. A bucket with Object Lock retention refuses every PUT without a checksum. | Each PUT has a CRC-64/NVME, which `omit_checksum` turns off. SHA-256 was rejected for its CPU time. |
+| 16 | The bucket has versioning. | Three aggregators' probes add 130,000 versions of one key a day, and S3 throttles at millions. | A warning, and the lifecycle rule in the manual. Not tested. |
+| 17 | `key_prefix` is very long. | Probes succeed, while longer keys pass 1,024 bytes and fail. | A limit of 256 bytes. |
+
+## Defects fixed later
+
+| Defect | Fix | Rejected |
+|---|---|---|
+| While live records exceeded etcd's quota, every node defragmented every member at each retry. | A member is defragmented only if 5% of its file is free. Only the ledger starts this recovery, at most every 5 s. | A longer interval: it still blocks members for nothing, and slows a recovery that would work. |
+| An aggregator that started on SQLite's full disk exited. | The ledger connects at the first call that can. The fault harness no longer waits for that start. | Retrying before the listener is bound: nothing would answer `/healthz`. |
+| A store's probes and watermarks shared one queue with 128 checkpoints. With that many stalled uploads, a probe timed out. | Blobs of up to 64 KiB have their own limit. Whether this alone caused the five minutes of missed probes on separate machines is not known. | A higher limit: each transfer holds a thread and 6 MiB. |
+| With an old ledger and lost stores, a node signed receipts until its first replica probe. | It surveys the replicas before it becomes ready, for at most 2 s. | Waiting without a limit, which makes intake depend on the enclave. |
+| The leader read each missing announcement from the ledger two or three times. | It reads once. | |
+
 ## Remaining limits
 
 - A restore is invisible to a running node if the revision was raised and another node has already
   recovered to the same or a later round. The watermarks still decide the outcome.
-- A node that finds the ledger full starts maintenance at each retry, beside the etcd ledger's own
-  rate-limited recovery. If live records exceed the quota, members are defragmented repeatedly.
 - A checkpoint has two copies, and one after the loss of a store, until the next repair pass.
+- A node that starts with an old ledger and lost stores, and reaches fewer than three replicas, signs receipts for an old round until it does.
+- A listing is not a snapshot. A watermark that is superseded during one can be missed together with its
+  successor. Its writer then has a running view of the ledger, and exits if that goes back.
+- etcd counts a partly filled page as used. A file of sparse pages at its quota needs `etcdctl defrag` or a higher quota.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use onesum_protocol::{Trust, api};
-use onesum_transport::TransportError;
+use onesum_transport::{TransportError, format_error_chain};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -57,7 +57,7 @@ impl Prober {
             .get(url)
             .send()
             .await
-            .map_err(|error| describe_root_cause(&error))?;
+            .map_err(|error| format_error_chain(&error.without_url()))?;
         let status = response.status();
         if status.is_success() {
             return Ok(());
@@ -76,11 +76,4 @@ async fn probe_port(address: SocketAddr) -> Result<(), String> {
         Ok(Ok(_)) => Ok(()),
         _ => Err(format!("it is not listening on {address}")),
     }
-}
-
-fn describe_root_cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(cause) = error.source() {
-        error = cause;
-    }
-    error.to_string()
 }

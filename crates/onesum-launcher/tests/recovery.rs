@@ -5,11 +5,12 @@ mod common;
 use std::fs;
 use std::io::Write;
 
-use common::{Cluster, ENCLAVE_BINARY, wait_until};
+use common::{Cluster, ENCLAVE_BINARY};
 use onesum_launcher::{LauncherError, STATE_FILE_NAME, measure_binary, run_launcher};
 use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
 use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 use onesum_quorum::{QuorumError, Refusal, ReplicaError};
+use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
 
@@ -122,7 +123,7 @@ async fn replica_that_cannot_write_its_pid_file_still_serves() {
     cluster.wait_until_ready().await;
 
     fs::remove_dir(&conflicting_path).unwrap();
-    wait_until(async || config.pid_file.exists()).await;
+    wait_until_async("the enclave has started", async || config.pid_file.exists()).await;
     shutdown.cancel();
     launcher.await.unwrap().unwrap();
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -17,6 +18,15 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// Formats the command that starts the nodes in `host_directory`, as a shell must be given it.
+pub fn format_up_command(host_directory: &Path) -> anyhow::Result<String> {
+    Ok(shlex::try_join([
+        "onesum",
+        "up",
+        &host_directory.to_string_lossy(),
+    ])?)
 }
 
 /// Creates a progress bar for `length` steps, drawn only if standard error is a terminal.

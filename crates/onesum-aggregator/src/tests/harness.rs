@@ -13,6 +13,7 @@ use onesum_protocol::{
 use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{Backend, BlobStore, CommitStatus, Ledger};
+pub use onesum_testing::wait_for_value as wait_until;
 use onesum_transport::{Server, ServerConfig, build_client};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
@@ -20,9 +21,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::{Clock, Head, keys};
 use crate::{AggregatorError, Dependencies, Settings, StagingConfig, serve_aggregator};
-
-/// Generous, because it only turns a hang into a failure.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Cluster {
     pub enclave: TestReplicas,
@@ -344,18 +342,4 @@ pub async fn send(request: reqwest::RequestBuilder) -> Result<Bytes, Problem> {
 
 pub fn get_code<T>(result: Result<T, Problem>) -> Option<ErrorCode> {
     result.err().map(|problem| problem.code)
-}
-
-pub async fn wait_until<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
-    let polling = async {
-        loop {
-            match poll().await {
-                Some(value) => return value,
-                None => tokio::time::sleep(Duration::from_millis(20)).await,
-            }
-        }
-    };
-    tokio::time::timeout(WAIT_TIMEOUT, polling)
-        .await
-        .expect("the condition did not hold in time")
 }

@@ -210,8 +210,8 @@ async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
     assert_next_round_publishes(&cluster, &node).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_enclave_reveals_an_old_ledger_whose_watermarks_are_lost() {
+/// Returns a cluster whose stores are empty, and whose ledger shows the certified round 1 as open.
+async fn lose_ledger_and_stores() -> Cluster {
     let mut cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let backup = cluster.ledger.create_snapshot();
@@ -229,11 +229,36 @@ async fn the_enclave_reveals_an_old_ledger_whose_watermarks_are_lost() {
 
     cluster.ledger = backup;
     cluster.stores.iter().for_each(MemoryBackend::clear);
-    let node = cluster.start_node().await;
+    cluster
+}
+
+async fn assert_lost_rounds_are_aborted(cluster: &Cluster, node: &TestNode) {
     for round in 2..2 + DESCRIPTOR_LOOKAHEAD {
-        assert_aborted(&cluster, &node, round, AbortReason::StorageLost).await;
+        assert_aborted(cluster, node, round, AbortReason::StorageLost).await;
     }
-    assert_next_round_publishes(&cluster, &node).await;
+    assert_next_round_publishes(cluster, node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_enclave_reveals_an_old_ledger_before_the_first_upload() {
+    let cluster = lose_ledger_and_stores().await;
+    let node = cluster.spawn_node().await;
+    let current = wait_until(async || node.get(api::CURRENT_ROUND_PATH).await.ok()).await;
+    let current: api::CurrentRound = serde_json::from_slice(&current).unwrap();
+    assert_eq!(current.round, RoundNumber(2 + DESCRIPTOR_LOOKAHEAD));
+    assert_lost_rounds_are_aborted(&cluster, &node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_enclave_that_hangs_at_start_up_reveals_an_old_ledger_later() {
+    let cluster = lose_ledger_and_stores().await;
+    let set_paused = |is_paused| {
+        (cluster.enclave.replicas.iter()).for_each(|replica| replica.set_paused(is_paused))
+    };
+    set_paused(true);
+    let node = cluster.start_node().await;
+    set_paused(false);
+    assert_lost_rounds_are_aborted(&cluster, &node).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -383,4 +408,23 @@ async fn a_leader_without_the_enclave_reads_announcements_from_the_ledger() {
         .await;
     reads.release().await;
     cluster.fill_round(&node, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_looks_for_a_new_announcement_in_the_ledger_once() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    let key = crate::ledger::keys::build_announcement_key(RoundNumber(1 + DESCRIPTOR_LOOKAHEAD));
+    wait_until(async || {
+        onesum_storage::Ledger::get(&cluster.ledger, &key)
+            .await
+            .unwrap()
+    })
+    .await;
+    let calls = node.faults.take_calls();
+    let reads = calls
+        .iter()
+        .filter(|call| call.matches(CallKind::Get, &key));
+    assert_eq!(reads.count(), 1);
 }

@@ -7,25 +7,22 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Duration;
 
 use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{REPLICA_COUNT, Round, RoundNumber};
 use onesum_quorum::Quorum;
+use onesum_testing::wait_until_async;
 use onesum_transport::pki::{Authority, Usage};
 use onesum_transport::{ClientTls, ServerConfig, ServerTls};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use url::Url;
 
 pub const ENCLAVE_BINARY: &str = env!("CARGO_BIN_EXE_onesum-test-enclave");
 pub const SANDBOX_BINARY: &str = env!("CARGO_BIN_EXE_onesum-test-sandbox");
-
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Launcher = (CancellationToken, JoinHandle<Result<(), LauncherError>>);
 
@@ -98,7 +95,10 @@ impl Cluster {
     pub async fn start_replica(&mut self, index: usize) {
         let (config, shutdown) = (&self.configs[index], CancellationToken::new());
         let task = tokio::spawn(run_launcher(config.clone(), shutdown.clone()));
-        wait_until(async || config.pid_file.exists() || task.is_finished()).await;
+        wait_until_async("the launcher has started or failed", async || {
+            config.pid_file.exists() || task.is_finished()
+        })
+        .await;
         if task.is_finished() {
             panic!("replica {index} did not start: {:?}", task.await);
         }
@@ -153,7 +153,7 @@ impl Cluster {
     /// Waits until all four replicas have caught up.
     pub async fn wait_until_ready(&self) {
         let quorum = self.connect();
-        wait_until(async || {
+        wait_until_async("the replicas are ready", async || {
             let statuses = quorum.probe_replicas().await;
             statuses.iter().all(|status| status.error.is_none())
         })
@@ -175,17 +175,6 @@ pub fn issue_certificate(authority: &Authority, usage: Usage, stem: &Path) -> Cl
         authority: write_file("authority", authority.certificate_pem()),
         certificate: write_file("certificate", &issued.certificate_pem),
         private_key: write_file("key", &issued.private_key_pem),
-    }
-}
-
-pub async fn wait_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    while !is_satisfied().await {
-        assert!(
-            Instant::now() < deadline,
-            "timed out after {WAIT_TIMEOUT:?}"
-        );
-        sleep(Duration::from_millis(10)).await;
     }
 }
 

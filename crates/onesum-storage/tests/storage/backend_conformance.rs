@@ -5,10 +5,11 @@ use futures::{StreamExt, stream};
 use onesum_storage::{
     BackendConfig, BackendError, BlobError, BlobName, BlobStore, RepairReport, S3Config,
 };
+use onesum_testing::wait_until_async;
 
 use crate::support::backend::Backends;
 use crate::support::minio::MinioServer;
-use crate::support::{compute_name, generate_content, wait_until};
+use crate::support::{compute_name, generate_content};
 
 #[tokio::test]
 async fn memory_backend_conforms() {
@@ -70,7 +71,7 @@ async fn put_everywhere(backends: &Backends, directory: &str, content: &Bytes) -
         .await
         .unwrap();
     for backend in &backends.backends {
-        wait_until("each backend has a copy", async || {
+        wait_until_async("each backend has a copy", async || {
             backend.get(&name).await.as_ref() == Ok(content)
         })
         .await;
@@ -124,7 +125,7 @@ async fn check_round_trips(backends: &Backends) {
         assert!(store.get(&name).await == Ok(content), "size {size}");
         store.delete(&name).await.unwrap();
         for backend in &backends.backends {
-            wait_until("the copy is deleted", async || {
+            wait_until_async("the copy is deleted", async || {
                 backend.get(&name).await == Err(BackendError::Missing)
             })
             .await;
@@ -144,7 +145,7 @@ async fn check_listing(backends: &Backends) {
     assert_eq!(store.list("list/1").await.unwrap(), names[..3]);
     assert_eq!(store.list("list/1/").await.unwrap(), names[..3]);
     store.delete(&names.remove(0)).await.unwrap();
-    wait_until("the delete is listed", async || {
+    wait_until_async("the delete is listed", async || {
         store.list("").await.unwrap() == names
     })
     .await;

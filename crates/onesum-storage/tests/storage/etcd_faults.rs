@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use onesum_storage::{Ledger, LedgerError, Transaction, open_ledger};
+use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 
 use crate::support::etcd::EtcdCluster;
 use crate::support::tls::Certificates;
-use crate::support::{append_to_log, apply_transaction, generate_content, read_log, wait_until};
+use crate::support::{append_to_log, apply_transaction, generate_content, read_log};
 
 #[derive(Clone, Copy, Debug)]
 enum MemberFault {
@@ -52,7 +53,7 @@ async fn check_appends_under_fault(fault: MemberFault) {
     let history = RefCell::new(History::default());
     let wait_for_appends = async || {
         let target_count = history.borrow().applied.len() + 4;
-        wait_until("appends resume", async || {
+        wait_until_async("appends resume", async || {
             history.borrow().applied.len() >= target_count
         })
         .await;
@@ -140,7 +141,7 @@ async fn reads_move_away_from_a_failed_follower() {
             println!("{fault:?}, outage: {:.2?}", start_time.elapsed());
             set_fault(&mut cluster, index, fault, false);
             let recovered = cluster.open_ledger_on_members("task", &[index]).await;
-            wait_until("the follower serves again", async || {
+            wait_until_async("the follower serves again", async || {
                 recovered.get("key").await.is_ok()
             })
             .await;
@@ -196,7 +197,7 @@ async fn ledger_opens_while_the_cluster_is_down_and_keeps_its_records() {
     assert!(message.contains("refused"), "{message}");
 
     (0..2).for_each(|index| cluster.start_member(index));
-    wait_until("two members serve", async || {
+    wait_until_async("two members serve", async || {
         ledger.get("key").await.is_ok()
     })
     .await;
@@ -248,14 +249,14 @@ async fn exhausted_quota_recovers_without_a_call_to_maintain() {
     let ledger = cluster.open_ledger("task").await;
     apply_transaction(&*ledger, Transaction::new().put("retained", "value")).await;
     let overwrite = Transaction::new().put("key", generate_content(0, 1_000_000));
-    wait_until("the quota is exhausted", async || {
+    wait_until_async("the quota is exhausted", async || {
         matches!(
             ledger.commit(overwrite.clone()).await,
             Err(LedgerError::Full(_))
         )
     })
     .await;
-    wait_until("commits succeed again", async || {
+    wait_until_async("commits succeed again", async || {
         ledger.commit(overwrite.clone()).await.is_ok()
     })
     .await;
@@ -263,4 +264,39 @@ async fn exhausted_quota_recovers_without_a_call_to_maintain() {
         ledger.get("retained").await.unwrap().unwrap().value,
         "value"
     );
+}
+
+#[tokio::test]
+async fn live_records_over_the_quota_cause_no_defragmentation_loop() {
+    let cluster = EtcdCluster::start(SMALL_QUOTA).await;
+    let ledger = cluster.open_ledger("task").await;
+    let value = generate_content(0, 200_000);
+    let mut record_count = 0;
+    let mut exhaust_quota = async || {
+        loop {
+            record_count += 1;
+            let put = Transaction::new().put(format!("live/{record_count}"), value.clone());
+            if matches!(ledger.commit(put).await, Err(LedgerError::Full(_))) {
+                return;
+            }
+        }
+    };
+    const RECOVERY_COUNT: u8 = 8;
+    for _ in 0..RECOVERY_COUNT {
+        exhaust_quota().await;
+        ledger.maintain().await.unwrap();
+    }
+    let metric = "etcd_disk_backend_defrag_duration_seconds_count";
+    let defragmentation_count = cluster.read_metric(0, metric).await.unwrap();
+    assert!(
+        defragmentation_count < f64::from(RECOVERY_COUNT / 2),
+        "{defragmentation_count}"
+    );
+
+    let delete = Transaction::new().delete_prefix("live/");
+    let put = Transaction::new().put("key", value);
+    wait_until_async("commits succeed again", async || {
+        ledger.commit(delete.clone()).await.is_ok() && ledger.commit(put.clone()).await.is_ok()
+    })
+    .await;
 }

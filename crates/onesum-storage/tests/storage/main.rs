@@ -9,6 +9,7 @@ mod etcd_faults;
 mod fault_injection;
 mod ledger_conformance;
 mod replication;
+mod s3_responses;
 mod sqlite_processes;
 mod store_server;
 mod support;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, open_ledger};
+use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 
 use crate::support::process::Process;
-use crate::support::{append_to_log, apply_transaction, generate_content, read_log, wait_until};
+use crate::support::{append_to_log, apply_transaction, generate_content, read_log};
 
 const PATH_VARIABLE: &str = "ONESUM_TEST_LEDGER_PATH";
 
@@ -66,7 +67,7 @@ async fn acknowledged_commits_survive_crashes() {
     let mut acknowledged = Vec::new();
     for generation in 1..=8 {
         let mut writers = [(); 4].map(|()| start_writer());
-        wait_until("the writers have appended", async || {
+        wait_until_async("the writers have appended", async || {
             acknowledged.extend(receiver.try_iter());
             acknowledged.len() >= generation * 100
         })
@@ -76,7 +77,7 @@ async fn acknowledged_commits_survive_crashes() {
         assert!(!writers.iter_mut().any(Process::has_exited));
         writers[0].send_signal(Signal::KILL);
         let target_count = acknowledged.len() + 20;
-        wait_until("the other writers have appended", async || {
+        wait_until_async("the other writers have appended", async || {
             acknowledged.extend(receiver.try_iter());
             acknowledged.len() >= target_count
         })

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use onesum_storage::{
     BackendConfig, BackendError, BlobError, BlobStore, MAX_BLOB_SIZE, StoreConfig, run_store,
 };
+use onesum_testing::wait_until_async;
 use onesum_transport::ServerConfig;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -11,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::support::backend::{RunningStore, count_files};
 use crate::support::tls::Certificates;
-use crate::support::{compute_name, generate_content, wait_until};
+use crate::support::{compute_name, generate_content};
 
 const CONTENT: Bytes = Bytes::from_static(b"content");
 
@@ -71,7 +72,7 @@ async fn bad_requests_are_rejected_and_store_nothing() {
             expected_status
         );
     }
-    wait_until("no staging file remains", async || {
+    wait_until_async("no staging file remains", async || {
         count_files(parent.path()) == 0
     })
     .await;
@@ -92,15 +93,43 @@ async fn interrupted_upload_leaves_no_file() {
         format!("PUT /v1/blobs/{name} HTTP/1.1\r\nhost: store\r\ncontent-length: 5000000\r\n\r\n");
     socket.write_all(headers.as_bytes()).await.unwrap();
     socket.write_all(&content[..4_999_999]).await.unwrap();
-    wait_until("the upload is staged", async || {
+    wait_until_async("the upload is staged", async || {
         count_files(root.path()) == 1
     })
     .await;
     drop(socket);
-    wait_until("the staging file is removed", async || {
+    wait_until_async("the staging file is removed", async || {
         count_files(root.path()) == 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn small_blobs_do_not_wait_for_large_transfers() {
+    const LARGE_TRANSFER_LIMIT: usize = 128;
+    let root = tempfile::tempdir().unwrap();
+    let server = RunningStore::start(root.path(), None).await;
+    let name = compute_name("checkpoints", b"never sent");
+    let headers =
+        format!("PUT /v1/blobs/{name} HTTP/1.1\r\nhost: store\r\ncontent-length: 100000\r\n\r\n");
+    let mut sockets = Vec::new();
+    for _ in 0..LARGE_TRANSFER_LIMIT + 1 {
+        let mut socket = TcpStream::connect(server.address).await.unwrap();
+        socket.write_all(headers.as_bytes()).await.unwrap();
+        sockets.push(socket);
+    }
+    wait_until_async("the large transfers are at their limit", async || {
+        count_files(root.path()) == LARGE_TRANSFER_LIMIT
+    })
+    .await;
+
+    let url = server.url.clone();
+    let store = BlobStore::open(&[BackendConfig::Store { url }], None).unwrap();
+    assert_eq!(store.check_backends().await[0].error, None);
+    let name = store.put("watermarks", CONTENT).await.unwrap();
+    assert_eq!(store.get(&name).await, Ok(CONTENT));
+    let staged_count = count_files(&root.path().join("checkpoints"));
+    assert_eq!(staged_count, LARGE_TRANSFER_LIMIT);
 }
 
 #[tokio::test]

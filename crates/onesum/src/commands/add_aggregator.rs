@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use onesum_cluster::{Deployment, Host, Role};
 
-use crate::output::print_line;
+use crate::output::{format_up_command, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,10 +37,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (host_directory, node) =
         Deployment::open(&arguments.directory)?.add_aggregator(host.as_ref())?;
     print_line(format_args!(
-        "added {} at {}; `onesum up {}` starts it, also if already running",
+        "added {} at {}; `{}` starts it, also if already running",
         node.name,
         node.format_url(),
-        host_directory.display()
+        format_up_command(&host_directory)?
     ))?;
     Ok(ExitCode::SUCCESS)
 }

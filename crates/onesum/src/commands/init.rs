@@ -10,7 +10,7 @@ use onesum_client::read_text_file;
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
 use onesum_tensors::Schema;
 
-use crate::output::print_line;
+use crate::output::{format_up_command, print_line};
 
 const DEFAULTS: InitOptions = InitOptions::DEFAULT;
 const MAX_SCHEMA_BYTES: usize = 16 << 20;
@@ -105,8 +105,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     for (host_directory, nodes) in hosts {
         print_line(format_args!(
-            "\n`onesum up {}` starts:",
-            host_directory.display()
+            "\n`{}` starts:",
+            format_up_command(&host_directory)?
         ))?;
         for node in nodes {
             print_line(format_args!("  {:<14} {}", node.name, node.format_url()))?;

@@ -29,6 +29,18 @@ fn defaults_describe_the_full_size_task() {
 }
 
 #[test]
+fn suggested_commands_quote_their_path() {
+    let workspace = Workspace::new();
+    for command in ["init", "add-aggregator"] {
+        let output = workspace.build_command(command).arg("my task").output();
+        let output = String::from_utf8(output.unwrap().stdout).unwrap();
+        let suggestion = shlex::split(output.split('`').nth(1).unwrap()).unwrap();
+        assert_eq!(suggestion.len(), 3, "{output}");
+        assert!(workspace.resolve(&suggestion[2]).is_dir(), "{output}");
+    }
+}
+
+#[test]
 fn options_reach_the_trust_file_and_the_configs() {
     let workspace = Workspace::with_deployment(
         "--value-bits 16 --max-clients 5000 --round-seconds 7 --selection-rate 0.0133 --tls \

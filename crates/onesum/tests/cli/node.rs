@@ -1,12 +1,18 @@
 //! Single nodes: their config files, signals and confinement, and the handle that controls them.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use onesum_cluster::{Backend, Cluster, InitOptions};
+use onesum_testing::{wait_until, wait_until_async};
+use rustix::process::{Pid, Resource, getrlimit, prlimit};
 
-use crate::support::{PROGRAM, TIMEOUT, Workspace, is_alive, read_process_field, wait_until};
+use crate::support::{
+    ChildGuard, PROGRAM, TIMEOUT, Workspace, build_http_client, is_alive, read_process_field,
+};
 
 fn build_options(backend: Backend) -> InitOptions {
     InitOptions {
@@ -120,6 +126,44 @@ async fn handle_pauses_kills_and_starts_nodes_by_name() {
     let pid = cluster.get_pid("aggregator-0").unwrap();
     drop(cluster);
     assert!(!is_alive(pid));
+}
+
+#[tokio::test]
+async fn aggregator_that_starts_on_a_full_disk_waits_for_space() {
+    let workspace = Workspace::new();
+    let mut cluster = Cluster::create(
+        &workspace.resolve("task"),
+        Path::new(PROGRAM),
+        build_options(Backend::Local),
+    )
+    .unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.kill("aggregator-0").unwrap();
+
+    // With this soft limit and SIGXFSZ ignored, every write to a file fails.
+    let script = r#"trap '' XFSZ; ulimit -S -f 0; exec "$0" aggregator --config "$1""#;
+    let aggregator = Command::new("sh")
+        .args(["-c", script, PROGRAM])
+        .arg(cluster.get_config_path("aggregator-0"))
+        .stderr(Stdio::piped())
+        .spawn();
+    let mut aggregator = ChildGuard(aggregator.unwrap());
+    let mut log = BufReader::new(aggregator.0.stderr.take().unwrap()).lines();
+    assert!(
+        log.any(|line| line.is_ok_and(|line| line.contains("retried") && line.contains("SQLite"))),
+        "the aggregator exited"
+    );
+
+    let (pid, limit) = (Pid::from_child(&aggregator.0), getrlimit(Resource::Fsize));
+    prlimit(Some(pid), Resource::Fsize, limit).unwrap();
+    let url = cluster.get_aggregator_urls()[0].join("readyz").unwrap();
+    let client = build_http_client(cluster.get_trust());
+    wait_until_async("the aggregator is ready", async || {
+        let response = client.get(url.clone()).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    })
+    .await;
 }
 
 #[test]

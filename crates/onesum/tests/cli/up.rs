@@ -5,9 +5,10 @@ use std::net::TcpListener;
 
 use onesum_cluster::{ProcessEntry, Role};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
+use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{Workspace, is_alive, probe_url, read_process_field, send_signal, wait_until};
+use crate::support::{Workspace, is_alive, probe_url, read_process_field, send_signal};
 
 fn is_offering_round(workspace: &Workspace, aggregator: &ProcessEntry) -> bool {
     probe_url(

@@ -10,9 +10,10 @@ use onesum_launcher::STATE_FILE_NAME;
 use onesum_protocol::RoundNumber;
 use onesum_sim::checker::Promise;
 use onesum_sim::history::Event;
+use onesum_testing::wait_until_async;
 
 use self::proxy::{Defect, start_proxy};
-use self::support::{Deployment, Workspace, assert_violation, wait_until};
+use self::support::{Deployment, Workspace, assert_violation};
 
 /// An aborted round has receipts and a member list too, and needs few phones.
 const SMALL_ROUND: &str = r#"
@@ -56,7 +57,7 @@ async fn the_histories_of_shards_pass_together_under_faults_from_outside() {
         let open_round = deployment.fetch_status().await.open_round;
         open_round.is_some_and(|round| round.round > RoundNumber(2) || round.member_count > 0)
     };
-    wait_until(has_members).await;
+    wait_until_async("the round has members", has_members).await;
     deployment.cluster.kill("aggregator-2").unwrap();
     for shard in shards {
         shard.assert_exit_code(0).await;
@@ -117,7 +118,7 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
         "{} --start-round 2 --history 0.jsonl --set deployment.aggregator_config='cluster/aggregator-0/config.toml'",
         deployment.format_arguments(&[])
     ));
-    wait_until(async || {
+    wait_until_async("every replica is at round 2", async || {
         let replicas = deployment.fetch_status().await.replicas;
         let is_at_round_2 = |index: usize| {
             replicas.get(index).and_then(|replica| replica.next_round) == Some(RoundNumber(2))
@@ -142,7 +143,10 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
     let has_finished_round_2 = |index| {
         list_exchanges().any(|seen| seen.replica_index == index && seen.round > RoundNumber(2))
     };
-    wait_until(async || (0..3).all(has_finished_round_2)).await;
+    wait_until_async("three replicas have finished round 2", async || {
+        (0..3).all(has_finished_round_2)
+    })
+    .await;
 
     // An honest aggregator would bring the replicas up to date.
     let aggregators = ["aggregator-0", "aggregator-1", "aggregator-2"];
@@ -162,7 +166,7 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
             .filter(|seen| predicate(&seen.reply))
             .count()
     };
-    wait_until(async || {
+    wait_until_async("a replica has given out a key", async || {
         count_replies(|reply| matches!(reply, Reply::Key { .. })) > 0
             && count_replies(|reply| matches!(reply, Reply::Vote(_))) >= 3
     })

@@ -128,16 +128,6 @@ impl Deployment {
     }
 }
 
-pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    (tokio::time::timeout(WAIT_TIMEOUT, polling).await)
-        .expect("the condition did not hold in time");
-}
-
 #[track_caller]
 pub fn assert_violation(report: &CheckReport, promise: Promise, expected_text: &str) {
     let mut violations = report.violations.iter();

@@ -4,10 +4,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{ChildStdout, Command, Stdio};
 
+use onesum_testing::{find_program, wait_until};
 use serde_json::{Value, json};
-
-use crate::harness::find_program;
-use crate::support::wait_until;
 
 /// No host name resolves, so the browser can reach only loopback addresses.
 const ARGUMENTS: [&str; 9] = [

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use onesum_cluster::Backend;
 use onesum_quorum::{QuorumError, Refusal, ReplicaError, SharedMembers};
+use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
 use crate::phones::Phone;
-use crate::support::{is_alive, send_signal, wait_until};
+use crate::support::{is_alive, send_signal};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn killing_any_or_all_nodes_loses_no_receipted_update() {

@@ -1,7 +1,7 @@
 //! A running deployment, with the operator's commands and a device's client.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,13 @@ use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, read_toml};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, Device, MIN_MEMBER_COUNT, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
+use onesum_testing::{find_program, wait_until, wait_until_async};
 use onesum_transport::{ClientTls, raise_open_file_limit};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use url::Url;
 
 use crate::phones::{Cohort, Phone, prepare_phones};
-use crate::support::{PROGRAM, TIMEOUT, Workspace, build_http_client, wait_until};
+use crate::support::{PROGRAM, TIMEOUT, Workspace, build_http_client};
 
 pub const FLOOR: usize = MIN_MEMBER_COUNT as usize;
 pub const AGGREGATORS: [&str; 3] = ["aggregator-0", "aggregator-1", "aggregator-2"];
@@ -25,8 +26,6 @@ pub const ENCLAVES: [&str; 4] = ["enclave-0", "enclave-1", "enclave-2", "enclave
 
 /// The argument with which an operator's command finds the ledger and the stores.
 pub const CONFIG_ARGUMENT: &str = "--config task/aggregator-0/config.toml";
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub fn build_options(backend: Backend) -> InitOptions {
     InitOptions {
@@ -252,29 +251,10 @@ pub async fn apply_timeout<T>(future: impl Future<Output = T>) -> T {
     timeout(TIMEOUT, future).await.expect("timed out")
 }
 
-pub async fn wait_until_async(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !condition().await {
-            sleep(POLL_INTERVAL).await;
-        }
-    };
-    let result = timeout(TIMEOUT, polling).await;
-    assert!(result.is_ok(), "timed out waiting until {description}");
-}
-
 /// Leaves `directory` as a new disk would be.
 pub fn empty_directory(directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
     fs::create_dir(directory).unwrap();
-}
-
-/// Finds a third-party program on `PATH` or in `.tools/bin`.
-pub fn find_program(name: &str) -> PathBuf {
-    std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())
-        .chain([Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/bin")])
-        .map(|directory| directory.join(name))
-        .find(|path| path.is_file())
-        .unwrap_or_else(|| panic!("{name} is not on PATH; the Makefile installs it"))
 }
 
 /// Runs `etcdctl` in the directory of the etcd member `name`, against that member and with its

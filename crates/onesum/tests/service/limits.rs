@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use onesum_client::npy;
 use onesum_cluster::{Backend, InitOptions};
+use onesum_testing::wait_until_async;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -16,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{AGGREGATORS, Service, apply_timeout, build_options, wait_until_async};
+use crate::harness::{AGGREGATORS, Service, apply_timeout, build_options};
 use crate::phones::format_upload_head;
 use crate::support::{PROGRAM, Workspace, list_files, read_process_field};
 

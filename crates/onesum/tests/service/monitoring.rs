@@ -8,11 +8,11 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use onesum_cluster::Backend;
 use onesum_protocol::AbortReason;
+use onesum_testing::{wait_until, wait_until_async};
 use serde_json::{Value, json};
 
 use crate::browser::Browser;
-use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, wait_until_async};
-use crate::support::wait_until;
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");

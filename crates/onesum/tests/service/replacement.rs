@@ -6,12 +6,13 @@ use onesum_client::Wait;
 use onesum_cluster::Backend;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_testing::{wait_until, wait_until_async};
 
 use crate::harness::{
     AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory, read_etcd_setting,
-    run_etcdctl, wait_until_async,
+    run_etcdctl,
 };
-use crate::support::{list_files, wait_until};
+use crate::support::list_files;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_store_is_replaced_in_turn_during_a_round() {

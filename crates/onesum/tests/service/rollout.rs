@@ -8,12 +8,11 @@ use std::path::Path;
 use onesum_client::npy;
 use onesum_cluster::{Backend, InitOptions, layout};
 use onesum_protocol::{Digest, Document, RoundNumber, Trust};
+use onesum_testing::{wait_until, wait_until_async};
 
-use crate::harness::{
-    AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory, wait_until_async,
-};
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{format_upload_head, start_upload};
-use crate::support::{PROGRAM, Workspace, list_files, wait_until};
+use crate::support::{PROGRAM, Workspace, list_files};
 
 /// Writes a working enclave binary with another measurement, and returns that.
 fn write_new_binary(workspace: &Workspace) -> Digest {

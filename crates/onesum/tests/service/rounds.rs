@@ -7,9 +7,10 @@ use onesum_client::PreparedUpload;
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, Device, Digest, Entry, Round};
+use onesum_testing::wait_until_async;
 use tokio::time::sleep;
 
-use crate::harness::{FLOOR, Service, build_options, wait_until_async};
+use crate::harness::{FLOOR, Service, build_options};
 use crate::phones::{prepare_phones, start_upload};
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,9 +5,10 @@ use std::process::{Command, Stdio};
 
 use onesum_cluster::Backend;
 use onesum_storage::{BackendConfig, S3Config};
+use onesum_testing::find_program;
 use onesum_transport::pki::{Authority, Usage};
 
-use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, find_program};
+use crate::harness::{AGGREGATORS, FLOOR, Service, build_options};
 use crate::support::{ChildGuard, Workspace};
 
 const ACCESS_KEY_ID: &str = "test-access-key";
@@ -51,6 +52,7 @@ fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
         access_key_id: ACCESS_KEY_ID.into(),
         secret_access_key_file: workspace.resolve("s3-secret"),
         authority: Some(workspace.resolve("s3-authority.pem")),
+        omit_checksum: false,
     };
     (ChildGuard(process.unwrap()), config)
 }

@@ -4,11 +4,11 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onesum_cluster::{PortReservation, ProcessEntry};
 use onesum_protocol::Trust;
+use onesum_testing::wait_until;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -151,18 +151,6 @@ impl Supervisor {
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         send_signal(self.process.0.id(), signal);
         self.process.0.wait().unwrap()
-    }
-}
-
-#[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start_time = Instant::now();
-    while !condition() {
-        assert!(
-            start_time.elapsed() < TIMEOUT,
-            "timed out waiting until {description}"
-        );
-        sleep(Duration::from_millis(25));
     }
 }
 

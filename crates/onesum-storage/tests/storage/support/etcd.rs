@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_storage::{Ledger, LedgerConfig, open_ledger};
+use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 use tempfile::TempDir;
 use url::Url;
 
-use super::process::{MAX_START_ATTEMPTS, Process, find_free_ports, find_program};
+use super::process::{MAX_START_ATTEMPTS, Process, build_command, find_free_ports};
 use super::proxy::{Isolation, PeerProxy};
 use super::tls::Certificates;
-use super::wait_until;
 
 pub struct EtcdCluster {
     pub members: Vec<EtcdMember>,
@@ -35,7 +35,7 @@ impl EtcdCluster {
         for _ in 0..MAX_START_ATTEMPTS {
             let mut cluster = Self::create(extra_arguments).await;
             (0..3).for_each(|index| cluster.start_member(index));
-            wait_until("etcd has started or exited", async || {
+            wait_until_async("etcd has started or exited", async || {
                 cluster.has_exited_member()
                     || cluster.sum_metric("etcd_server_has_leader").await == 3.0
             })
@@ -55,7 +55,7 @@ impl EtcdCluster {
             .collect();
         let (member, tls) = (&mut self.members[index], &self.certificates.server);
         let client_url = member.url.as_str().trim_end_matches('/');
-        let mut command = find_program("etcd");
+        let mut command = build_command("etcd");
         if cfg!(target_arch = "aarch64") {
             command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
         }
@@ -121,7 +121,7 @@ impl EtcdCluster {
     /// Waits until all three members follow one leader, and returns its index.
     pub async fn find_leader(&self) -> usize {
         let mut leaders = Vec::new();
-        wait_until("etcd has one leader", async || {
+        wait_until_async("etcd has one leader", async || {
             leaders.clear();
             for index in 0..3 {
                 if self.read_metric(index, "etcd_server_is_leader").await == Some(1.0) {

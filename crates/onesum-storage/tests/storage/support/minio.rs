@@ -4,13 +4,13 @@ use std::fs;
 use std::time::Duration;
 
 use onesum_storage::S3Config;
+use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 use tempfile::TempDir;
 use url::Url;
 
-use super::process::{MAX_START_ATTEMPTS, Process, find_free_ports, find_program};
+use super::process::{MAX_START_ATTEMPTS, Process, build_command, find_free_ports};
 use super::tls::Certificates;
-use super::wait_until;
 
 const ACCESS_KEY_ID: &str = "test-access-key";
 const SECRET_ACCESS_KEY: &str = "test-secret-key";
@@ -30,7 +30,7 @@ impl MinioServer {
             let client = build_client(Some(&certificates.client)).unwrap();
             let mut server = Self::spawn(certificates);
             let health_url = server.config.endpoint.join("minio/health/cluster").unwrap();
-            wait_until("MinIO has started or exited", async || {
+            wait_until_async("MinIO has started or exited", async || {
                 let response = client
                     .get(health_url.clone())
                     .timeout(Duration::from_secs(5))
@@ -61,7 +61,7 @@ impl MinioServer {
         )
         .unwrap();
         let [port] = find_free_ports();
-        let mut command = find_program("minio");
+        let mut command = build_command("minio");
         command
             .current_dir(root)
             .env("HOME", root)
@@ -90,6 +90,7 @@ impl MinioServer {
                 access_key_id: ACCESS_KEY_ID.into(),
                 secret_access_key_file: root.join("secret"),
                 authority: Some(certificates.client.authority.clone()),
+                omit_checksum: false,
             },
             process: Process::start(&mut command, &root.join("log")),
             _certificates: certificates,

@@ -7,26 +7,10 @@ pub mod process;
 pub mod proxy;
 pub mod tls;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use onesum_storage::{BlobName, CommitStatus, Ledger, LedgerError, Transaction, Version};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-
-/// Generous, because it only ends a test that has already failed.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
-
-/// Polls `condition` until it holds.
-pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    let result = tokio::time::timeout(WAIT_TIMEOUT, polling).await;
-    result.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
-}
 
 pub fn generate_content(seed: u64, size: usize) -> Bytes {
     let mut content = vec![0; size];

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command};
 
+use onesum_testing::find_program;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// A server can lose its port to another process between [`find_free_ports`] and its own bind.
@@ -46,18 +47,9 @@ impl Drop for Process {
     }
 }
 
-/// Returns a command for `program`, from `PATH` or `.tools/bin`, with an empty environment.
-pub fn find_program(program: &str) -> Command {
-    let search_path = std::env::var_os("PATH").unwrap_or_default();
-    let tools_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.tools/bin");
-    let path = std::env::split_paths(&search_path)
-        .chain([tools_directory])
-        .map(|directory| directory.join(program))
-        .find(|path| path.is_file())
-        .unwrap_or_else(|| {
-            panic!("{program} is not on PATH or in .tools/bin; run scripts/install-test-servers")
-        });
-    let mut command = Command::new(path);
+/// Returns a command for the third-party `program`, with an empty environment.
+pub fn build_command(program: &str) -> Command {
+    let mut command = Command::new(find_program(program));
     command.env_clear();
     command
 }

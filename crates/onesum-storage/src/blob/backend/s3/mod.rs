@@ -3,13 +3,16 @@
 //! Each blob is one single-part PUT, so a crash leaves no incomplete multipart upload. Whether an
 //! acknowledged object is durable depends on the server; see `docs/storage.md`.
 
+mod listing;
+
 use std::path::PathBuf;
+use std::sync::Once;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
@@ -17,6 +20,7 @@ use onesum_transport::format_error_chain;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use self::listing::ListingValidator;
 use super::Backend;
 use super::download::{read_body, wait_for_progress};
 use crate::blob::{BackendError, BlobError, BlobName};
@@ -24,6 +28,8 @@ use crate::blob::{BackendError, BlobError, BlobName};
 /// S3 expects clients to retry its occasional 500 and 503 responses. All calls are idempotent.
 const MAX_RETRY_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// An object key has at most 1,024 bytes, and a blob's name up to 576.
+const MAX_KEY_PREFIX_LENGTH: usize = 256;
 
 /// An S3 bucket. Credentials never come from the environment or from instance metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,11 +51,16 @@ pub struct S3Config {
     /// A PEM file with the only authority to trust, instead of the system's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<PathBuf>,
+    /// Omits the CRC-64/NVME checksum from each PUT, for a service that rejects its header. The
+    /// service can then acknowledge a corrupted object.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omit_checksum: bool,
 }
 
 pub(super) struct S3Backend {
     name: String,
     bucket: PrefixStore<AmazonS3>,
+    versioning_warning: Once,
 }
 
 impl S3Backend {
@@ -57,12 +68,18 @@ impl S3Backend {
         let endpoint = config.endpoint.as_str().trim_end_matches('/');
         let key_prefix = Path::from(&*config.key_prefix);
         let name = format!("{endpoint}/{}/{key_prefix}", config.bucket);
+        if key_prefix.as_ref().len() > MAX_KEY_PREFIX_LENGTH {
+            return Err(BlobError::Configuration(format!(
+                "{name}: key_prefix exceeds the limit of {MAX_KEY_PREFIX_LENGTH} bytes"
+            )));
+        }
         let bucket = build_bucket(config).map_err(|error| {
             BlobError::Configuration(format!("{name}: {}", format_error_chain(&*error)))
         })?;
         Ok(Self {
             name,
             bucket: PrefixStore::new(bucket, key_prefix),
+            versioning_warning: Once::new(),
         })
     }
 }
@@ -78,7 +95,18 @@ impl Backend for S3Backend {
             .bucket
             .put(&name.to_string().into(), content.into())
             .await;
-        result.map(drop).map_err(BackendError::from_cause)
+        let version = result.map_err(BackendError::from_cause)?.version;
+        // An object that is written while versioning is suspended has the version "null".
+        if version.is_some_and(|version| version != "null") {
+            self.versioning_warning.call_once(|| {
+                tracing::warn!(
+                    backend = self.name,
+                    "the bucket has versioning, so it keeps every checkpoint and health probe; \
+                     suspend versioning, or expire noncurrent versions with a lifecycle rule"
+                );
+            });
+        }
+        Ok(())
     }
 
     async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
@@ -130,14 +158,15 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
         }
     }
     let secret = zeroize::Zeroizing::new(read_file(&config.secret_access_key_file)?);
-    let builder = AmazonS3Builder::new()
+    let mut builder = AmazonS3Builder::new()
         .with_client_options(options)
+        .with_http_connector(ListingValidator)
         .with_endpoint(config.endpoint.as_str())
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
         .with_access_key_id(&config.access_key_id)
         .with_secret_access_key(secret.trim_start_matches('\u{feff}').trim())
-        // Signing would run SHA-256 over the content on a worker thread. TLS protects it instead.
+        // Signing would run SHA-256 over the content on a worker thread. TLS authenticates it instead.
         .with_unsigned_payload(true)
         .with_disable_bulk_delete(true)
         .with_retry(RetryConfig {
@@ -145,6 +174,9 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
             retry_timeout: RETRY_TIMEOUT,
             ..RetryConfig::default()
         });
+    if !config.omit_checksum {
+        builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
+    }
     Ok(builder.build()?)
 }
 
