@@ -3,15 +3,16 @@
 //! The secrets are bound to the round and the device, so a copied encapsulation gives unrelated
 //! ones. There is no ciphertext, so nothing can be invalid in a way that only the enclave sees.
 
-use curve25519_dalek::MontgomeryPoint;
-use curve25519_dalek::traits::IsIdentity;
+use std::sync::LazyLock;
+
+use curve25519_dalek::constants::EIGHT_TORSION;
 use hpke::rand_core::CryptoRng;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
 use onesum_crypto::{Blinding, MaskSeed};
 use zeroize::Zeroizing;
 
 use crate::codec::define_byte_string;
-use crate::signing::is_reduced;
+use crate::signing::{FIELD_MINUS_ONE, is_reduced};
 use crate::{DeviceId, Round};
 
 type Kem = hpke::kem::X25519HkdfSha256;
@@ -29,12 +30,14 @@ define_byte_string!(
 impl Encapsulation {
     /// Whether the point is canonical and not of small order. Such a point always decapsulates.
     pub fn is_strong(&self) -> bool {
-        let cofactor_bits = [true, false, false, false].into_iter();
+        /// The twist adds one more point of small order, -1.
+        static CURVE_TORSION: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.to_montgomery().0));
+
         self.0[31] & 0x80 == 0
             && is_reduced(&self.0)
-            && !MontgomeryPoint(self.0)
-                .mul_bits_be(cofactor_bits)
-                .is_identity()
+            && self.0 != FIELD_MINUS_ONE
+            && !CURVE_TORSION.contains(&self.0)
     }
 }
 
@@ -61,7 +64,7 @@ impl MemberSecrets {
         Ok((Encapsulation(encapsulation.to_bytes().into()), secrets))
     }
 
-    fn export(
+    pub(crate) fn export(
         export: impl Fn(&[u8], &mut [u8]) -> Result<(), HpkeError>,
     ) -> Result<Self, EncapsulationError> {
         let mut mask_seed = Zeroizing::new([0; 32]);
@@ -77,7 +80,7 @@ impl MemberSecrets {
 
 /// The enclave's private key for one round. It is zeroized on drop.
 #[derive(Clone)]
-pub struct RoundSecretKey(<Kem as hpke::Kem>::PrivateKey);
+pub struct RoundSecretKey(pub(crate) <Kem as hpke::Kem>::PrivateKey);
 
 impl RoundSecretKey {
     /// Derives the key with HPKE's `DeriveKeyPair`.
@@ -110,6 +113,6 @@ impl RoundSecretKey {
 #[error("the HPKE key exchange failed: {0}")]
 pub struct EncapsulationError(#[from] HpkeError);
 
-fn build_info(round: &Round, device_id: DeviceId) -> Vec<u8> {
+pub(crate) fn build_info(round: &Round, device_id: DeviceId) -> Vec<u8> {
     [INFO_PREFIX, &round.descriptor_digest().0, &device_id.0].concat()
 }

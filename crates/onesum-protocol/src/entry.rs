@@ -147,8 +147,9 @@ impl Round {
             .map_err(|_| EntryError::InvalidSignature)
     }
 
+    /// Requires valid signatures.
     fn check_fields(&self, entry: &Entry) -> Result<ValidEntry, EntryError> {
-        if !entry.credential.enrolment.device_key.is_strong() {
+        if entry.credential.enrolment.device_key.has_weak_encoding() {
             return Err(EntryError::WeakDeviceKey);
         }
         if !entry.encapsulation.is_strong() {

@@ -2,8 +2,10 @@
 //! verification accept exactly the same signatures.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -99,10 +101,19 @@ impl PublicKey {
 
     /// Whether the key is canonical and not of small order. Anyone can sign for a small-order key.
     pub fn is_strong(&self) -> bool {
-        is_reduced(&self.0)
-            && CompressedEdwardsY(self.0)
-                .decompress()
-                .is_some_and(|point| !point.is_small_order())
+        !self.has_weak_encoding() && CompressedEdwardsY(self.0).decompress().is_some()
+    }
+
+    /// The opposite of [`Self::is_strong`] for a key that is known to be a point, such as one that
+    /// verified a signature. It saves decompressing the key again.
+    pub(crate) fn has_weak_encoding(&self) -> bool {
+        static TORSION: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+
+        // A point and its negation have one order, and the top bit is the sign.
+        let mut positive_point = self.0;
+        positive_point[31] &= 0x7f;
+        !is_reduced(&self.0) || TORSION.contains(&positive_point)
     }
 }
 
@@ -188,6 +199,13 @@ impl SignatureClaim {
         (self.key.0.into(), self.signature.0.into(), &self.digest.0).into()
     }
 }
+
+/// The little-endian encoding of 2^255 - 20.
+pub(crate) const FIELD_MINUS_ONE: [u8; 32] = {
+    let mut encoding = [0xff; 32];
+    (encoding[0], encoding[31]) = (0xec, 0x7f);
+    encoding
+};
 
 /// Whether the low 255 bits of a little-endian field element are below 2^255 - 19.
 pub(crate) fn is_reduced(encoding: &[u8; 32]) -> bool {

@@ -20,11 +20,17 @@ pub type SharedMembers = Arc<RwLock<MemberList>>;
 /// that two different lists compete.
 const MAX_REPLIES_WITHOUT_PROGRESS: u32 = 3;
 
+/// New members for which [`Quorum::feed_new_entries`] waits. Longer requests verify faster per
+/// entry, and this leaves room in one request for the commit that crosses the threshold.
+const MIN_FEED_COUNT: u32 = MAX_APPEND_COUNT as u32 * 3 / 4;
+
 /// The background feeders' work.
 #[derive(Default)]
 pub(crate) struct Feeds {
     /// Every list that the aggregator still holds, for replicas that restart.
     lists: BTreeMap<RoundNumber, Weak<RwLock<MemberList>>>,
+    /// The round that was last enqueued for every replica, and its member count at that time.
+    last_fed: Option<(RoundNumber, u32)>,
     /// By replica index: the rounds to feed, or `None` while the replica has no feeder task.
     queues: [Option<BTreeMap<RoundNumber, Feed>>; REPLICA_COUNT],
 }
@@ -33,11 +39,25 @@ impl Quorum {
     /// Returns at once. One background task per replica brings it up to the length of `members`,
     /// earlier rounds first. After a failure it stops until the next call or probe.
     pub fn feed_entries(&self, round: RoundNumber, members: &SharedMembers) {
+        let member_count = members.read().count();
         let mut feeds = self.0.feeds.lock();
+        feeds.last_fed = Some((round, member_count));
         feeds.lists.retain(|_, list| list.strong_count() > 0);
         feeds.lists.insert(round, Arc::downgrade(members));
         for replica_index in list_replicas() {
             self.enqueue_feed(&mut feeds, replica_index, Feed::new(round, members));
+        }
+    }
+
+    /// Calls [`Self::feed_entries`] if `round` is new or has grown by most of a request. Call it as
+    /// often as `members` grows. The next probe, or the request for a vote, sends the remainder.
+    pub fn feed_new_entries(&self, round: RoundNumber, members: &SharedMembers) {
+        let last_fed = self.0.feeds.lock().last_fed;
+        let is_due = last_fed.is_none_or(|(last_round, last_count)| {
+            last_round != round || members.read().count().abs_diff(last_count) >= MIN_FEED_COUNT
+        });
+        if is_due {
+            self.feed_entries(round, members);
         }
     }
 

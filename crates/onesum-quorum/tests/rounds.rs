@@ -139,6 +139,26 @@ async fn concurrent_feeders_never_reset_and_a_probe_resumes_feeding() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn growing_list_is_fed_in_long_requests_and_a_probe_sends_the_remainder() {
+    let (enclave, quorum, round) = start_round().await;
+    quorum.probe_replicas().await;
+    let members = share_members(&[]);
+    let mut fed_counts = Vec::new();
+    for entries in build_entries(&enclave.fixture, &round, 0..300).chunks(50) {
+        for entry in entries {
+            members.write().push(*entry).unwrap();
+        }
+        quorum.feed_new_entries(ROUND, &members);
+        wait_until_idle().await;
+        fed_counts.push(list_counts(&enclave.replicas)[0]);
+    }
+    assert_eq!(fed_counts, [50, 50, 50, 50, 250, 250]);
+    quorum.probe_replicas().await;
+    wait_until_idle().await;
+    assert_eq!(list_counts(&enclave.replicas), [300; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replicas_fed_a_different_or_longer_list_recover() {
     let (enclave, quorum, round) = start_round().await;
     let entries = build_entries(&enclave.fixture, &round, 0..1_001);

@@ -73,7 +73,7 @@ async fn advance_clock(node: &Node) -> Result<()> {
     let member_count = log.count_members();
     node.health.record_progress(&head, member_count);
     if node.is_leader() && member_count > 0 && log.round() <= head.pending_round().next() {
-        node.quorum.feed_entries(log.round(), log.members());
+        node.quorum.feed_new_entries(log.round(), log.members());
     }
 
     let readiness = if node.health.is_commit_stalled() {
