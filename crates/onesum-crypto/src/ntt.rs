@@ -1,4 +1,4 @@
-//! The constant-time negacyclic number-theoretic transform, for any degree n up to [`MAX_DEGREE`].
+//! The constant-time negacyclic number-theoretic transform, for degrees n from 128 to [`MAX_DEGREE`].
 //!
 //! With ψ a root of order 2n, index i of a transform holds the polynomial's value at
 //! `ψ^(2 * bit_reverse(i) + 1)`. A layer with g groups applies twiddle `g + k` to group k.
@@ -59,9 +59,15 @@ impl Twiddles {
 
 #[inline(always)]
 fn run_forward<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [u32]) {
-    for level in 0..values.len().ilog2() {
-        run_layer::<S, FORWARD>(modulus, twiddles, values, 1 << level);
+    let network = Network::<S, FORWARD> { modulus, twiddles };
+    let long_layer_count = count_long_layers::<S>(values);
+    if long_layer_count % 2 == 1 {
+        network.run_first_layer(values);
     }
+    for level in (long_layer_count % 2..long_layer_count).step_by(2) {
+        network.run_two_layers(values, 1 << level);
+    }
+    network.run_short_layers(values);
 }
 
 /// Runs the transpose of the forward network, which shares its twiddles. Reversing the input first
@@ -69,90 +75,191 @@ fn run_forward<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [
 #[inline(always)]
 fn run_inverse<S: Simd>(modulus: Modulus<S>, twiddles: &Twiddles, values: &mut [u32]) {
     let simd = modulus.simd;
+    let network = Network::<S, TRANSPOSED> { modulus, twiddles };
+    let long_layer_count = count_long_layers::<S>(values);
     values.reverse();
-    for level in (0..values.len().ilog2()).rev() {
-        run_layer::<S, TRANSPOSED>(modulus, twiddles, values, 1 << level);
+    network.run_short_layers(values);
+    for level in (long_layer_count % 2..long_layer_count).step_by(2).rev() {
+        network.run_two_layers(values, 1 << level);
+    }
+    if long_layer_count % 2 == 1 {
+        network.run_first_layer(values);
     }
     for values in values.chunks_exact_mut(S::LANES) {
         simd.store(values, simd.reduce_once(simd.load(values), modulus.q));
     }
 }
 
+/// Counts the layers whose groups are longer than two vectors.
+#[inline(always)]
+fn count_long_layers<S: Simd>(values: &[u32]) -> u32 {
+    (values.len() / (2 * S::LANES)).ilog2()
+}
+
 const FORWARD: bool = true;
 const TRANSPOSED: bool = false;
 
-#[inline(always)]
-fn run_layer<S: Simd, const IS_FORWARD: bool>(
+/// Pairs of vectors that go through the short layers together, to hide each other's latency.
+const BATCH_LENGTH: usize = 4;
+
+/// The layers of one direction.
+#[derive(Clone, Copy)]
+struct Network<'a, S: Simd, const IS_FORWARD: bool> {
     modulus: Modulus<S>,
-    twiddles: &Twiddles,
-    values: &mut [u32],
-    group_count: usize,
-) {
-    let simd = modulus.simd;
-    let group_length = values.len() / group_count;
-    let factors = &twiddles.values[group_count..];
-    let quotients = &twiddles.quotients[group_count..];
-
-    if group_length > 2 * S::LANES {
-        for (index, group) in values.chunks_exact_mut(group_length).enumerate() {
-            let factor = Factor {
-                value: simd.splat(factors[index]),
-                quotient: simd.splat(quotients[index]),
-            };
-            let (low, high) = group.split_at_mut(group_length / 2);
-            for (low, high) in low
-                .chunks_exact_mut(S::LANES)
-                .zip(high.chunks_exact_mut(S::LANES))
-            {
-                let pair = [simd.load(low), simd.load(high)];
-                let [x, y] = apply_butterfly::<S, IS_FORWARD>(modulus, pair, factor);
-                simd.store(low, x);
-                simd.store(high, y);
-            }
-        }
-        return;
-    }
-
-    let groups_per_pair = 2 * S::LANES / group_length;
-    for (index, pair) in values.chunks_exact_mut(2 * S::LANES).enumerate() {
-        let start = index * groups_per_pair;
-        let factor = Factor {
-            value: simd.repeat_lanes(simd.load(&factors[start..]), groups_per_pair),
-            quotient: simd.repeat_lanes(simd.load(&quotients[start..]), groups_per_pair),
-        };
-        let (low, high) = pair.split_at_mut(S::LANES);
-        let pair = [simd.load(low), simd.load(high)];
-        let [x, y] = if IS_FORWARD {
-            simd.interleave(apply_butterfly::<S, IS_FORWARD>(modulus, pair, factor))
-        } else {
-            apply_butterfly::<S, IS_FORWARD>(modulus, simd.deinterleave(pair), factor)
-        };
-        simd.store(low, x);
-        simd.store(high, y);
-    }
+    twiddles: &'a Twiddles,
 }
 
-/// Harvey's lazy butterflies: `(x + wy, x - wy)` below 4q, or transposed `(x + y, w(x - y))` below 2q.
-#[inline(always)]
-fn apply_butterfly<S: Simd, const IS_FORWARD: bool>(
-    modulus: Modulus<S>,
-    [x, y]: [S::Vector; 2],
-    factor: Factor<S::Vector>,
-) -> [S::Vector; 2] {
-    let simd = modulus.simd;
-    if IS_FORWARD {
-        let x = modulus.reduce_partially(x);
-        let y = modulus.multiply_by_factor(y, factor);
-        [
-            simd.add(x, y),
-            simd.subtract(simd.add(x, modulus.twice_q), y),
-        ]
-    } else {
-        let difference = simd.subtract(simd.add(x, modulus.twice_q), y);
-        [
-            modulus.reduce_partially(simd.add(x, y)),
-            modulus.multiply_by_factor(difference, factor),
-        ]
+impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
+    #[inline(always)]
+    fn run_first_layer(self, values: &mut [u32]) {
+        let simd = self.modulus.simd;
+        let factor = self.load_factor(1, 1);
+        let (low, high) = values.split_at_mut(values.len() / 2);
+        for (low, high) in low
+            .chunks_exact_mut(S::LANES)
+            .zip(high.chunks_exact_mut(S::LANES))
+        {
+            let [x, y] = self.apply_butterfly([simd.load(low), simd.load(high)], factor);
+            simd.store(low, x);
+            simd.store(high, y);
+        }
+    }
+
+    /// Runs the layer of `group_count` groups and the one of twice as many, in one pass.
+    #[inline(always)]
+    fn run_two_layers(self, values: &mut [u32], group_count: usize) {
+        let simd = self.modulus.simd;
+        let quarter_length = values.len() / group_count / 4;
+        for (group, index) in values
+            .chunks_exact_mut(4 * quarter_length)
+            .zip(group_count..)
+        {
+            let outer = self.load_factor(index, 1);
+            let inner = [
+                self.load_factor(2 * index, 1),
+                self.load_factor(2 * index + 1, 1),
+            ];
+            let (first, rest) = group.split_at_mut(quarter_length);
+            let (second, rest) = rest.split_at_mut(quarter_length);
+            let (third, fourth) = rest.split_at_mut(quarter_length);
+            let low = first
+                .chunks_exact_mut(S::LANES)
+                .zip(second.chunks_exact_mut(S::LANES));
+            let high = third
+                .chunks_exact_mut(S::LANES)
+                .zip(fourth.chunks_exact_mut(S::LANES));
+            for ((first, second), (third, fourth)) in low.zip(high) {
+                let [mut a, mut b] = [simd.load(first), simd.load(second)];
+                let [mut c, mut d] = [simd.load(third), simd.load(fourth)];
+                if IS_FORWARD {
+                    [a, c] = self.apply_butterfly([a, c], outer);
+                    [b, d] = self.apply_butterfly([b, d], outer);
+                }
+                [a, b] = self.apply_butterfly([a, b], inner[0]);
+                [c, d] = self.apply_butterfly([c, d], inner[1]);
+                if !IS_FORWARD {
+                    [a, c] = self.apply_butterfly([a, c], outer);
+                    [b, d] = self.apply_butterfly([b, d], outer);
+                }
+                simd.store(first, a);
+                simd.store(second, b);
+                simd.store(third, c);
+                simd.store(fourth, d);
+            }
+        }
+    }
+
+    /// Runs every layer whose groups fit two vectors, in one pass.
+    #[inline(always)]
+    fn run_short_layers(self, values: &mut [u32]) {
+        let simd = self.modulus.simd;
+        let pair_count = values.len() / (2 * S::LANES);
+        let batches = values.chunks_exact_mut(2 * S::LANES * BATCH_LENGTH);
+        for (batch, index) in batches.zip((pair_count..).step_by(BATCH_LENGTH)) {
+            let mut pairs = [[simd.splat(0); 2]; BATCH_LENGTH];
+            for (vector, values) in pairs
+                .as_flattened_mut()
+                .iter_mut()
+                .zip(batch.chunks_exact(S::LANES))
+            {
+                *vector = simd.load(values);
+            }
+            // Not a loop, so that each layer's period is a constant.
+            self.run_short_layer::<0>(&mut pairs, index);
+            self.run_short_layer::<1>(&mut pairs, index);
+            self.run_short_layer::<2>(&mut pairs, index);
+            self.run_short_layer::<3>(&mut pairs, index);
+            self.run_short_layer::<{ MAX_LANES.ilog2() }>(&mut pairs, index);
+            for (vector, values) in pairs
+                .as_flattened()
+                .iter()
+                .zip(batch.chunks_exact_mut(S::LANES))
+            {
+                simd.store(values, *vector);
+            }
+        }
+    }
+
+    /// Runs short layer `STEP`, if there is one. `index` is the first pair's twiddle as one group.
+    #[inline(always)]
+    fn run_short_layer<const STEP: u32>(
+        self,
+        pairs: &mut [[S::Vector; 2]; BATCH_LENGTH],
+        index: usize,
+    ) {
+        if STEP > S::LANES.ilog2() {
+            return;
+        }
+        let simd = self.modulus.simd;
+        let groups_per_pair = if IS_FORWARD {
+            1 << STEP
+        } else {
+            S::LANES >> STEP
+        };
+        let range = index * groups_per_pair..(index + BATCH_LENGTH) * groups_per_pair;
+        let values = &self.twiddles.values[range.clone()];
+        let quotients = &self.twiddles.quotients[range];
+        for (offset, pair) in pairs.iter_mut().enumerate() {
+            let start = offset * groups_per_pair;
+            let factor = Factor {
+                value: simd.load_repeated(&values[start..], groups_per_pair),
+                quotient: simd.load_repeated(&quotients[start..], groups_per_pair),
+            };
+            *pair = if IS_FORWARD {
+                simd.interleave(self.apply_butterfly(*pair, factor))
+            } else {
+                self.apply_butterfly(simd.deinterleave(*pair), factor)
+            };
+        }
+    }
+
+    #[inline(always)]
+    fn load_factor(self, index: usize, period: usize) -> Factor<S::Vector> {
+        let simd = self.modulus.simd;
+        Factor {
+            value: simd.load_repeated(&self.twiddles.values[index..], period),
+            quotient: simd.load_repeated(&self.twiddles.quotients[index..], period),
+        }
+    }
+
+    /// Harvey's lazy butterflies: `(x + wy, x - wy)` below 4q, or transposed `(x + y, w(x - y))` below 2q.
+    #[inline(always)]
+    fn apply_butterfly(self, [x, y]: [S::Vector; 2], factor: Factor<S::Vector>) -> [S::Vector; 2] {
+        let (modulus, simd) = (self.modulus, self.modulus.simd);
+        if IS_FORWARD {
+            let x = modulus.reduce_partially(x);
+            let y = modulus.multiply_by_factor(y, factor);
+            [
+                simd.add(x, y),
+                simd.subtract(simd.add(x, modulus.twice_q), y),
+            ]
+        } else {
+            let difference = simd.subtract(simd.add(x, modulus.twice_q), y);
+            [
+                modulus.reduce_partially(simd.add(x, y)),
+                modulus.multiply_by_factor(difference, factor),
+            ]
+        }
     }
 }
 
@@ -192,7 +299,7 @@ mod tests {
     fn forward_evaluates_and_inverse_interpolates_on_every_backend() {
         let mut rng = StdRng::seed_from_u64(1);
         for prime in PRIMES {
-            for degree in [2 * MAX_LANES, 4096, MAX_DEGREE] {
+            for degree in [2 * MAX_LANES * BATCH_LENGTH, 4096, MAX_DEGREE] {
                 let bound = 4 * prime.value;
                 let random: Vec<u32> = (0..degree).map(|_| rng.random_range(0..bound)).collect();
                 for backend in Backend::list_supported() {

@@ -13,8 +13,8 @@ use crate::modular::{Coefficient, add_products, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::prime::{PRIME_COUNT, PRIMES, Prime};
 use crate::simd::dispatch;
-use crate::tile::{Field, Row, TILE_LENGTH, Tile};
-use crate::word::WORD_BITS;
+use crate::tile::{Field, TILE_LENGTH, Tile};
+use crate::word::{WORD_BITS, Word};
 
 /// Yields the words of F(key) in order, holding one block at a time.
 pub(crate) struct Prf<'a> {
@@ -154,21 +154,31 @@ fn resample_rejected(keystream: &mut Keystream, bound: u32, values: &mut [u32]) 
 /// Computes the top 256 bits of `sum(term * floor(2^384 / prime))` modulo 2^384.
 #[inline(always)]
 fn round_terms(terms: [&[u32; TILE_LENGTH]; PRIME_COUNT], tile: &mut Tile) {
-    *tile = Tile::ZERO;
-    let mut sums = Row::ZERO;
-    let mut digit = Field {
-        start: -(FRACTION_BITS - WORD_BITS).cast_signed(),
-        width: DIGIT_BITS,
-    };
-    for reciprocals in &RECIPROCALS {
-        for (index, sum) in sums.0.iter_mut().enumerate() {
-            *sum >>= DIGIT_BITS;
-            for (terms, reciprocal) in terms.iter().zip(reciprocals) {
-                *sum += u64::from(terms[index]) * u64::from(*reciprocal);
-            }
+    for index in 0..TILE_LENGTH {
+        let mut word = Word::default();
+        let mut sum = 0u64;
+        macro_rules! add_digits {
+            ($($digit_index:literal)*) => {$(
+                sum >>= DIGIT_BITS;
+                for (terms, reciprocal) in terms.iter().zip(RECIPROCALS[$digit_index]) {
+                    sum += u64::from(terms[index]) * u64::from(reciprocal);
+                }
+                get_digit_field($digit_index).insert(&mut word, sum);
+            )*};
         }
-        tile.insert_field(digit, &sums);
-        digit.start += DIGIT_BITS.cast_signed();
+        // The compiler vectorizes across words only if this loop has no inner loop left.
+        const _: () = assert!(DIGIT_COUNT == 13);
+        add_digits!(0 1 2 3 4 5 6 7 8 9 10 11 12);
+        tile.set_word(index, word);
+    }
+}
+
+/// The bits of the rounded word that a digit supplies. The lowest digits supply only a carry.
+#[inline(always)]
+fn get_digit_field(digit_index: u32) -> Field {
+    Field {
+        start: (digit_index * DIGIT_BITS).cast_signed() - (FRACTION_BITS - WORD_BITS).cast_signed(),
+        width: DIGIT_BITS,
     }
 }
 
@@ -177,7 +187,6 @@ mod tests {
     use num_bigint::BigUint;
 
     use super::*;
-    use crate::word::Word;
     use crate::{Layout, MAX_CLIENTS};
 
     fn compute_modulus() -> BigUint {

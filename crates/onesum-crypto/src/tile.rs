@@ -70,6 +70,16 @@ pub(crate) struct Field {
 }
 
 impl Field {
+    /// [`Tile::insert_field`] for one word.
+    #[inline(always)]
+    pub fn insert(self, word: &mut Word, value: u64) {
+        for (limb_index, limb) in word.0.iter_mut().enumerate() {
+            if let Some((limb_offset, field_offset)) = self.find_overlap(limb_index) {
+                *limb |= (value & self.get_mask()) >> field_offset << limb_offset;
+            }
+        }
+    }
+
     #[inline(always)]
     fn get_mask(self) -> u64 {
         (1 << self.width) - 1

@@ -141,10 +141,7 @@ pub(crate) trait Simd: Copy {
     /// Reads the first `LANES` elements.
     #[inline(always)]
     fn load(self, source: &[u32]) -> Self::Vector {
-        // Not `pod_read_unaligned`, whose debug assertions double the time of a transform in tests.
-        let mut vector = [self.splat(0)];
-        bytemuck::cast_slice_mut(&mut vector).copy_from_slice(&source[..Self::LANES]);
-        vector[0]
+        load_prefix(source)
     }
 
     /// Overwrites the first `LANES` elements.
@@ -168,14 +165,25 @@ pub(crate) trait Simd: Copy {
     /// The high 32 bits of each product.
     fn multiply_high(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
 
-    /// Lane i of the result is lane `i % period`, where `period` is a public power of two.
-    fn repeat_lanes(self, vector: Self::Vector, period: usize) -> Self::Vector;
+    /// Lane i of the result is `source[i % period]`. `period` is a constant power of two, at most
+    /// `LANES`, for which this is one broadcasting load.
+    fn load_repeated(self, source: &[u32], period: usize) -> Self::Vector;
 
     /// Maps `[a0 a1 ..], [b0 b1 ..]` to the sequence `a0 b0 a1 b1 ..`.
     fn interleave(self, pair: [Self::Vector; 2]) -> [Self::Vector; 2];
 
     /// The inverse of [`Self::interleave`].
     fn deinterleave(self, pair: [Self::Vector; 2]) -> [Self::Vector; 2];
+}
+
+/// Reads a `T` from the first elements of `source`, at any alignment.
+#[inline(always)]
+fn load_prefix<T: bytemuck::Pod>(source: &[u32]) -> T {
+    // Not `pod_read_unaligned`, whose debug assertions double the time of a transform in tests.
+    let mut value = [T::zeroed()];
+    let elements: &mut [u32] = bytemuck::cast_slice_mut(&mut value);
+    elements.copy_from_slice(&source[..elements.len()]);
+    value[0]
 }
 
 #[cfg(test)]

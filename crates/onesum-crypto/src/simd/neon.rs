@@ -58,14 +58,11 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
-    fn repeat_lanes(self, vector: uint32x4_t, period: usize) -> uint32x4_t {
-        // SAFETY: `self` proves that the processor has NEON.
-        unsafe {
-            match period {
-                1 => vdupq_laneq_u32::<0>(vector),
-                2 => vcombine_u32(vget_low_u32(vector), vget_low_u32(vector)),
-                _ => vector,
-            }
+    fn load_repeated(self, source: &[u32], period: usize) -> uint32x4_t {
+        match period {
+            1 => self.splat(source[0]),
+            2 => self.load(&[source[0], source[1], source[0], source[1]]),
+            _ => self.load(source),
         }
     }
 

@@ -39,8 +39,8 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
-    fn repeat_lanes(self, vector: u32, _period: usize) -> u32 {
-        vector
+    fn load_repeated(self, source: &[u32], _period: usize) -> u32 {
+        source[0]
     }
 
     #[inline(always)]

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::Simd;
+use super::{Simd, load_prefix};
 
 /// The `shuffle_epi32` pattern that copies each odd lane to the even lane below it.
 const ODD_LANES: i32 = 0b11_11_01_01;
@@ -75,11 +75,16 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn repeat_lanes(self, vector: __m512i, period: usize) -> __m512i {
+    fn load_repeated(self, source: &[u32], period: usize) -> __m512i {
         // SAFETY: `self` proves that the processor has AVX-512F.
         unsafe {
-            let indices = _mm512_and_si512(self.load(&LANE_INDICES), self.splat(period as u32 - 1));
-            _mm512_permutexvar_epi32(indices, vector)
+            match period {
+                1 => self.splat(source[0]),
+                2 => _mm512_set1_epi64(load_prefix(source)),
+                4 => _mm512_broadcast_i32x4(load_prefix(source)),
+                8 => _mm512_broadcast_i64x4(load_prefix(source)),
+                _ => self.load(source),
+            }
         }
     }
 
@@ -176,11 +181,15 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn repeat_lanes(self, vector: __m256i, period: usize) -> __m256i {
+    fn load_repeated(self, source: &[u32], period: usize) -> __m256i {
         // SAFETY: `self` proves that the processor has AVX2.
         unsafe {
-            let indices = _mm256_and_si256(self.load(&LANE_INDICES), self.splat(period as u32 - 1));
-            _mm256_permutevar8x32_epi32(vector, indices)
+            match period {
+                1 => self.splat(source[0]),
+                2 => _mm256_set1_epi64x(load_prefix(source)),
+                4 => _mm256_broadcastsi128_si256(load_prefix(source)),
+                _ => self.load(source),
+            }
         }
     }
 
@@ -201,12 +210,11 @@ impl Simd for Avx2 {
     fn deinterleave(self, [left, right]: [__m256i; 2]) -> [__m256i; 2] {
         // SAFETY: `self` proves that the processor has AVX2.
         unsafe {
-            let even_then_odd = self.load(&[0, 2, 4, 6, 1, 3, 5, 7]);
-            let left = _mm256_permutevar8x32_epi32(left, even_then_odd);
-            let right = _mm256_permutevar8x32_epi32(right, even_then_odd);
+            let low = _mm256_castsi256_ps(_mm256_permute2x128_si256::<0x20>(left, right));
+            let high = _mm256_castsi256_ps(_mm256_permute2x128_si256::<0x31>(left, right));
             [
-                _mm256_permute2x128_si256::<0x20>(left, right),
-                _mm256_permute2x128_si256::<0x31>(left, right),
+                _mm256_castps_si256(_mm256_shuffle_ps::<0b10_00_10_00>(low, high)),
+                _mm256_castps_si256(_mm256_shuffle_ps::<0b11_01_11_01>(low, high)),
             ]
         }
     }
