@@ -45,7 +45,9 @@ pub(crate) fn compute_hash<C: Coefficient>(values: &[C], value_bits: u32) -> Buf
         }
     }
     for (&prime, terms) in basis.iter().zip(&mut terms) {
-        scale_residues(prime, terms, prime.compute_crt_factor(basis, HASH_DEGREE));
+        let factor =
+            prime.compute_crt_factor(basis, HASH_DEGREE, C::RADIX_POWER + i64::RADIX_POWER);
+        scale_residues(prime, terms, factor);
         transform_inverse(prime, terms);
     }
     reconstruct_integers(basis, &terms)

@@ -8,17 +8,24 @@ use crate::simd::{Simd, dispatch};
 
 /// A signed integer type that converts to residues.
 pub(crate) trait Coefficient: bytemuck::Pod + Into<i64> {
-    /// Writes residues below 4q.
+    /// The power of 2^32 by which [`Self::write_residues`] divides.
+    const RADIX_POWER: u32;
+
+    /// Writes residues below 4q. No value's magnitude may reach 2^61.
     fn write_residues(prime: Prime, values: &[Self], residues: &mut [u32]);
 }
 
 impl Coefficient for i32 {
+    const RADIX_POWER: u32 = 0;
+
     fn write_residues(prime: Prime, values: &[i32], residues: &mut [u32]) {
         dispatch!(|simd| Modulus::new(simd, prime).reduce_narrow(values, residues));
     }
 }
 
 impl Coefficient for i64 {
+    const RADIX_POWER: u32 = 1;
+
     fn write_residues(prime: Prime, values: &[i64], residues: &mut [u32]) {
         dispatch!(|simd| Modulus::new(simd, prime).reduce_wide(values, residues));
     }
@@ -27,6 +34,11 @@ impl Coefficient for i64 {
 /// Multiplies any `values` by the public `factor`, which is below q. The results are below q.
 pub(crate) fn scale_residues(prime: Prime, values: &mut [u32], factor: u32) {
     dispatch!(|simd| Modulus::new(simd, prime).scale(values, factor));
+}
+
+/// Replaces any `values` by `values * factors / 2^32`, below 2q. `factors` are below q.
+pub(crate) fn multiply_residues(prime: Prime, values: &mut [u32], factors: &[u32]) {
+    dispatch!(|simd| Modulus::new(simd, prime).multiply(values, factors));
 }
 
 /// Adds `left * right / 2^32` to `sums`, which stay below 2q. `right` is below 4q.
@@ -84,11 +96,15 @@ impl<S: Simd> Modulus<S> {
     #[inline(always)]
     fn multiply_montgomery(self, left: S::Vector, right: S::Vector) -> S::Vector {
         let simd = self.simd;
-        let multiple = simd.multiply_low(
-            simd.multiply_low(left, right),
-            simd.splat(self.prime.inverse),
-        );
         let high = simd.add(simd.multiply_high(left, right), self.q);
+        self.divide_by_radix(simd.multiply_low(left, right), high)
+    }
+
+    /// Returns `high + low / 2^32`, which is up to q below `high`. `high` must be at least q.
+    #[inline(always)]
+    fn divide_by_radix(self, low: S::Vector, high: S::Vector) -> S::Vector {
+        let simd = self.simd;
+        let multiple = simd.multiply_low(low, simd.splat(self.prime.inverse));
         simd.subtract(high, simd.multiply_high(multiple, self.q))
     }
 
@@ -121,18 +137,32 @@ impl<S: Simd> Modulus<S> {
         }
     }
 
+    /// Montgomery's reduction. The signed high half is between -q and q, so the result is positive.
     #[inline(always)]
     fn reduce_wide(self, values: &[i64], residues: &mut [u32]) {
         let simd = self.simd;
-        let correction = simd.splat(self.prime.reduce(i64::MIN.into()));
-        let radix = self.splat_factor(self.prime.reduce(1 << 32));
         let halves = bytemuck::cast_slice(values).chunks_exact(2 * S::LANES);
         for (residues, halves) in residues.chunks_exact_mut(S::LANES).zip(halves) {
             let [low, high] =
                 simd.deinterleave([simd.load(halves), simd.load(&halves[S::LANES..])]);
-            let high = self.multiply_by_factor(simd.add(high, simd.splat(SIGN_BIT)), radix);
-            let unsigned = self.reduce_partially(simd.add(high, self.reduce_unsigned(low)));
-            simd.store(residues, simd.add(unsigned, correction));
+            simd.store(
+                residues,
+                self.divide_by_radix(low, simd.add(high, self.twice_q)),
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn multiply(self, values: &mut [u32], factors: &[u32]) {
+        let simd = self.simd;
+        for (values, factors) in values
+            .chunks_exact_mut(S::LANES)
+            .zip(factors.chunks_exact(S::LANES))
+        {
+            simd.store(
+                values,
+                self.multiply_montgomery(simd.load(values), simd.load(factors)),
+            );
         }
     }
 
@@ -187,7 +217,8 @@ mod tests {
         C::write_residues(prime, &values, &mut residues);
         for (value, residue) in values.into_iter().zip(residues) {
             assert!(residue < 4 * prime.value);
-            assert_eq!(residue % prime.value, prime.reduce(value.into().into()));
+            let scaled = i128::from(residue) << (32 * C::RADIX_POWER);
+            assert_eq!(prime.reduce(scaled), prime.reduce(value.into().into()));
         }
     }
 
@@ -196,11 +227,8 @@ mod tests {
         check_boundaries(|prime, values| {
             check_residues(prime, values.map(u32::cast_signed));
             check_residues(prime, values.map(|value| (value ^ SIGN_BIT).cast_signed()));
-            for high in values {
-                check_residues(
-                    prime,
-                    values.map(|low| i64::from(high) << 32 | i64::from(low)),
-                );
+            for high in [-1 << 29, -2, -1, 0, 1, (1 << 29) - 1] {
+                check_residues(prime, values.map(|low| high << 32 | i64::from(low)));
             }
         });
     }

@@ -254,10 +254,12 @@ impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
                 simd.subtract(simd.add(x, modulus.twice_q), y),
             ]
         } else {
-            let difference = simd.subtract(simd.add(x, modulus.twice_q), y);
+            // Not `x + y`, which the compiler fuses with `deinterleave` into a slow horizontal sum.
+            let negated_y = simd.subtract(modulus.twice_q, y);
+            let sum = simd.add(simd.subtract(x, negated_y), modulus.twice_q);
             [
-                modulus.reduce_partially(simd.add(x, y)),
-                modulus.multiply_by_factor(difference, factor),
+                modulus.reduce_partially(sum),
+                modulus.multiply_by_factor(simd.add(x, negated_y), factor),
             ]
         }
     }

@@ -32,15 +32,10 @@ impl Packing {
         let mut tile = Tile::ZERO;
         for slot_index in 0..self.slot_count.min(values.len()) {
             let mut slots = Row::ZERO;
-            for (slot, values) in slots
-                .0
-                .iter_mut()
-                .zip(values[slot_index..].chunks(self.slot_count))
-            {
-                *slot = values[0]
-                    .wrapping_sub(self.min_value)
-                    .cast_unsigned()
-                    .into();
+            let value_count = (values.len() - slot_index).div_ceil(self.slot_count);
+            for (index, slot) in slots.0[..value_count].iter_mut().enumerate() {
+                let value = values[index * self.slot_count + slot_index];
+                *slot = value.wrapping_sub(self.min_value).cast_unsigned().into();
             }
             tile.insert_field(self.get_slot(slot_index), &slots);
         }

@@ -9,7 +9,7 @@ use bytemuck::{Pod, Zeroable};
 use crate::buffer::Buffer;
 use crate::key::{KEY_DEGREE, KeySum};
 use crate::keystream::Keystream;
-use crate::modular::{Coefficient, add_products, scale_residues};
+use crate::modular::{Coefficient, multiply_residues, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::prime::{PRIME_COUNT, PRIMES, Prime};
 use crate::simd::dispatch;
@@ -28,7 +28,6 @@ pub(crate) struct Prf<'a> {
 #[repr(C)]
 struct State {
     transformed_key: [[u32; KEY_DEGREE]; PRIME_COUNT],
-    public_polynomial: [u32; KEY_DEGREE],
     /// The CRT terms of the current block's coefficients.
     terms: [[u32; KEY_DEGREE]; PRIME_COUNT],
     tile: Tile,
@@ -64,19 +63,12 @@ impl<'a> Prf<'a> {
     fn compute_block(&mut self, block_index: usize) {
         let State {
             transformed_key,
-            public_polynomial,
             terms,
             ..
         } = &mut self.state[0];
         for (prime, terms) in PRIMES.into_iter().zip(terms) {
-            sample_public_polynomial(self.context, block_index, prime, public_polynomial);
-            terms.fill(0);
-            add_products(
-                prime,
-                terms,
-                public_polynomial,
-                &transformed_key[prime.index],
-            );
+            sample_public_polynomial(self.context, block_index, prime, terms);
+            multiply_residues(prime, terms, &transformed_key[prime.index]);
             transform_inverse(prime, terms);
         }
     }
@@ -117,7 +109,7 @@ fn transform_key(prime: Prime, key: &KeySum, residues: &mut [u32]) {
     scale_residues(
         prime,
         residues,
-        prime.compute_crt_factor(&PRIMES, KEY_DEGREE),
+        prime.compute_crt_factor(&PRIMES, KEY_DEGREE, i64::RADIX_POWER),
     );
 }
 

@@ -68,15 +68,16 @@ impl Prime {
 
     /// Returns the factor that turns an inverse transform of Montgomery products into CRT terms.
     ///
-    /// With Q the product of `basis`, it is `2^32 / (degree * Q / self)`. The terms `t` of a value
-    /// `c` then satisfy `sum(t / prime) = c / Q` modulo 1.
-    pub fn compute_crt_factor(self, basis: &[Prime], degree: usize) -> u32 {
+    /// With Q the product of `basis`, it is `2^(32 * (radix_power + 1)) / (degree * Q / self)`, for
+    /// operands that were divided by `2^(32 * radix_power)` in all. The terms `t` of a value `c`
+    /// then satisfy `sum(t / prime) = c / Q` modulo 1.
+    pub fn compute_crt_factor(self, basis: &[Prime], degree: usize, radix_power: u32) -> u32 {
         let others = basis.iter().filter(|other| other.index != self.index);
         let divisor = others.fold(degree as u32, |product, other| {
             self.multiply(product, other.value)
         });
         self.multiply(
-            self.reduce(1 << 32),
+            self.raise_to_power(self.reduce(1 << 32), radix_power + 1),
             self.raise_to_power(divisor, self.value - 2),
         )
     }
