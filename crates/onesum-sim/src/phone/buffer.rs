@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use memmap2::{Advice, MmapMut};
+use onesum_storage::BlobBuffer;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,13 +14,13 @@ const PAGE_BYTES: usize = 4096;
 /// Buffers of one size, created on demand up to a budget.
 pub(crate) struct BufferPool {
     buffer_bytes: usize,
-    idle_buffers: Mutex<Vec<MmapMut>>,
+    idle_buffers: Mutex<Vec<BlobBuffer>>,
     permits: Arc<Semaphore>,
 }
 
 /// A buffer with arbitrary contents, which returns to its pool on drop.
 pub(crate) struct Buffer {
-    memory: Option<MmapMut>,
+    memory: Option<BlobBuffer>,
     pool: Arc<BufferPool>,
     _permit: OwnedSemaphorePermit,
 }
@@ -41,7 +41,7 @@ impl BufferPool {
         (0..buffer_count.min(self.permits.available_permits()))
             .into_par_iter()
             .try_for_each(|_| {
-                let mut memory = self.map_memory()?;
+                let mut memory = BlobBuffer::new(self.buffer_bytes)?;
                 memory
                     .iter_mut()
                     .step_by(PAGE_BYTES)
@@ -60,19 +60,12 @@ impl BufferPool {
             .await
             .expect("the semaphore is never closed");
         let idle_buffer = self.idle_buffers.lock().pop();
-        let memory = idle_buffer.map_or_else(|| self.map_memory(), Ok)?;
+        let memory = idle_buffer.map_or_else(|| BlobBuffer::new(self.buffer_bytes), Ok)?;
         Ok(Buffer {
             memory: Some(memory),
             pool: self.clone(),
             _permit: permit,
         })
-    }
-
-    fn map_memory(&self) -> io::Result<MmapMut> {
-        let memory = MmapMut::map_anon(self.buffer_bytes)?;
-        // Huge pages only save time, and a kernel without them refuses the advice.
-        let _ = memory.advise(Advice::HugePage);
-        Ok(memory)
     }
 }
 
