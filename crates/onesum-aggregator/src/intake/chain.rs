@@ -20,6 +20,10 @@ use crate::staging::CHUNK_SIZE;
 /// Retired sums kept for reuse, since fresh memory costs a page fault per 4 KiB.
 const SPARE_SUM_COUNT: usize = 2;
 
+/// The fewest chunks that one thread reads in an addition, about 2 ms of work. Waking a thread for
+/// less costs more CPU time than it saves in latency.
+const MIN_TASK_CHUNK_COUNT: usize = 256;
+
 /// A running sum that is durable in the blob stores.
 pub(super) struct StoredSum {
     pub checkpoint: Checkpoint,
@@ -69,6 +73,7 @@ impl Chain {
         let addition = tokio::task::spawn_blocking(move || {
             // Each chunk of the sum stays in cache while every body is added to it.
             sum.par_chunks_mut(CHUNK_SIZE)
+                .with_min_len(MIN_TASK_CHUNK_COUNT / (uploads.len() + 1))
                 .enumerate()
                 .try_for_each_init(Vec::new, |scratch, (chunk_index, chunk)| {
                     match &base {
