@@ -6,7 +6,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,47 +16,62 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::io::poll_read_buf;
 
-/// The size of one read, and what the kernel collects before it wakes a bulk receiver.
-pub(crate) const BURST_BYTES: usize = 128 << 10;
+/// The size of one read, which stays in cache until it has been decrypted.
+const READ_BYTES: usize = 128 << 10;
+
+/// The most that the kernel collects before it wakes the reader.
+const BURST_BYTES: usize = 512 << 10;
 
 /// The longest that bytes wait in the kernel for the rest of their burst.
 const BURST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Set while the peer has promised several more bursts, so that waiting for a whole one delays nothing.
-#[derive(Clone, Default)]
-pub(crate) struct BulkHint(Arc<AtomicBool>);
+/// The most plaintext that TLS withholds from the reader until its record is complete.
+const MAX_RECORD_BYTES: u64 = 16 << 10;
 
-impl BulkHint {
-    pub(crate) fn set(&self, is_bulk: bool) {
-        self.0.store(is_bulk, Ordering::Relaxed);
+/// How many more bytes the reader of a [`BurstSocket`] needs before it can reply.
+#[derive(Clone, Default)]
+pub struct ExpectedBytes(Arc<AtomicU64>);
+
+impl ExpectedBytes {
+    /// Sets the count. One that is too high delays the last bytes by up to a second.
+    pub fn set(&self, byte_count: u64) {
+        self.0.store(byte_count, Ordering::Relaxed);
+    }
+
+    /// Returns a number of bytes that the socket is sure to receive, at most one burst.
+    pub(crate) fn compute_burst_size(&self) -> usize {
+        let byte_count = self.0.load(Ordering::Relaxed);
+        (byte_count.saturating_sub(MAX_RECORD_BYTES)).clamp(1, BURST_BYTES as u64) as usize
     }
 }
 
-pub(crate) struct BurstSocket {
+/// A TCP socket that wakes its reader only when a burst of the [`ExpectedBytes`] has arrived.
+pub struct BurstSocket {
     socket: TcpStream,
     /// Has no allocation while the socket waits, so that connections take turns with memory that
     /// is already in cache.
     buffer: BytesMut,
-    hint: BulkHint,
-    is_low_water_mark_raised: bool,
+    expected_bytes: ExpectedBytes,
+    low_water_mark: usize,
     burst_timer: Pin<Box<Sleep>>,
 }
 
 impl BurstSocket {
-    pub(crate) fn new(socket: TcpStream, hint: BulkHint) -> Self {
+    /// Wraps `socket`. The reader keeps `expected_bytes` current.
+    pub fn new(socket: TcpStream, expected_bytes: ExpectedBytes) -> Self {
         let burst_timer = Box::pin(sleep(BURST_TIMEOUT));
         Self {
             socket,
             buffer: BytesMut::new(),
-            hint,
-            is_low_water_mark_raised: false,
+            expected_bytes,
+            low_water_mark: 1,
             burst_timer,
         }
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.socket.poll_read_ready(context)?.is_ready() {
-            self.buffer.reserve(BURST_BYTES);
+            self.buffer.reserve(READ_BYTES);
             if poll_read_buf(Pin::new(&mut self.socket), context, &mut self.buffer)?.is_ready() {
                 self.burst_timer
                     .as_mut()
@@ -65,11 +80,13 @@ impl BurstSocket {
             }
         }
         self.buffer = BytesMut::new();
-        let should_raise = self.hint.0.load(Ordering::Relaxed)
-            && self.burst_timer.as_mut().poll(context).is_pending();
-        if should_raise != self.is_low_water_mark_raised {
-            set_low_water_mark(&self.socket, if should_raise { BURST_BYTES } else { 1 })?;
-            self.is_low_water_mark_raised = should_raise;
+        let low_water_mark = match self.expected_bytes.compute_burst_size() {
+            size if size > 1 && self.burst_timer.as_mut().poll(context).is_pending() => size,
+            _ => 1,
+        };
+        if low_water_mark != self.low_water_mark {
+            set_low_water_mark(&self.socket, low_water_mark)?;
+            self.low_water_mark = low_water_mark;
         }
         Poll::Pending
     }
@@ -168,9 +185,9 @@ mod tests {
         let mut peer = TcpStream::connect(listener.local_addr().unwrap())
             .await
             .unwrap();
-        let hint = BulkHint::default();
-        hint.set(true);
-        let mut socket = BurstSocket::new(listener.accept().await.unwrap().0, hint);
+        let expected_bytes = ExpectedBytes::default();
+        expected_bytes.set(u64::MAX);
+        let mut socket = BurstSocket::new(listener.accept().await.unwrap().0, expected_bytes);
 
         // The reader waits first, and so has raised the mark when the byte arrives.
         let (received, sent) = tokio::join!(biased; socket.read_u8(), peer.write_u8(7));

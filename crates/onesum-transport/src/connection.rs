@@ -19,9 +19,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::burst_socket::BulkHint;
-use crate::eviction::Evictor;
-use crate::guarded_io::{Activity, GuardedStream, IDLE_GRACE_PERIOD, RequestBody, ResponseBody};
+use crate::activity::{Activity, IDLE_GRACE_PERIOD};
+use crate::burst_socket::ExpectedBytes;
+use crate::eviction::{EvictionReason, Evictor};
+use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
 use crate::self_wake::absorb_self_wakes;
 
 /// Bounds the wait for a request's headers, including the idle time since the last response.
@@ -29,13 +30,13 @@ pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Bounds the read buffer: 10,000 connections that all upload at full speed hold 640 MiB.
-pub(crate) const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Long enough to receive a 12.8 MB body at 1 Mbit/s.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(120);
 const LINGER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const LINGER_TIMEOUT_ON_SHUTDOWN: Duration = Duration::from_secs(1);
 const MAX_LINGER_BYTES: u64 = 256 << 20;
-const LINGER_BUFFER_BYTES: usize = 32 << 10;
+const LINGER_BUFFER_BYTES: usize = 4 << 10;
 
 /// What the connections of one server share.
 pub(crate) struct ConnectionHandler {
@@ -50,16 +51,17 @@ impl ConnectionHandler {
         &self,
         mut socket: impl Socket,
         evictor: Evictor,
-        hint: BulkHint,
+        expected_bytes: ExpectedBytes,
     ) {
         let serving = async {
             if let Err(error) = self
-                .serve_requests(&mut socket, Activity::new(evictor.clone(), hint))
+                .serve_requests(&mut socket, Activity::new(evictor.clone(), expected_bytes))
                 .await
             {
                 tracing::debug!(%error, "connection failed");
             }
-            let _eviction = evictor.allow_eviction(IDLE_GRACE_PERIOD);
+            let _eviction =
+                evictor.allow_eviction(EvictionReason::WaitingForPeer, IDLE_GRACE_PERIOD);
             self.close_with_linger(&mut socket).await;
         };
         tokio::select! {
@@ -165,14 +167,20 @@ fn handle_request(
 mod tests {
     use axum::routing::{get, put};
     use bytes::Bytes;
-    use tokio::io::duplex;
+    use tokio::io::{DuplexStream, duplex};
+    use tokio::task::JoinHandle;
     use tokio::time::Instant;
 
     use super::*;
+    use crate::activity::DOWNLOAD_GRACE_PERIOD;
+    use crate::eviction::EvictionQueue;
     use crate::guarded_io::STALL_TIMEOUT;
 
-    /// Sends `input`, then neither sends nor reads. Returns how long the server kept the connection.
-    async fn measure_connection_lifetime(input: &[u8]) -> Duration {
+    /// Serves one connection, and returns the client's end of it.
+    fn connect(
+        queue: &Arc<EvictionQueue>,
+        expected_bytes: ExpectedBytes,
+    ) -> (DuplexStream, JoinHandle<()>) {
         let handler = ConnectionHandler {
             router: Router::new()
                 .route("/upload", put(async |_body: Bytes| ()))
@@ -180,13 +188,64 @@ mod tests {
             acceptor: None,
             shutdown: CancellationToken::new(),
         };
-        let (mut client, server) = duplex(4096);
+        let ((client, server), evictor) = (duplex(1 << 18), Evictor::new(Arc::clone(queue)));
+        let serving = async move { handler.serve_socket(server, evictor, expected_bytes).await };
+        (client, tokio::spawn(serving))
+    }
+
+    /// Sends `input`, then neither sends nor reads. Returns how long the server kept the connection.
+    async fn measure_connection_lifetime(input: &[u8]) -> Duration {
+        let (mut client, serving) = connect(&Arc::default(), ExpectedBytes::default());
         client.write_all(input).await.unwrap();
         let start = Instant::now();
-        handler
-            .serve_socket(server, Evictor::new(Arc::default()), BulkHint::default())
-            .await;
+        serving.await.unwrap();
         start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_never_waits_for_more_than_the_rest_of_the_body() {
+        let expected_bytes = ExpectedBytes::default();
+        let (mut client, _serving) = connect(&Arc::default(), expected_bytes.clone());
+        let body = vec![0; 1_500_000];
+        let head = format!(
+            "PUT /upload HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        client.write_all(head.as_bytes()).await.unwrap();
+        let (mut unsent_bytes, mut burst_sizes) = (body.len(), Vec::new());
+        for piece in body.chunks(99_000) {
+            client.write_all(piece).await.unwrap();
+            unsent_bytes -= piece.len();
+            sleep(Duration::from_millis(1)).await;
+            burst_sizes.push(expected_bytes.compute_burst_size());
+            assert!(expected_bytes.compute_burst_size() <= unsent_bytes.max(1));
+        }
+        assert_eq!(burst_sizes[0], 512 << 10);
+        assert_eq!(burst_sizes[13..], [114_000 - (16 << 10), 1, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_are_evicted_first_then_downloads_and_polls_but_no_upload() {
+        let queue = Arc::default();
+        let [mut upload, mut download, mut poll, idle] =
+            [(); 4].map(|()| connect(&queue, ExpectedBytes::default()));
+        let upload_head = b"PUT /upload HTTP/1.1\r\ncontent-length: 100\r\n\r\n";
+        upload.0.write_all(upload_head).await.unwrap();
+        let download_head = b"GET /download HTTP/1.1\r\n\r\n";
+        download.0.write_all(download_head).await.unwrap();
+        for _ in 0..=DOWNLOAD_GRACE_PERIOD.as_secs() {
+            sleep(Duration::from_secs(1)).await;
+            upload.0.write_u8(0).await.unwrap();
+            download.0.read_exact(&mut [0; 1024]).await.unwrap();
+            poll.0.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        }
+        sleep(Duration::from_secs(1)).await;
+        for expected_count in [1, 2, 3, 3] {
+            queue.evict_oldest();
+            sleep(Duration::from_millis(1)).await;
+            let is_closed = [&idle, &download, &poll, &upload].map(|(_, task)| task.is_finished());
+            assert_eq!(is_closed, [0, 1, 2, 3].map(|index| index < expected_count));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,33 +1,50 @@
 //! Chooses the connection to close when the server is at `max_connections`.
 //!
-//! A connection is a candidate only while it waits for its peer, so silent peers lose their slots
-//! to new ones and a request that makes progress is never interrupted.
+//! Only a request whose handler reads its body, which takes a credential, is safe from eviction, and
+//! only while it makes progress. Connections that wait for their peer are closed before all others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// The candidates of one server, ordered by the time from which each may be evicted.
+/// Why a connection may be evicted, in order of preference.
+#[derive(Clone, Copy)]
+pub(crate) enum EvictionReason {
+    /// It is idle, or its transfer has stalled.
+    WaitingForPeer,
+    /// It only downloads or polls, which anyone can do for as long as they like.
+    NotUploading,
+}
+
+/// Connections, ordered by the time from which each may be evicted.
+type Candidates = BTreeMap<(Instant, u64), CancellationToken>;
+
+/// The candidates of one server, for each [`EvictionReason`].
 #[derive(Default)]
 pub(crate) struct EvictionQueue {
-    candidates: Mutex<BTreeMap<(Instant, u64), CancellationToken>>,
+    candidates: [Mutex<Candidates>; 2],
     next_sequence_number: AtomicU64,
 }
 
 impl EvictionQueue {
-    /// Evicts the first candidate, if its grace period has ended.
+    /// Evicts the first candidate whose grace period has ended, if there is one.
     pub(crate) fn evict_oldest(&self) {
-        let mut candidates = self.candidates.lock();
-        if let Some(oldest) = candidates.first_entry()
-            && oldest.key().0 <= Instant::now()
-        {
-            oldest.remove().cancel();
+        for candidates in &self.candidates {
+            if let Some(oldest) = candidates.lock().first_entry()
+                && oldest.key().0 <= Instant::now()
+            {
+                return oldest.remove().cancel();
+            }
         }
+    }
+
+    fn lock_candidates(&self, reason: EvictionReason) -> MutexGuard<'_, Candidates> {
+        self.candidates[reason as usize].lock()
     }
 }
 
@@ -47,18 +64,22 @@ impl Evictor {
     }
 
     /// Makes the connection a candidate from the end of `grace_period` until the guard is dropped.
-    pub(crate) fn allow_eviction(&self, grace_period: Duration) -> EvictionGuard {
+    pub(crate) fn allow_eviction(
+        &self,
+        reason: EvictionReason,
+        grace_period: Duration,
+    ) -> EvictionGuard {
         let sequence_number = self
             .queue
             .next_sequence_number
             .fetch_add(1, Ordering::Relaxed);
         let key = (Instant::now() + grace_period, sequence_number);
         self.queue
-            .candidates
-            .lock()
+            .lock_candidates(reason)
             .insert(key, self.evicted.clone());
         EvictionGuard {
             queue: Arc::clone(&self.queue),
+            reason,
             key,
         }
     }
@@ -71,11 +92,12 @@ impl Evictor {
 /// Keeps a connection in the queue.
 pub(crate) struct EvictionGuard {
     queue: Arc<EvictionQueue>,
+    reason: EvictionReason,
     key: (Instant, u64),
 }
 
 impl Drop for EvictionGuard {
     fn drop(&mut self) {
-        self.queue.candidates.lock().remove(&self.key);
+        self.queue.lock_candidates(self.reason).remove(&self.key);
     }
 }

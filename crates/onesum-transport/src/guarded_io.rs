@@ -1,5 +1,5 @@
-//! Wrappers that observe a connection's progress: whether it is idle, and whether its peer has
-//! stopped sending a request body or reading a response.
+//! Wrappers that observe a connection's progress: whether its peer has stopped sending a request
+//! body or reading a response.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,78 +11,16 @@ use std::time::Duration;
 use axum::BoxError;
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::burst_socket::{BURST_BYTES, BulkHint};
-use crate::connection::MAX_BUFFER_BYTES;
-use crate::eviction::{EvictionGuard, Evictor};
+use crate::activity::{Activity, RequestGuard};
+use crate::eviction::{EvictionGuard, EvictionReason, Evictor};
 
-/// How long an idle connection is safe from eviction: enough for a new one to send its request.
-pub(crate) const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a stalled transfer is safe from eviction.
 const STALL_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// How long a transfer may stall before it fails, however many slots are free.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// With this much of a body unread, a whole burst is still to arrive beyond what is buffered.
-const BULK_BODY_BYTES: u64 = (BURST_BYTES + 4 * MAX_BUFFER_BYTES) as u64;
-
-/// The request state of one connection.
-pub(crate) struct Activity {
-    phase: Mutex<Phase>,
-    evictor: Evictor,
-    bulk_hint: BulkHint,
-}
-
-enum Phase {
-    Idle {
-        _eviction: EvictionGuard,
-    },
-    Handling,
-    /// hyper has the whole response, but has not yet written all of it to the socket.
-    Flushing,
-}
-
-impl Activity {
-    pub(crate) fn new(evictor: Evictor, bulk_hint: BulkHint) -> Arc<Self> {
-        let _eviction = evictor.allow_eviction(IDLE_GRACE_PERIOD);
-        Arc::new(Self {
-            phase: Mutex::new(Phase::Idle { _eviction }),
-            evictor,
-            bulk_hint,
-        })
-    }
-
-    pub(crate) fn is_idle(&self) -> bool {
-        matches!(*self.phase.lock(), Phase::Idle { .. })
-    }
-
-    /// Marks the connection as handling a request until the guard is dropped.
-    pub(crate) fn start_request(self: &Arc<Self>) -> RequestGuard {
-        *self.phase.lock() = Phase::Handling;
-        RequestGuard(Arc::clone(self))
-    }
-
-    fn record_flush(&self) {
-        let mut phase = self.phase.lock();
-        if matches!(*phase, Phase::Flushing) {
-            *phase = Phase::Idle {
-                _eviction: self.evictor.allow_eviction(IDLE_GRACE_PERIOD),
-            };
-        }
-    }
-}
-
-/// Lives from a request's headers until hyper has taken the last byte of its response.
-pub(crate) struct RequestGuard(Arc<Activity>);
-
-impl Drop for RequestGuard {
-    fn drop(&mut self) {
-        *self.0.phase.lock() = Phase::Flushing;
-    }
-}
 
 /// A stream whose writes fail once the peer has stopped reading.
 pub(crate) struct GuardedStream<S> {
@@ -162,15 +100,17 @@ pub(crate) struct RequestBody {
     body: Incoming,
     stall_timer: StallTimer,
     is_consumed: Arc<AtomicBool>,
-    bulk_hint: BulkHint,
+    activity: Arc<Activity>,
+    has_started: bool,
 }
 
 impl RequestBody {
-    pub(crate) fn new(body: Incoming, activity: &Activity) -> Self {
+    pub(crate) fn new(body: Incoming, activity: &Arc<Activity>) -> Self {
         Self {
             is_consumed: Arc::new(AtomicBool::new(body.is_end_stream())),
             stall_timer: StallTimer::new(activity.evictor.clone()),
-            bulk_hint: activity.bulk_hint.clone(),
+            activity: Arc::clone(activity),
+            has_started: false,
             body,
         }
     }
@@ -189,9 +129,13 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        if !std::mem::replace(&mut self.has_started, true) {
+            self.activity.record_upload();
+        }
         let progress = Pin::new(&mut self.body).poll_frame(context);
-        self.bulk_hint
-            .set(self.body.size_hint().lower() >= BULK_BODY_BYTES);
+        // hyper reads from the socket only when it holds no frame, so the count is exact by then.
+        let remaining_bytes = self.body.size_hint().lower();
+        self.activity.expected_bytes.set(remaining_bytes);
         let frame = ready!(self.stall_timer.observe(progress, context))?;
         if frame.is_none() || self.body.is_end_stream() {
             self.is_consumed.store(true, Ordering::Relaxed);
@@ -269,7 +213,10 @@ impl StallTimer {
         }
         if self.eviction.is_none() {
             ready!(self.timer.as_mut().poll(context));
-            self.eviction = Some(self.evictor.allow_eviction(Duration::ZERO));
+            self.eviction = Some(
+                self.evictor
+                    .allow_eviction(EvictionReason::WaitingForPeer, Duration::ZERO),
+            );
             self.timer
                 .as_mut()
                 .reset(Instant::now() + (STALL_TIMEOUT - STALL_GRACE_PERIOD));

@@ -3,6 +3,7 @@
 //! [`Server`] bounds what a peer can hold: connections, header bytes, buffers and waiting time.
 //! Handlers bound what only they understand, such as the size of a request body.
 
+mod activity;
 mod burst_socket;
 mod client;
 mod connection;
@@ -16,6 +17,7 @@ mod self_wake;
 mod server;
 mod tls;
 
+pub use burst_socket::{BurstSocket, ExpectedBytes};
 pub use client::build_client;
 pub use error::TransportError;
 pub use error_chain::format_error_chain;

@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::burst_socket::{BulkHint, BurstSocket};
+use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::connection::ConnectionHandler;
 use crate::eviction::{EvictionQueue, Evictor};
 use crate::{ServerTls, TransportError};
@@ -36,7 +36,7 @@ pub struct ServerConfig {
     pub listen: SocketAddr,
     /// The server's TLS identity; `None` serves plain HTTP.
     pub tls: Option<ServerTls>,
-    /// At this many connections, a new one replaces an idle or stalled one, or else waits.
+    /// At this many connections, a new one replaces one that is not uploading, or else waits.
     #[serde(default = "get_default_max_connections")]
     pub max_connections: usize,
 }
@@ -109,9 +109,9 @@ impl Server {
             let evictor = Evictor::new(Arc::clone(&self.eviction_queue));
             // A child token has its own lock, so connections do not contend when they poll it.
             connections.spawn(aborted.child_token().run_until_cancelled_owned(async move {
-                let hint = BulkHint::default();
-                let socket = BurstSocket::new(socket, hint.clone());
-                handler.serve_socket(socket, evictor, hint).await;
+                let expected_bytes = ExpectedBytes::default();
+                let socket = BurstSocket::new(socket, expected_bytes.clone());
+                handler.serve_socket(socket, evictor, expected_bytes).await;
                 drop(slot);
             }));
         }

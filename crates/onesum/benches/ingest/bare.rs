@@ -1,5 +1,5 @@
 //! The floor: one thread that decrypts, hashes and adds each upload as it arrives, with the
-//! aggregator's TLS settings. It has no HTTP, signatures, staging, durability or enclave.
+//! aggregator's socket and TLS settings. It has no HTTP, signatures, staging, durability or enclave.
 
 use std::cell::RefCell;
 use std::io::{BufRead, BufReader};
@@ -9,8 +9,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Context;
-use onesum_transport::ServerTls;
 use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::{BurstSocket, ExpectedBytes, ServerTls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -93,10 +93,9 @@ async fn serve_connection(
     sum: Rc<RefCell<Vec<u8>>>,
     file: Rc<[u8]>,
 ) -> std::io::Result<()> {
-    // rustls alone would read 4 KiB per system call.
-    let mut stream = acceptor
-        .accept(tokio::io::BufReader::with_capacity(PIECE_SIZE, socket))
-        .await?;
+    let expected_bytes = ExpectedBytes::default();
+    let socket = BurstSocket::new(socket, expected_bytes.clone());
+    let mut stream = acceptor.accept(socket).await?;
     if [stream.read_u8().await?] == DOWNLOAD_COMMAND.as_bytes() {
         stream.write_all(&file).await?;
         return stream.shutdown().await;
@@ -104,6 +103,7 @@ async fn serve_connection(
     let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; PIECE_SIZE]);
     for offset in (0..file.len()).step_by(PIECE_SIZE) {
         let piece = &mut buffer[..PIECE_SIZE.min(file.len() - offset)];
+        expected_bytes.set((file.len() - offset - piece.len()) as u64);
         stream.read_exact(piece).await?;
         hasher.update(piece);
         onesum_crypto::add_masked(&mut sum.borrow_mut()[offset..][..piece.len()], piece);
