@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::Aggregators;
@@ -14,6 +15,12 @@ use crate::{ClientError, Progress, RequestError, UrlFailure};
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+
+/// After this many `overloaded` replies the whole service is taken to be busy, and each further one
+/// lengthens a pause before the next URL. A long list of URLs then does not multiply the requests.
+const FREE_OVERLOAD_COUNT: u32 = 2;
+const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
 /// What a paused aggregator costs. It doubles with each timeout, so a slow link gets through.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,6 +34,10 @@ pub(super) struct Failover<'a> {
     /// Whether the next attempt must use `url_index`.
     is_pinned: bool,
     failing_since: Option<Instant>,
+    /// The `overloaded` replies, from any URL, since the last progress.
+    overload_count: u32,
+    /// No URL is tried before this time.
+    paused_until: Instant,
 }
 
 #[derive(Clone)]
@@ -54,6 +65,8 @@ impl<'a> Failover<'a> {
             url_index: aggregators.get_preferred_index(),
             is_pinned: false,
             failing_since: None,
+            overload_count: 0,
+            paused_until: Instant::now(),
         }
     }
 
@@ -67,7 +80,7 @@ impl<'a> Failover<'a> {
                 .min_by_key(|&index| self.urls[index].ready_at);
             self.url_index = earliest.ok_or_else(|| self.summarize_failures())?;
         }
-        let ready_at = self.urls[self.url_index].ready_at;
+        let ready_at = self.urls[self.url_index].ready_at.max(self.paused_until);
         let now = Instant::now();
         let is_overdue = self
             .failing_since
@@ -104,6 +117,7 @@ impl<'a> Failover<'a> {
     /// Restarts the retry timeout and the current URL's backoff.
     pub(super) fn record_progress(&mut self) {
         self.failing_since = None;
+        self.overload_count = 0;
         self.urls[self.url_index].failure_count = 0;
     }
 
@@ -128,6 +142,12 @@ impl<'a> Failover<'a> {
             .report_progress(Progress::RequestFailed { url, error: &error });
         let now = Instant::now();
         self.failing_since.get_or_insert(now);
+        if error.code() == Some(ErrorCode::Overloaded) {
+            self.overload_count += 1;
+            let step_count = self.overload_count.saturating_sub(FREE_OVERLOAD_COUNT);
+            let pause = (OVERLOAD_PAUSE_STEP * step_count).min(MAX_OVERLOAD_PAUSE);
+            self.paused_until = now + pause.mul_f64(1.0 + rand::random::<f64>());
+        }
         let state = &mut self.urls[self.url_index];
         let backoff = FIRST_BACKOFF
             .saturating_mul(2_u32.saturating_pow(state.failure_count))

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use http::header::CONTENT_LENGTH;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Receipt, Trust};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::aggregators::{Reply, read_reply};
@@ -183,7 +183,10 @@ impl Uploader<'_> {
         let mut headers = ticket.build_headers(offset);
         headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
         let progress = Arc::new(SendProgress::default());
+        // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.
+        let (_while_sending, finished) = oneshot::channel::<()>();
         let stream = self.stream_body(offset, Arc::clone(&progress));
+        let stream = stream.take_until(finished).boxed();
         let exchange = async {
             let path = ticket.build_path();
             read_reply(

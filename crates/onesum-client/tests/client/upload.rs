@@ -3,9 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{Client, ClientError, ClientOptions, PreparedUpload};
-use onesum_protocol::api::ErrorCode;
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use http::{Request, Response};
+use onesum_client::{
+    BodyStream, Client, ClientError, ClientOptions, PreparedUpload, RequestError, Transport,
+};
+use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{Document, Receipt, RoundNumber, Signed};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::mock::{Fault, Mock, NODE_COUNT};
@@ -212,6 +218,60 @@ async fn retry_after_is_honoured() {
         for pair in requests.windows(2) {
             assert!(pair[1].sent_at - pair[0].sent_at >= Duration::from_secs(5));
         }
+    }
+}
+
+/// Refuses every upload, and keeps its body as an HTTP stack does that is still sending.
+#[derive(Default)]
+struct EarlyReplyTransport(Mutex<Option<BodyStream>>);
+
+#[async_trait]
+impl Transport for EarlyReplyTransport {
+    async fn send(
+        &self,
+        request: Request<Option<BodyStream>>,
+    ) -> Result<Response<BodyStream>, RequestError> {
+        *self.0.lock() = request.into_body();
+        let problem = Problem::new(ErrorCode::RoundClosed, "");
+        let body = stream::iter([Ok(serde_json::to_vec(&problem).unwrap().into())]);
+        let response = Response::builder().status(problem.status);
+        Ok(response.body(body.boxed()).unwrap())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_reply_ends_the_body() {
+    let scenario = Scenario::new();
+    let transport = Arc::<EarlyReplyTransport>::default();
+    let client = Client::with_transport(
+        scenario.mock.fixture.trust.clone(),
+        vec!["http://node0".parse().unwrap()],
+        transport.clone(),
+        ClientOptions::default(),
+    );
+    let error = client.unwrap().upload(&scenario.upload).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::RoundClosed));
+    let body = transport.0.lock().take().unwrap();
+    assert_eq!(body.count().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_overloaded_aggregator_costs_no_time() {
+    let scenario = Scenario::new();
+    let refusal = Fault::Reject(ErrorCode::Overloaded, Some(5));
+    scenario.mock.inject_once("PUT", refusal);
+    assert_eq!(scenario.time_upload(NODE_COUNT).await, 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_service_gets_one_upload_per_pause_whatever_its_url_count() {
+    let scenario = Scenario::new();
+    let refusal = Fault::Reject(ErrorCode::Overloaded, Some(1));
+    scenario.mock.inject_times("PUT", 20, refusal);
+    scenario.time_upload(NODE_COUNT).await;
+    for pair in scenario.mock.list_requests("PUT")[11..].windows(2) {
+        let pause = pair[1].sent_at - pair[0].sent_at;
+        assert!(pause >= Duration::from_secs(2), "{pause:?}");
     }
 }
 
