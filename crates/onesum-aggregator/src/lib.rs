@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `http` | The public API. |
+//! | `admission` | Refuses new uploads while the link is saturated. |
 //! | `staging` | Holds bodies until they are complete, within a fixed budget. |
 //! | `intake` | The round clock, group commit and receipts. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
@@ -15,6 +16,7 @@
 //! `docs/architecture.md` gives the argument for each promise.
 
 mod admin;
+mod admission;
 mod blobs;
 mod config;
 mod error;

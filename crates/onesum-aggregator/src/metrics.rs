@@ -137,6 +137,11 @@ impl Node {
             self.is_leader().into(),
         );
         add(
+            "onesum_ingress_limit_bytes_per_second",
+            "The upload rate above which this node refuses new uploads, or 0 if it has no limit.",
+            self.admission.get_limit().unwrap_or_default(),
+        );
+        add(
             "onesum_staging_slots",
             "The most uploads that this node can hold.",
             self.staging.slot_count() as f64,

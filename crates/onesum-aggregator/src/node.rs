@@ -8,6 +8,7 @@ use onesum_quorum::Quorum;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::admission::Admission;
 use crate::error::Result;
 use crate::finalization::Archive;
 use crate::health::Health;
@@ -57,6 +58,7 @@ pub(crate) struct Node {
     pub view: LedgerView,
     pub timer: parking_lot::Mutex<IntakeTimer>,
     pub announcements: Announcements,
+    pub admission: Admission,
     pub staging: Staging,
     pub commit_queue: CommitQueue,
     pub watermarks: Watermarks,
@@ -78,6 +80,7 @@ impl Node {
             view: LedgerView::new(Arc::clone(&ledger), task, settings.round_duration),
             timer: IntakeTimer::new(Instant::now()).into(),
             announcements: Announcements::default(),
+            admission: Admission::new(task.layout().upload_size()),
             staging: Staging::new(&settings.staging, task.layout().upload_size())?,
             commit_queue: CommitQueue::default(),
             watermarks: Watermarks::new(blobs.clone()),

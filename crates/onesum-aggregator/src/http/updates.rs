@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
+use futures::TryStreamExt;
 use onesum_protocol::api::{
     CurrentRound, ENTRY_HEADER, ErrorCode, OFFSET_HEADER, Problem, decode_base64,
 };
@@ -97,9 +98,19 @@ pub(super) async fn put_update(
         ));
     }
     node.check_readiness()?;
+    // An upload that resumes was admitted before.
+    if offset == 0 && !node.admission.try_admit() {
+        return Err(ApiError::new(
+            ErrorCode::Overloaded,
+            "the aggregator's network link is saturated",
+        ));
+    }
 
     let writer = node.staging.open_writer(round, &entry, offset).await?;
-    let staged_body = match writer.receive(body.into_data_stream()).await {
+    let frames = body
+        .into_data_stream()
+        .inspect_ok(|frame| node.admission.record_received(frame.len()));
+    let staged_body = match writer.receive(frames).await {
         Ok(staged_body) => staged_body,
         Err(error @ StagingError::Evicted) => {
             return find_receipt(&node, round, &entry)

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{DeviceId, Entry, RoundNumber};
 use onesum_storage::{BlobBuffer, Transaction};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chain::{Chain, StoredSum};
 use super::queue::QueuedUpload;
@@ -33,6 +33,12 @@ const APPEND_BACKOFF_FACTOR: u32 = 4;
 /// Commits that fail for this long make the node unready. It outlasts an etcd election.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The longest that an upload is left to another node that claimed its device, and may have crashed.
+const MAX_DEFERRAL: Duration = Duration::from_secs(1);
+
+/// The pause after a batch of which every upload was left to other nodes.
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// Runs until a fatal error.
 pub(crate) async fn run_committer(node: Arc<Node>) -> Result<()> {
     let sum_size = node.task().layout().upload_size();
@@ -42,6 +48,7 @@ pub(crate) async fn run_committer(node: Arc<Node>) -> Result<()> {
         chain,
         started_at: Instant::now(),
         append_duration: Duration::ZERO,
+        last_batch_ids: Vec::new(),
     };
     let max_interval = node.settings.commit_interval;
     let base_interval = max_interval.mul_f64(sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64);
@@ -72,6 +79,8 @@ struct Committer<'a> {
     chain: Chain,
     started_at: Instant,
     append_duration: Duration,
+    /// The devices of the last accepted batch, which other nodes may not have read yet.
+    last_batch_ids: Vec<DeviceId>,
 }
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
@@ -84,22 +93,34 @@ enum AppendResult {
 }
 
 impl Committer<'_> {
-    /// Returns once each upload is a member or can no longer become one. Storage failures are retried.
+    /// Returns once each upload is a member, can no longer become one, or is back in the queue.
+    /// Storage failures are retried.
     async fn commit(&mut self, mut uploads: Vec<QueuedUpload>) -> Result<()> {
         let Some(round) = uploads.first().map(|upload| upload.round) else {
             return Ok(());
         };
-        while let Some((_, log)) = self.find_open_log(round) {
-            let batch = Arc::new(self.take_admissible(&log, &mut uploads));
+        while let Some((head, log)) = self.find_open_log(round) {
+            let mut batch = self.take_admissible(&log, &mut uploads);
             if batch.is_empty() {
                 break;
             }
+            // A claim costs two round trips, and most rounds have no device that needs one.
+            if log.has_void_batch() {
+                self.defer_claimed_uploads(&head, &mut batch).await;
+                if batch.is_empty() {
+                    sleep(DEFERRAL_POLL_INTERVAL).await;
+                    continue;
+                }
+            }
+            let batch = Arc::new(batch);
             self.chain.enter_round(round);
             match self.chain.add_uploads(&batch).await {
                 Ok(sum) => {
                     *self.node.health.save_started_at.lock() = Some(Instant::now());
+                    self.node.admission.start_commit();
                     self.save_batch(&log, &batch, sum).await?;
                     *self.node.health.save_started_at.lock() = None;
+                    self.node.admission.finish_commit();
                 }
                 // A body is lost with the spill file. The devices upload again.
                 Err(error) => return self.node.back_off("add", error).await,
@@ -107,6 +128,24 @@ impl Committer<'_> {
             uploads.extend(Arc::into_inner(batch).expect("the addition has finished"));
         }
         Ok(())
+    }
+
+    /// Claims the devices of `batch`, and puts back the uploads that another node claimed first.
+    async fn defer_claimed_uploads(&self, head: &Head, batch: &mut Vec<QueuedUpload>) {
+        let device_ids = (batch.iter().map(|upload| upload.entry.device_id()))
+            .chain(self.last_batch_ids.iter().copied());
+        let claimed_ids = self.node.claim_devices(head, device_ids.collect()).await;
+        let should_defer = |upload: &mut QueuedUpload| {
+            claimed_ids.contains(&upload.entry.device_id())
+                && upload
+                    .deferred_at
+                    .get_or_insert_with(Instant::now)
+                    .elapsed()
+                    < MAX_DEFERRAL
+        };
+        for upload in batch.extract_if(.., should_defer) {
+            self.node.commit_queue.put_back(upload);
+        }
     }
 
     /// Stores `sum` and tries to append `uploads`. The log then shows whether they are members.
@@ -129,6 +168,7 @@ impl Committer<'_> {
         match result {
             AppendResult::Accepted => {
                 self.chain.adopt(sum);
+                self.last_batch_ids = batch.entries.iter().map(Entry::device_id).collect();
                 let metrics = &self.node.metrics;
                 metrics.committed_updates.inc_by(uploads.len() as u64);
                 metrics

@@ -2,6 +2,7 @@
 
 mod announcer;
 mod chain;
+mod claims;
 mod committer;
 mod confirmation;
 mod loss;

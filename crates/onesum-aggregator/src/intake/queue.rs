@@ -6,6 +6,7 @@ use std::sync::Arc;
 use onesum_protocol::{Entry, RoundNumber, ValidEntry};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use crate::staging::StagedBody;
 
@@ -14,6 +15,8 @@ pub(super) struct QueuedUpload {
     pub round: RoundNumber,
     pub entry: Entry,
     pub body: StagedBody,
+    /// When the committer first left it to another node that claimed the device.
+    pub deferred_at: Option<Instant>,
     _on_drop: oneshot::Sender<()>,
     _unfinished: Arc<()>,
 }
@@ -40,11 +43,17 @@ impl CommitQueue {
             round,
             entry: *entry.entry(),
             body,
+            deferred_at: None,
             _on_drop: sender,
             _unfinished: Arc::clone(&self.unfinished),
         });
         self.pushed.notify_one();
         async { drop(receiver.await) }
+    }
+
+    /// Returns an upload to the front of the queue.
+    pub(super) fn put_back(&self, upload: QueuedUpload) {
+        self.uploads.lock().push_front(upload);
     }
 
     /// Whether the committer is done with every upload.

@@ -7,7 +7,7 @@ mod view;
 
 pub(crate) use head::Head;
 pub(crate) use records::{
-    Batch, Checkpoint, Clock, DeadlineConfirmation, ProcessId, Proposal, Versioned, keys,
+    Batch, Checkpoint, Claim, Clock, DeadlineConfirmation, ProcessId, Proposal, Versioned, keys,
 };
 pub(crate) use round_log::{BatchStatus, RoundLog};
 pub(crate) use view::{LedgerView, read_revocations};

@@ -10,6 +10,7 @@
 //! | `rounds/N/announcement` | the round's announcement | ahead of the round |
 //! | `rounds/N/log/PROCESS/K` | [`Batch`] | once, by group commit |
 //! | `rounds/N/tips/PROCESS` | [`LogTip`] | with each of that process's batches |
+//! | `rounds/N/claims/PROCESS` | [`Claim`] | before each of its batches, once one of the round's was void |
 //! | `rounds/N/proposal` | [`Proposal`] | once, before any outcome vote |
 //! | `rounds/N/abort` | empty | by the operator |
 //! | `revoked/DEVICE` | empty | by the operator |
@@ -19,7 +20,9 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Certificate, Digest, Document, Entry, Outcome, Release, RoundNumber};
+use onesum_protocol::{
+    Certificate, DeviceId, Digest, Document, Entry, Outcome, Release, RoundNumber,
+};
 use onesum_storage::{BlobName, Record, Version};
 
 use crate::AggregatorError;
@@ -66,6 +69,14 @@ pub(crate) mod keys {
 
     pub fn build_tip_key(round: RoundNumber, process: ProcessId) -> String {
         format!("{}{process}", build_tips_prefix(round))
+    }
+
+    pub fn build_claims_prefix(round: RoundNumber) -> String {
+        build_round_prefix(round) + "claims/"
+    }
+
+    pub fn build_claim_key(round: RoundNumber, process: ProcessId) -> String {
+        format!("{}{process}", build_claims_prefix(round))
     }
 
     pub fn build_proposal_key(round: RoundNumber) -> String {
@@ -213,6 +224,17 @@ pub(crate) struct LogTip {
 impl Document for LogTip {
     const NAME: &'static str = "log tip record";
     const MAGIC: [u8; 4] = *b"1SLT";
+}
+
+/// The devices that one process is committing. It is a hint, and binds nobody.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    pub device_ids: Vec<DeviceId>,
+}
+
+impl Document for Claim {
+    const NAME: &'static str = "claim record";
+    const MAGIC: [u8; 4] = *b"1SLD";
 }
 
 /// The one outcome for which aggregators request votes, so that they never split the replicas.

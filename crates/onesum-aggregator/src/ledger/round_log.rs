@@ -42,6 +42,7 @@ pub(crate) enum BatchStatus {
 struct LogState {
     last_record: Option<(String, Version)>,
     writers: HashMap<ProcessId, WriterState>,
+    has_void_batch: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -82,6 +83,10 @@ impl RoundLog {
 
     pub(super) fn mark_complete(&self) {
         self.is_complete.store(true, Ordering::Release);
+    }
+
+    pub fn has_void_batch(&self) -> bool {
+        self.state.lock().has_void_batch
     }
 
     /// Lists each process's latest accepted checkpoint. Together they hold each member exactly once.
@@ -204,6 +209,7 @@ impl RoundLog {
         }
         writer.last_checkpoint = Some(checkpoint);
         writer.batch_count += 1;
+        state.has_void_batch |= !is_accepted;
         state.last_record = Some((record.key, record.version));
         Ok(())
     }

@@ -41,9 +41,7 @@ async fn the_loser_of_identical_first_batches_leaves_the_winners_checkpoint() {
     let cluster = Cluster::new(3);
     let [winner, loser] = [cluster.start_node().await, cluster.start_node().await];
     let mut phones = cluster.prepare_phones(&cluster.fetch_open_round(&winner).await, 1);
-    let blocked_append = loser.faults.inject_once(Fault::BlockBefore, |call| {
-        call.matches(CallKind::Commit, "/log/")
-    });
+    let blocked_append = loser.faults.inject_once(Fault::BlockBefore, is_append);
     let losing_upload = loser.spawn_upload(&phones[0]);
     blocked_append.wait_until_triggered().await;
     cluster.upload_all(&winner, &phones).await;
@@ -66,7 +64,6 @@ async fn a_slow_append_does_not_lose_to_the_appends_of_other_nodes() {
     let cluster = Cluster::new(3);
     let [fast, slow] = [cluster.start_node().await, cluster.start_node().await];
     let mut phones = cluster.prepare_phones(&cluster.fetch_open_round(&slow).await, 1);
-    let is_append = |call: &Call| call.matches(CallKind::Commit, "/log/");
     let delayed_append = slow.faults.inject_once(Fault::BlockBefore, is_append);
     let upload = slow.spawn_upload(&phones[0]);
     delayed_append.wait_until_triggered().await;
@@ -89,9 +86,7 @@ async fn a_void_batch_adds_nothing_and_its_other_uploads_are_committed_again() {
     let round = cluster.fetch_open_round(&loser).await;
     let mut phones = cluster.fill_round(&loser, 1_000).await;
     let contested = cluster.prepare_phones(&round, 50);
-    let delayed_append = loser.faults.inject_once(Fault::BlockBefore, |call| {
-        call.matches(CallKind::Commit, "/log/")
-    });
+    let delayed_append = loser.faults.inject_once(Fault::BlockBefore, is_append);
     let uncontested = cluster.prepare_phones(&round, 50);
     let losing_uploads = async {
         delayed_append.wait_until_triggered().await;
@@ -132,4 +127,8 @@ async fn racing_nodes_never_exceed_max_clients() {
     assert_eq!(members.len(), 1_000);
     cluster.close_round().await;
     cluster.assert_published(&nodes[0], &members).await;
+}
+
+pub(super) fn is_append(call: &Call) -> bool {
+    call.matches(CallKind::Commit, "/log/")
 }

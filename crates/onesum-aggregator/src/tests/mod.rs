@@ -2,6 +2,7 @@
 //! that any single storage call can fail, block or apply late.
 
 mod admission;
+mod claims;
 mod commits;
 mod crash_points;
 mod fuzzing;

@@ -1,0 +1,357 @@
+//! Limits new uploads while this node's link is saturated. No I/O.
+//!
+//! On a saturated link all uploads slow down together, and so do the commits that share it. So
+//! slow commits set a limit below the current ingress rate, and new uploads are refused above it.
+//! The limit grows while commits are fast. Commits that stay slow although ingress has fallen are
+//! slow because of the storage: the limit is then lifted, and their duration counts as normal.
+//!
+//! An admitted upload is never slowed or evicted here. `journal/admission.md` has the measurements.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// No shorter commit is slow. An upload waits for up to two, so its receipt takes under 1.5 s.
+const MIN_SLOW_COMMIT_SECONDS: f64 = 0.6;
+/// A slow commit also takes this many times the normal duration.
+const SLOW_COMMIT_FACTOR: f64 = 2.0;
+/// The weight of each commit in the mean duration.
+const DURATION_WEIGHT: f64 = 0.05;
+
+/// The limit after slow commits, as a share of the ingress rate during them.
+const LIMIT_SHARE: f64 = 0.8;
+/// The factor by which the limit grows per second while commits are fast.
+const LIMIT_GROWTH_PER_SECOND: f64 = 1.02;
+/// The limit is lifted once it is this many times the rate that saturated the link.
+const MAX_LIMIT_FACTOR: f64 = 2.0;
+/// Under this share of the rate that saturated the link, ingress does not explain a slow commit.
+const UNSATURATED_SHARE: f64 = 0.6;
+/// No server's link is saturated by fewer bytes per second.
+const MIN_SATURATED_RATE: f64 = 8e6;
+
+/// The shortest time over which the ingress rate is measured for admission.
+const RATE_WINDOW: Duration = Duration::from_millis(200);
+/// Under a limit, admitted uploads total at most this multiple of it. An upload shows in the
+/// ingress rate only after it has started, so waiting devices would otherwise all enter at once.
+const ADMISSION_RATE_FACTOR: f64 = 1.5;
+/// How far admissions may run ahead of that rate.
+const ADMISSION_BURST: Duration = Duration::from_millis(250);
+
+pub(crate) struct Admission {
+    upload_size: usize,
+    received_bytes: AtomicU64,
+    state: Mutex<State>,
+}
+
+/// The count of received bytes at one time.
+#[derive(Clone, Copy)]
+struct IngressSample {
+    time: Instant,
+    received_bytes: u64,
+}
+
+struct State {
+    limit: Option<Limit>,
+    /// The bytes per second up to `window_start`.
+    ingress_rate: f64,
+    window_start: IngressSample,
+    /// When the admitted uploads will have been paid for at the admission rate.
+    admitted_until: Instant,
+    /// Set while a commit is in progress.
+    commit_start: Option<IngressSample>,
+    last_commit_seconds: f64,
+    mean_commit_seconds: f64,
+    /// The lowest mean duration since the storage was last found to be slow.
+    normal_commit_seconds: f64,
+}
+
+/// All rates are in bytes per second.
+#[derive(Clone, Copy)]
+struct Limit {
+    rate: f64,
+    /// The highest ingress rate during a slow commit.
+    saturated_rate: f64,
+    updated_at: Instant,
+}
+
+impl Admission {
+    pub fn new(upload_size: usize) -> Self {
+        let now = Instant::now();
+        let state = State {
+            limit: None,
+            ingress_rate: 0.0,
+            window_start: IngressSample {
+                time: now,
+                received_bytes: 0,
+            },
+            admitted_until: now,
+            commit_start: None,
+            last_commit_seconds: 0.0,
+            mean_commit_seconds: 0.0,
+            normal_commit_seconds: 0.0,
+        };
+        Self {
+            upload_size,
+            received_bytes: AtomicU64::new(0),
+            state: state.into(),
+        }
+    }
+
+    /// Returns whether a new upload may start now, and counts it if so.
+    pub fn try_admit(&self) -> bool {
+        let mut state = self.state.lock();
+        let sample = self.sample_ingress();
+        if sample.time - state.window_start.time >= RATE_WINDOW {
+            state.ingress_rate = sample.compute_rate_since(state.window_start);
+            state.window_start = sample;
+        }
+        let Some(limit_rate) = state.compute_limit_rate(sample) else {
+            return true;
+        };
+        if state.ingress_rate >= limit_rate || state.admitted_until > sample.time + ADMISSION_BURST
+        {
+            return false;
+        }
+        let upload_seconds = self.upload_size as f64 / (limit_rate * ADMISSION_RATE_FACTOR);
+        state.admitted_until =
+            state.admitted_until.max(sample.time) + Duration::from_secs_f64(upload_seconds);
+        true
+    }
+
+    /// Counts bytes of a request body.
+    pub fn record_received(&self, byte_count: usize) {
+        self.received_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+
+    pub fn start_commit(&self) {
+        let mut state = self.state.lock();
+        state.commit_start = Some(self.sample_ingress());
+    }
+
+    /// Adjusts the limit to the commit that `start_commit` began.
+    pub fn finish_commit(&self) {
+        let mut state = self.state.lock();
+        let Some(start) = state.commit_start.take() else {
+            return;
+        };
+        let end = self.sample_ingress();
+        let seconds = (end.time - start.time).as_secs_f64();
+        state.mean_commit_seconds += (seconds - state.mean_commit_seconds) * DURATION_WEIGHT;
+        state.normal_commit_seconds = state.normal_commit_seconds.min(state.mean_commit_seconds);
+        let slow_seconds = state.compute_slow_seconds();
+        // One slow commit may have met an election or a failed store, so a lasting limit takes two.
+        let shorter_seconds =
+            std::mem::replace(&mut state.last_commit_seconds, seconds).min(seconds);
+        if shorter_seconds > slow_seconds {
+            state.lower_limit(end.compute_rate_since(start), shorter_seconds, end.time);
+        } else if seconds <= slow_seconds {
+            state.raise_limit(end.time);
+        }
+    }
+
+    /// Returns the limit in bytes per second, if there is one.
+    pub fn get_limit(&self) -> Option<f64> {
+        self.state.lock().limit.map(|limit| limit.rate)
+    }
+
+    fn sample_ingress(&self) -> IngressSample {
+        IngressSample {
+            time: Instant::now(),
+            received_bytes: self.received_bytes.load(Relaxed),
+        }
+    }
+}
+
+impl State {
+    /// A slow commit limits ingress while it lasts, since on a saturated link that can be seconds.
+    fn compute_limit_rate(&self, now: IngressSample) -> Option<f64> {
+        let slow_commit_rate = (self.commit_start)
+            .filter(|start| (now.time - start.time).as_secs_f64() > self.compute_slow_seconds())
+            .map(|start| now.compute_rate_since(start))
+            .filter(|&rate| rate >= MIN_SATURATED_RATE);
+        let rates = [
+            slow_commit_rate.map(|rate| rate * LIMIT_SHARE),
+            self.limit.map(|limit| limit.rate),
+        ];
+        rates.into_iter().flatten().reduce(f64::min)
+    }
+
+    fn compute_slow_seconds(&self) -> f64 {
+        MIN_SLOW_COMMIT_SECONDS.max(self.normal_commit_seconds * SLOW_COMMIT_FACTOR)
+    }
+
+    fn lower_limit(&mut self, ingress_rate: f64, commit_seconds: f64, now: Instant) {
+        let saturated_rate =
+            (self.limit).map_or(ingress_rate, |limit| limit.saturated_rate.max(ingress_rate));
+        if ingress_rate < saturated_rate * UNSATURATED_SHARE {
+            self.limit = None;
+            self.normal_commit_seconds = commit_seconds;
+            self.mean_commit_seconds = commit_seconds;
+        } else if saturated_rate >= MIN_SATURATED_RATE {
+            self.limit = Some(Limit {
+                rate: ingress_rate * LIMIT_SHARE,
+                saturated_rate,
+                updated_at: now,
+            });
+        }
+    }
+
+    fn raise_limit(&mut self, now: Instant) {
+        self.limit = self.limit.and_then(|limit| {
+            let growth = LIMIT_GROWTH_PER_SECOND.powf((now - limit.updated_at).as_secs_f64());
+            let rate = limit.rate * growth;
+            (rate < limit.saturated_rate * MAX_LIMIT_FACTOR).then_some(Limit {
+                rate,
+                updated_at: now,
+                ..limit
+            })
+        });
+    }
+}
+
+impl IngressSample {
+    /// Returns the bytes per second since `earlier`, which must be at an earlier time.
+    fn compute_rate_since(self, earlier: Self) -> f64 {
+        (self.received_bytes - earlier.received_bytes) as f64
+            / (self.time - earlier.time).as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const UPLOAD_SIZE: usize = 10_000_000;
+    const STEP: Duration = Duration::from_millis(10);
+    /// The bytes per second of one device's link.
+    const DEVICE_RATE: f64 = 2e6;
+
+    /// A link that its uploads share equally, and whose saturation slows commits.
+    struct Simulation {
+        admission: Admission,
+        link_rate: f64,
+        storage_seconds: f64,
+        remaining_bytes: Vec<f64>,
+    }
+
+    #[derive(Debug, Default)]
+    struct Totals {
+        refused_count: u32,
+        mean_ingress_rate: f64,
+        /// The most that the open uploads could have sent, as a multiple of the link's rate.
+        peak_demand: f64,
+    }
+
+    impl Simulation {
+        fn new(link_rate: f64) -> Self {
+            Self {
+                admission: Admission::new(UPLOAD_SIZE),
+                link_rate,
+                storage_seconds: 0.25,
+                remaining_bytes: Vec::new(),
+            }
+        }
+
+        /// Offers 200 MB/s of uploads. Refused devices go elsewhere.
+        async fn run(&mut self, seconds: u32) -> Totals {
+            let mut totals = Totals::default();
+            let run_start = self.admission.sample_ingress();
+            let mut commit_started_at = run_start.time;
+            self.admission.start_commit();
+            for step_index in 0..seconds * 100 {
+                if step_index % 5 == 0 {
+                    match self.admission.try_admit() {
+                        true => self.remaining_bytes.push(UPLOAD_SIZE as f64),
+                        false => totals.refused_count += 1,
+                    }
+                }
+                advance(STEP).await;
+                let demand = self.remaining_bytes.len() as f64 * DEVICE_RATE / self.link_rate;
+                totals.peak_demand = totals.peak_demand.max(demand);
+                let step_bytes = DEVICE_RATE * STEP.as_secs_f64() / demand.max(1.0);
+                self.remaining_bytes.retain_mut(|remaining| {
+                    self.admission.record_received(step_bytes as usize);
+                    *remaining -= step_bytes;
+                    *remaining > 0.0
+                });
+                let commit_seconds = self.storage_seconds + if demand > 1.0 { 0.75 } else { 0.0 };
+                if commit_started_at.elapsed().as_secs_f64() >= commit_seconds {
+                    self.admission.finish_commit();
+                    self.admission.start_commit();
+                    commit_started_at = Instant::now();
+                }
+            }
+            totals.mean_ingress_rate = self
+                .admission
+                .sample_ingress()
+                .compute_rate_since(run_start);
+            totals
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_with_spare_bandwidth_refuses_nothing() {
+        assert_eq!(Simulation::new(250e6).run(120).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saturated_link_stays_busy_without_a_growing_backlog() {
+        for link_rate in [160e6, 100e6, 50e6] {
+            let mut simulation = Simulation::new(link_rate);
+            simulation.run(30).await;
+            let totals = simulation.run(120).await;
+            assert!(totals.peak_demand < 1.5, "{totals:?}");
+            assert!(totals.mean_ingress_rate > 0.75 * link_rate, "{totals:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_limit_is_lifted_after_the_link_recovers() {
+        let mut simulation = Simulation::new(100e6);
+        simulation.run(30).await;
+        assert!(simulation.admission.get_limit().is_some());
+        simulation.link_rate = 400e6;
+        simulation.run(60).await;
+        assert_eq!(simulation.admission.get_limit(), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_storage_causes_refusals_only_for_seconds() {
+        let mut simulation = Simulation::new(400e6);
+        simulation.run(30).await;
+        simulation.storage_seconds = 1.0;
+        simulation.run(10).await;
+        assert_eq!(simulation.run(120).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_stalled_commit_admits_most_uploads_and_leaves_no_limit() {
+        let mut simulation = Simulation::new(400e6);
+        simulation.run(10).await;
+        simulation.storage_seconds = 5.0;
+        assert!(simulation.run(5).await.refused_count < 50);
+        simulation.storage_seconds = 0.25;
+        assert_eq!(simulation.run(10).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_commits_with_little_ingress_set_no_limit() {
+        assert_eq!(Simulation::new(4e6).run(30).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waiting_devices_do_not_all_enter_at_once() {
+        let mut simulation = Simulation::new(100e6);
+        simulation.run(30).await;
+        advance(Duration::from_secs(5)).await;
+        let admitted_count = (0..1_000)
+            .filter(|_| simulation.admission.try_admit())
+            .count();
+        assert!((1..10).contains(&admitted_count), "{admitted_count}");
+    }
+}
