@@ -16,8 +16,11 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::io::poll_read_buf;
 
-/// The size of one read, which stays in cache until it has been decrypted.
-const READ_BYTES: usize = 128 << 10;
+/// The size of a read outside a burst. The body of a request that is refused stays in the kernel.
+const MIN_READ_BYTES: usize = 4 << 10;
+
+/// The size of a read in a burst. It stays in cache until it has been decrypted.
+const MAX_READ_BYTES: usize = 128 << 10;
 
 /// The most that the kernel collects before it wakes the reader.
 const BURST_BYTES: usize = 512 << 10;
@@ -70,8 +73,10 @@ impl BurstSocket {
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let burst_size = self.expected_bytes.compute_burst_size();
         if self.socket.poll_read_ready(context)?.is_ready() {
-            self.buffer.reserve(READ_BYTES);
+            self.buffer
+                .reserve(burst_size.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
             if poll_read_buf(Pin::new(&mut self.socket), context, &mut self.buffer)?.is_ready() {
                 self.burst_timer
                     .as_mut()
@@ -80,10 +85,8 @@ impl BurstSocket {
             }
         }
         self.buffer = BytesMut::new();
-        let low_water_mark = match self.expected_bytes.compute_burst_size() {
-            size if size > 1 && self.burst_timer.as_mut().poll(context).is_pending() => size,
-            _ => 1,
-        };
+        let may_wait = burst_size > 1 && self.burst_timer.as_mut().poll(context).is_pending();
+        let low_water_mark = if may_wait { burst_size } else { 1 };
         if low_water_mark != self.low_water_mark {
             set_low_water_mark(&self.socket, low_water_mark)?;
             self.low_water_mark = low_water_mark;

@@ -55,13 +55,17 @@ impl ConnectionHandler {
     ) {
         let serving = async {
             if let Err(error) = self
-                .serve_requests(&mut socket, Activity::new(evictor.clone(), expected_bytes))
+                .serve_requests(
+                    &mut socket,
+                    Activity::new(evictor.clone(), expected_bytes.clone()),
+                )
                 .await
             {
                 tracing::debug!(%error, "connection failed");
             }
             let _eviction =
                 evictor.allow_eviction(EvictionReason::WaitingForPeer, IDLE_GRACE_PERIOD);
+            expected_bytes.set(MAX_LINGER_BYTES);
             self.close_with_linger(&mut socket).await;
         };
         tokio::select! {

@@ -12,7 +12,8 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::task::AtomicWaker;
 
 /// Polls in a row before the task yields, so that one fast connection cannot hold a worker.
-const MAX_CONSECUTIVE_POLLS: usize = 32;
+/// It covers one burst in TLS records of 4 KiB.
+const MAX_CONSECUTIVE_POLLS: usize = 160;
 
 const IDLE: u8 = 0;
 const POLLING: u8 = 1;
