@@ -24,8 +24,15 @@ listen queue. A transfer enters the shared queue only once its stall timer fires
 A connection becomes idle when its response has been flushed, not when hyper drops the response body: hyper
 takes a one-chunk body at once, so the earlier event would expose a 16 MB download to eviction.
 
-A peer that trickles one byte every 9 s is never evicted. Uploads need a credential before their body is read,
-which bounds that per device; public downloads do not, and need a rate limit in front of the service.
+## Peers that are busy but useless
+At first a transfer that progressed was never evicted. Uploads need a credential before their body is read, which
+bounds them per device. Downloads and long polls do not: 800 polls of 20 s a second would have held every slot.
+
+| Option | Why not |
+|---|---|
+| A minimum download rate | The kernel's send buffer already hides rates under a few KB/s, and a higher floor fails honest phones. It does nothing about polls. |
+| Evict any request that has run for 10 s | A peer would poll for 9 s at a time. |
+| Evict a connection that has been busy for 10 s without an upload, if none is idle or stalled | Chosen. A download resumes by range, and a poll is repeated. |
 
 ## Memory under churn
 3,000 silent or partial connections, each reopened as soon as it was evicted, against `max_connections = 1500`; dev
@@ -39,3 +46,9 @@ profile, 32 cores, one run each. The aggregator starts at about 25 MiB resident.
 | `MALLOC_ARENA_MAX=2` | 97 | 128 | 127 |
 
 The default stays, because the cost of fewer arenas to ingest was not measured.
+
+## Memory in a stampede
+With a 250 MB staging budget, an aggregator peaked at 541 and 600 MB in `scenarios/stampede.toml`, on 32 cores. `malloc_stats` near
+the peak of a later run, on 12 cores and with 1,702 open descriptors, gave 117 MB in use beside staging, or 69 KB a connection, and 40 MB free in 51 arenas.
+That run peaked at 444 MB. I guessed that refused uploads held the socket's 128 KiB read buffer, and cut reads outside a burst to 4 KiB.
+The peak did not move (441 to 448 MB): the rest is rustls's and hyper's own buffers.

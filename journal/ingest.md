@@ -53,7 +53,7 @@ Filling hyper's buffer, and doubling it, were within noise of nothing, and were 
 ## Choice
 
 The read buffer with the low-water mark, the local re-poll, and huge pages. Two need `unsafe` for one
-system call each. The mark is raised only while at least 384 KiB of the body is unread, so it never
+system call each. The mark never exceeds the unread rest of the body, so it never
 delays a last byte, and a timer lowers it after a second of silence, so a stalled phone's prefix is not
 left in the kernel.
 
@@ -89,3 +89,43 @@ AMD EPYC Zen 3). Figures are server CPU per update in ms, in run order.
 The first round gains 20% at the median. The second gains 8%, and the ranges overlap, against 28% in the
 table above. The simulated phones write 64 KiB at a time, and that table's 16 KiB, so the low-water mark
 has a quarter as many wake-ups to remove. That explanation was not tested separately.
+
+## Larger, exact bursts
+
+At full size on Zen 5 the service still took 24.5 ms, and the benchmark gave 1.6 to 1.75 times the bare server, against 1.4 on
+Zen 3. The profile had the necessary work at a third of the samples. Zen 5 does that work faster than Zen 3, but not a
+wake-up, which costs an exit to the hypervisor and a cold cache. So I looked for fewer wake-ups, not fewer copies.
+
+All figures are ms per upload from `--link-mbit-s 10 --write-bytes 65536`, on 12 vCPUs of a Zen 5 whose other 20 were saturated.
+Only figures of one column compare. The first three had 32 uploads a second, and the others 52.
+
+| Variant | Run 1 | Run 2 | Run 3 | Run 4 | Runs 5 and 6 |
+|---|---|---|---|---|---|
+| Bare server, 64 KiB reads | 19.6 | 18.5 | 17.9 | | |
+| Before: a mark of 128 KiB | 31.4 | 30.5 | 28.8 | 26.0 | |
+| One single-threaded runtime per core | 32.9 | | | | |
+| mimalloc | 29.2 | | | | |
+| **A mark of 512 KiB** | 23.8 | 23.5 | | | |
+| and mimalloc | | 22.5 | 21.6 | | |
+| and mimalloc, with two single-threaded runtimes | | 23.7 | | | |
+| and mimalloc, filling hyper's buffer before each frame | | 22.8 | | | |
+| and mimalloc, with a 17 KiB buffer in hyper | | | 21.7 | | |
+| and mimalloc, prefetching the staging chunk | | | 21.7 | | |
+| and mimalloc, with reads of 64 or 256 KiB | | | 21.8, 21.6 | | |
+| A mark of 1 MiB (with mimalloc in run 2) | | 21.4 | | 19.6 | |
+| **512 KiB or the exact rest of the body**, and fewer threads per addition | | | | 18.8 | 18.5, 18.7 |
+| **and no yield within a burst**, and small reads outside one | | | | | 16.6, 16.8 |
+| Bare server with the same bursts | | | | 12.4 | 11.9, 12.2 |
+
+- **The tail mattered more than I expected.** The mark used to fall to one byte for the last 384 KiB or more, because I had
+  not worked out how much hyper may hold. Its source shows that it reads only when it holds no frame, so the only slack needed is one
+  TLS record. With 4 KiB writes, which are closer to packets, a 1 MiB mark with such a tail gained nothing (42.5 against 41.3 ms),
+  and the exact mark took 28.6.
+- **The limit of 32 local polls was exactly one burst of records,** so most bursts ended in a yield and woke a second thread.
+- **A runtime per core was my first guess, and was worse.** Each burst then wakes a different idle core.
+- mimalloc is worth 1 ms. It was left out: it would be a second C allocator in a binary that is also the client, and its reserved
+  arenas defeat the tests that cap a process's memory.
+- 1 MiB would double what the kernel holds, for about 1 ms.
+- rustls's unbuffered interface still copies each record, so it would remove one copy of four. It was not built.
+
+The bare server now uses the same socket. Otherwise the aggregator would have beaten its own roofline, which would have said nothing.
