@@ -2,8 +2,11 @@
 //!
 //! On a saturated link all uploads slow down together, and so do the commits that share it. So
 //! slow commits set a limit below the current ingress rate, and new uploads are refused above it.
-//! The limit grows while commits are fast. Commits that stay slow although ingress has fallen are
-//! slow because of the storage: the limit is then lifted, and their duration counts as normal.
+//! The limit grows while commits are fast.
+//!
+//! Slow storage must not look like a saturated link. It slows every node, so a commit counts as
+//! slow only beside those of the other nodes, unless it takes seconds. If commits then stay slow
+//! although ingress has fallen, the limit is lifted and their duration counts as normal.
 //!
 //! An admitted upload is never slowed or evicted here. `journal/admission.md` has the measurements.
 
@@ -18,6 +21,11 @@ use tokio::time::Instant;
 const MIN_SLOW_COMMIT_SECONDS: f64 = 0.6;
 /// A slow commit also takes this many times the normal duration.
 const SLOW_COMMIT_FACTOR: f64 = 2.0;
+/// It also takes this many times the interval between another node's batches, so that some nodes
+/// always admit what the others refuse.
+const PEER_INTERVAL_FACTOR: f64 = 1.3;
+/// A longer commit needs no comparison with other nodes, since all links may be saturated.
+const MAX_SHARED_COMMIT_SECONDS: f64 = 2.0;
 /// The weight of each commit in the mean duration.
 const DURATION_WEIGHT: f64 = 0.05;
 
@@ -63,6 +71,7 @@ struct State {
     /// Set while a commit is in progress.
     commit_start: Option<IngressSample>,
     last_commit_seconds: f64,
+    peer_interval: Option<Duration>,
     mean_commit_seconds: f64,
     /// The lowest mean duration since the storage was last found to be slow.
     normal_commit_seconds: f64,
@@ -90,6 +99,7 @@ impl Admission {
             admitted_until: now,
             commit_start: None,
             last_commit_seconds: 0.0,
+            peer_interval: None,
             mean_commit_seconds: 0.0,
             normal_commit_seconds: 0.0,
         };
@@ -131,9 +141,11 @@ impl Admission {
         state.commit_start = Some(self.sample_ingress());
     }
 
-    /// Adjusts the limit to the commit that `start_commit` began.
-    pub fn finish_commit(&self) {
+    /// Adjusts the limit to the commit that `start_commit` began. `peer_interval` is the mean time
+    /// between the batches of another node, if any other is committing.
+    pub fn finish_commit(&self, peer_interval: Option<Duration>) {
         let mut state = self.state.lock();
+        state.peer_interval = peer_interval;
         let Some(start) = state.commit_start.take() else {
             return;
         };
@@ -180,7 +192,11 @@ impl State {
     }
 
     fn compute_slow_seconds(&self) -> f64 {
-        MIN_SLOW_COMMIT_SECONDS.max(self.normal_commit_seconds * SLOW_COMMIT_FACTOR)
+        let peer_seconds = (self.peer_interval).map_or(f64::MAX, |interval| {
+            interval.as_secs_f64() * PEER_INTERVAL_FACTOR
+        });
+        (peer_seconds.clamp(MIN_SLOW_COMMIT_SECONDS, MAX_SHARED_COMMIT_SECONDS))
+            .max(self.normal_commit_seconds * SLOW_COMMIT_FACTOR)
     }
 
     fn lower_limit(&mut self, ingress_rate: f64, commit_seconds: f64, now: Instant) {
@@ -236,6 +252,9 @@ mod tests {
         admission: Admission,
         link_rate: f64,
         storage_seconds: f64,
+        /// What saturation adds to a commit.
+        saturation_seconds: f64,
+        has_peers: bool,
         remaining_bytes: Vec<f64>,
     }
 
@@ -253,6 +272,8 @@ mod tests {
                 admission: Admission::new(UPLOAD_SIZE),
                 link_rate,
                 storage_seconds: 0.25,
+                saturation_seconds: 0.75,
+                has_peers: true,
                 remaining_bytes: Vec::new(),
             }
         }
@@ -279,9 +300,16 @@ mod tests {
                     *remaining -= step_bytes;
                     *remaining > 0.0
                 });
-                let commit_seconds = self.storage_seconds + if demand > 1.0 { 0.75 } else { 0.0 };
+                let commit_seconds = self.storage_seconds
+                    + if demand > 1.0 {
+                        self.saturation_seconds
+                    } else {
+                        0.0
+                    };
                 if commit_started_at.elapsed().as_secs_f64() >= commit_seconds {
-                    self.admission.finish_commit();
+                    let peer_interval = Duration::from_secs_f64(self.storage_seconds.max(0.5));
+                    self.admission
+                        .finish_commit(self.has_peers.then_some(peer_interval));
                     self.admission.start_commit();
                     commit_started_at = Instant::now();
                 }
@@ -321,11 +349,30 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn slow_storage_causes_refusals_only_for_seconds() {
+    async fn storage_that_slows_every_node_sets_no_limit() {
         let mut simulation = Simulation::new(400e6);
         simulation.run(30).await;
-        simulation.storage_seconds = 1.0;
-        simulation.run(10).await;
+        simulation.storage_seconds = 1.5;
+        simulation.run(3).await;
+        assert_eq!(simulation.run(120).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_without_peers_sets_a_limit_once_commits_take_seconds() {
+        let mut simulation = Simulation::new(100e6);
+        simulation.has_peers = false;
+        assert_eq!(simulation.run(5).await.refused_count, 0);
+        simulation.saturation_seconds = 2.0;
+        simulation.run(5).await;
+        assert!(simulation.admission.get_limit().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn very_slow_storage_causes_refusals_only_for_seconds() {
+        let mut simulation = Simulation::new(400e6);
+        simulation.run(30).await;
+        simulation.storage_seconds = 3.0;
+        simulation.run(20).await;
         assert_eq!(simulation.run(120).await.refused_count, 0);
     }
 

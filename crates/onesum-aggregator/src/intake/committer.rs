@@ -14,6 +14,7 @@ use onesum_storage::{BlobBuffer, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chain::{Chain, StoredSum};
+use super::peer_interval::PeerInterval;
 use super::queue::QueuedUpload;
 use crate::AggregatorError;
 use crate::error::Result;
@@ -49,6 +50,7 @@ pub(crate) async fn run_committer(node: Arc<Node>) -> Result<()> {
         started_at: Instant::now(),
         append_duration: Duration::ZERO,
         last_batch_ids: Vec::new(),
+        peer_interval: PeerInterval::default(),
     };
     let max_interval = node.settings.commit_interval;
     let base_interval = max_interval.mul_f64(sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64);
@@ -81,6 +83,7 @@ struct Committer<'a> {
     append_duration: Duration,
     /// The devices of the last accepted batch, which other nodes may not have read yet.
     last_batch_ids: Vec<DeviceId>,
+    peer_interval: PeerInterval,
 }
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
@@ -120,7 +123,9 @@ impl Committer<'_> {
                     self.node.admission.start_commit();
                     self.save_batch(&log, &batch, sum).await?;
                     *self.node.health.save_started_at.lock() = None;
-                    self.node.admission.finish_commit();
+                    let peer_counts = log.count_peer_batches(self.node.id);
+                    let peer_interval = self.peer_interval.measure(peer_counts);
+                    self.node.admission.finish_commit(peer_interval);
                 }
                 // A body is lost with the spill file. The devices upload again.
                 Err(error) => return self.node.back_off("add", error).await,

@@ -6,6 +6,7 @@ mod claims;
 mod committer;
 mod confirmation;
 mod loss;
+mod peer_interval;
 mod queue;
 mod receipts;
 mod scheduler;

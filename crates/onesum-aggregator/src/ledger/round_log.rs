@@ -89,6 +89,15 @@ impl RoundLog {
         self.state.lock().has_void_batch
     }
 
+    /// Counts the batches, void ones included, of each process but `own_process`.
+    pub fn count_peer_batches(&self, own_process: ProcessId) -> HashMap<ProcessId, u32> {
+        let state = self.state.lock();
+        (state.writers.iter())
+            .filter(|(process, _)| **process != own_process)
+            .map(|(process, writer)| (*process, writer.batch_count))
+            .collect()
+    }
+
     /// Lists each process's latest accepted checkpoint. Together they hold each member exactly once.
     pub fn list_checkpoints(&self) -> Vec<Checkpoint> {
         let state = self.state.lock();
