@@ -19,8 +19,8 @@ use crate::node::Node;
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const STAGING_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The longest time between two passes of repair. A pass also follows each outcome.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(15);
+/// The longest time between two passes of maintenance. A pass also follows each outcome.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The time between two scrubs. Each reads all copies of one result and of one certificate.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
@@ -80,9 +80,29 @@ pub(crate) async fn run_staging_sweeper(node: Arc<Node>) -> Result<()> {
 }
 
 /// On the leader, deletes what finished rounds no longer need and restores missing copies.
-///
-/// Full stores leave no node fit to lead, so a node whose writes fail does this too.
 pub(crate) async fn run_storage_maintenance(node: Arc<Node>) -> Result<()> {
+    let node = &*node;
+    // No step waits for another: an enclave outage must not stop repair, and the repair of an empty
+    // store must not let the ledger grow.
+    tokio::try_join!(
+        repeat_step(node, |head, _| async move {
+            node.settle_last_outcome(&head).await
+        }),
+        repeat_step(node, |head, pass_index| async move {
+            maintain_blobs(node, &head, pass_index).await
+        }),
+        repeat_step(node, |_, _| async { Ok(node.ledger.maintain().await?) }),
+    )
+    .map(drop)
+}
+
+/// On the leader, runs `step` with the head and a pass index after each outcome, until a fatal error.
+///
+/// Full stores leave no node fit to lead, so a node whose writes fail runs it too.
+async fn repeat_step<F: Future<Output = Result<()>>>(
+    node: &Node,
+    step: impl Fn(Arc<Head>, u64) -> F,
+) -> Result<()> {
     for pass_index in rand::random::<u32>().into().. {
         let head = node
             .view
@@ -90,19 +110,14 @@ pub(crate) async fn run_storage_maintenance(node: Arc<Node>) -> Result<()> {
                 head.clock.value.leader == node.id || !node.health.has_store_majority()
             })
             .await;
-        // The steps are independent: an enclave outage must not stop repair.
-        let results = tokio::join!(
-            node.settle_last_outcome(&head),
-            maintain_blobs(&node, &head, pass_index),
-            node.ledger.maintain()
-        );
-        if let Err(error) = results.0.and(results.1).and(results.2.map_err(Into::into)) {
+        let pending_round = head.pending_round();
+        if let Err(error) = step(head, pass_index).await {
             node.back_off("maintain", error).await?;
         }
         let _ = timeout(
-            REPAIR_INTERVAL,
+            MAINTENANCE_INTERVAL,
             node.view
-                .wait_for(|later| later.pending_round() > head.pending_round()),
+                .wait_for(|later| later.pending_round() > pending_round),
         )
         .await;
     }

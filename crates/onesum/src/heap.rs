@@ -23,7 +23,7 @@ pub fn start_heap_trimmer() -> io::Result<()> {
 }
 
 /// Makes all threads share the main arena, the only one whose end a trim releases. This suits a
-/// process in which one thread makes most allocations. Call it before any other thread starts.
+/// process whose threads seldom allocate at once. Call it before any other thread starts.
 #[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
 pub fn use_single_arena() {
     // SAFETY: `mallopt` only sets a parameter, and no other thread exists that could read it.

@@ -49,6 +49,26 @@ async fn a_round_under_the_floor_is_extended_after_the_stores_hang() {
     assert_eq!(head.await.open_round(), RoundNumber::FIRST);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ledger_is_compacted_while_a_repair_runs() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let repair = node.faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::ListBlobs, "checkpoints")
+    });
+    cluster.close_round().await;
+    repair.wait_until_triggered().await;
+
+    let compaction =
+        (node.faults).inject_always(Fault::FailAfter, |call| call.kind == CallKind::Maintain);
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(2)).await;
+    cluster.close_round().await;
+    wait_until(async || (compaction.get_trigger_count() >= 2).then_some(())).await;
+    // The same pass still waits for its listing of each store.
+    assert!(repair.get_trigger_count() <= cluster.stores.len());
+}
+
 /// Returns a cluster without nodes whose first round has an outcome with all its copies.
 async fn finish_first_round() -> Cluster {
     let cluster = Cluster::new(2);

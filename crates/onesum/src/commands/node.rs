@@ -41,6 +41,8 @@ pub fn run_aggregator(arguments: Arguments) -> anyhow::Result<ExitCode> {
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut config: LauncherConfig = arguments.load_config()?;
     fit_open_file_limit(&mut config.server);
+    // The launcher only relays frames, so its threads seldom contend for the heap.
+    heap::use_single_arena();
     serve_node(config, onesum_launcher::run_launcher)
 }
 
