@@ -1,4 +1,4 @@
-//! Times each operation on one core: `cargo bench -p onesum-crypto --features baseline [-- pedersen]`.
+//! Times each operation: `cargo bench -p onesum-crypto --features baseline [-- pedersen]`.
 //!
 //! The first call in the process, which fills the tables, is reported separately.
 
@@ -22,6 +22,7 @@ fn main() {
     }
     measure_server();
     measure_addition();
+    measure_finalization(10 * FULL_DIMENSION);
     if std::env::args().any(|argument| argument == "pedersen") {
         measure_plain_pedersen();
     }
@@ -85,9 +86,35 @@ fn measure_addition() {
     });
     measure_kernel("add_masked_batch", add_masked_batch);
     measure_kernel("roofline: read", |sum, addends| {
-        for offset in (0..sum.len()).step_by(64) {
-            black_box(addends.iter().fold(0, |bits, addend| bits ^ addend[offset]));
+        for group in addends.chunks(4) {
+            let offsets = (0..sum.len()).step_by(64);
+            black_box(offsets.fold(0, |bits, offset| {
+                group
+                    .iter()
+                    .fold(bits, |bits, addend| bits ^ addend[offset])
+            }));
         }
+    });
+}
+
+/// Times the aggregator's unmasking and check on one thread, and on `RAYON_NUM_THREADS` threads.
+fn measure_finalization(dimension: usize) {
+    println!("finalization of dimension {dimension}");
+    let (layout, update, blinding) = create_inputs(dimension);
+    let commitment = commit_update(&layout, &update, &blinding).unwrap();
+    let sum: Vec<i64> = update.into_iter().map(i64::from).collect();
+    let (key, upload) = (KeySum::default(), vec![1; layout.upload_size()]);
+    measure("unmask_sum", 3, || {
+        unmask_sum(&layout, &CONTEXT, &key, 1, &upload).unwrap()
+    });
+    measure("parallel::unmask_sum", 3, || {
+        parallel::unmask_sum(&layout, &CONTEXT, &key, 1, &upload).unwrap()
+    });
+    measure("verify_opening", 3, || {
+        verify_opening(&layout, 1, &sum, &blinding, &commitment).unwrap()
+    });
+    measure("parallel::verify_opening", 3, || {
+        parallel::verify_opening(&layout, 1, &sum, &blinding, &commitment).unwrap()
     });
 }
 

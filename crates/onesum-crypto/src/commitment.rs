@@ -7,6 +7,7 @@
 use curve25519_dalek::scalar::Scalar;
 use zeroize::Zeroizing;
 
+use crate::buffer::Buffer;
 use crate::hash::{HASH_DEGREE, compute_hash, get_hash_bits};
 use crate::layout::{Layout, MemberCountError, UpdateError};
 use crate::modular::Coefficient;
@@ -55,7 +56,9 @@ pub fn commit_update(
     blinding: &Blinding,
 ) -> Result<Commitment, UpdateError> {
     layout.check_update(update)?;
-    let scalars = encode_scalars(layout, update, layout.value_bits());
+    let scalars = encode_scalars(layout, update, || {
+        compute_hash(update, layout.value_bits(), 0)
+    });
     Ok(multiply_secret(&scalars, blinding, get_generator))
 }
 
@@ -69,6 +72,19 @@ pub fn verify_opening(
     sum: &[i64],
     blinding: &Blinding,
     commitment: &Commitment,
+) -> Result<(), OpeningError> {
+    let hash_sum = || compute_hash(sum, layout.sum_bits(), 0);
+    verify_with_hash(layout, member_count, sum, blinding, commitment, hash_sum)
+}
+
+/// [`verify_opening`], with a function that hashes `sum` once it has passed the range check.
+pub(crate) fn verify_with_hash(
+    layout: &Layout,
+    member_count: u32,
+    sum: &[i64],
+    blinding: &Blinding,
+    commitment: &Commitment,
+    hash_sum: impl FnOnce() -> Buffer<Word>,
 ) -> Result<(), OpeningError> {
     if sum.len() != layout.dimension() {
         return Err(OpeningError::Length {
@@ -90,7 +106,7 @@ pub fn verify_opening(
             maximum,
         });
     }
-    let scalars = encode_scalars(layout, sum, layout.sum_bits());
+    let scalars = encode_scalars(layout, sum, hash_sum);
     if multiply_public(&scalars, blinding, get_generator) != *commitment {
         return Err(OpeningError::Mismatch);
     }
@@ -105,17 +121,17 @@ const GROUP_ORDER: Word = Word([0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0,
 
 const _: () = assert!(HASH_DEGREE <= MAX_SCALAR_COUNT);
 
-/// Maps a vector of signed `value_bits`-bit values to scalars. The map depends only on `layout`.
+/// Maps `values`, or else their hash, to scalars. The map depends only on `layout`.
 fn encode_scalars<C: Coefficient>(
     layout: &Layout,
     values: &[C],
-    value_bits: u32,
+    hash_values: impl FnOnce() -> Buffer<Word>,
 ) -> Zeroizing<Vec<Scalar>> {
     let hash_bits = get_hash_bits(layout.dimension(), layout.sum_bits());
     if count_scalars(values.len(), layout.sum_bits()) <= count_scalars(HASH_DEGREE, hash_bits) {
         pack_values(values, layout.sum_bits())
     } else {
-        pack_scalars(&compute_hash(values, value_bits), hash_bits, |word| word)
+        pack_scalars(&hash_values(), hash_bits, |word| word)
     }
 }
 

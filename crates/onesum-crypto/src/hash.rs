@@ -21,8 +21,13 @@ pub(crate) fn get_hash_bits(length: usize, value_bits: u32) -> u32 {
     MULTIPLIER_BITS - 1 + value_bits + length.next_power_of_two().ilog2()
 }
 
-/// Hashes signed `value_bits`-bit values. The coefficients are in two's complement.
-pub(crate) fn compute_hash<C: Coefficient>(values: &[C], value_bits: u32) -> Buffer<Word> {
+/// Hashes signed `value_bits`-bit values that start at block `first_block` of an otherwise zero
+/// input. The coefficients are in two's complement.
+pub(crate) fn compute_hash<C: Coefficient>(
+    values: &[C],
+    value_bits: u32,
+    first_block: usize,
+) -> Buffer<Word> {
     let basis = select_basis(get_hash_bits(values.len(), value_bits));
     let mut terms: Vec<Buffer<u32>> = basis.iter().map(|_| Buffer::new(HASH_DEGREE)).collect();
     let mut block = Buffer::<C>::new(HASH_DEGREE);
@@ -30,6 +35,9 @@ pub(crate) fn compute_hash<C: Coefficient>(values: &[C], value_bits: u32) -> Buf
     let mut block_residues = Buffer::new(HASH_DEGREE);
     let mut multiplier_residues = Buffer::new(HASH_DEGREE);
     let mut multipliers = Multipliers::new();
+    multipliers
+        .0
+        .seek(first_block * HASH_DEGREE * size_of::<i64>());
 
     for values in values.chunks(HASH_DEGREE) {
         let (prefix, padding) = block.split_at_mut(values.len());

@@ -1,4 +1,4 @@
-//! Key-homomorphic masks and additive vector commitments. No I/O and no threads.
+//! Key-homomorphic masks and additive vector commitments. No I/O, and threads only in `parallel`.
 //!
 //! A client hides its update with [`mask_update`] and binds itself to it with [`commit_update`].
 //! Uploads, keys, blindings and commitments all add. Whoever holds the sum of the keys recovers the
@@ -52,6 +52,8 @@ mod mask;
 mod modular;
 mod ntt;
 mod packing;
+#[cfg(feature = "parallel")]
+pub mod parallel;
 mod pedersen;
 mod prf;
 mod prime;

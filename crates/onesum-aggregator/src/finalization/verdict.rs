@@ -6,18 +6,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use onesum_crypto::{Commitment, add_masked, unmask_sum, verify_opening};
+use onesum_crypto::parallel::{unmask_sum, verify_opening};
+use onesum_crypto::{Commitment, add_masked};
 use onesum_protocol::{
     AbortReason, Certificate, Digest, Document, MIN_MEMBER_COUNT, Outcome, Release, Round, Verdict,
     encode_sum,
 };
 use onesum_quorum::ReleasedKey;
+use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
 use crate::AggregatorError;
 use crate::error::Result;
 use crate::ledger::{Head, Proposal, RoundLog, keys};
 use crate::node::Node;
+use crate::staging::CHUNK_SIZE;
 
 /// Checkpoints read at once, which bounds the finalizer's memory.
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -151,7 +154,9 @@ async fn add_checkpoints(node: &Node, log: &RoundLog) -> Result<Vec<u8>> {
         .map_err(|reason| AggregatorError::CheckpointUnreadable { round, reason })
         .try_fold(vec![0; sum_size], |mut sum, checkpoint| async move {
             let addition = spawn_blocking(move || {
-                add_masked(&mut sum, &checkpoint);
+                sum.par_chunks_mut(CHUNK_SIZE)
+                    .zip(checkpoint.par_chunks(CHUNK_SIZE))
+                    .for_each(|(sum, addend)| add_masked(sum, addend));
                 sum
             });
             Ok(addition.await?)
