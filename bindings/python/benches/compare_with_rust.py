@@ -1,10 +1,11 @@
 """Times the installed package and the Rust client alternately, against one local cluster.
 
-Install a release build first. Each line of output has the medians of one operation.
+It needs Linux and a release build. Each line of output has the medians of one operation.
 """
 
 import argparse
 import multiprocessing
+import os
 import subprocess
 import time
 from collections.abc import Callable
@@ -77,6 +78,11 @@ def compare_clients(cluster: onesum.LocalCluster, repeat_count: int) -> None:
         text=True,
     ) as process:
         sides: list[PythonSide | RustSide] = [PythonSide(client, update), RustSide(process)]
+        # Cores of a virtual machine differ in speed by more than the two sides do.
+        sides[1].time_operation("verify", members[0])  # Both runtimes start before they are pinned.
+        all_cores = os.sched_getaffinity(0)
+        for process_id in [0, process.pid]:
+            os.sched_setaffinity(process_id, {max(all_cores)})
         for operation in ["prepare", "submit", "verify"]:
             samples: list[list[Seconds]] = [[], []]
             # Each side goes first equally often.
@@ -89,6 +95,7 @@ def compare_clients(cluster: onesum.LocalCluster, repeat_count: int) -> None:
                 for clock, python, rust in zip(["wall", "CPU"], python_ms, rust_ms, strict=True)
             ]
             print(f"{dimension:>9,} {operation:<7}", *columns, sep=" | ", flush=True)
+        os.sched_setaffinity(0, all_cores)
 
 
 def main() -> None:
