@@ -54,7 +54,8 @@ It takes about 19 of the 33 ms.
 | Change | Gain |
 |---|---|
 | Batches of 32, 64, 256 or all points | None: 33.5 to 34.3 ms. The guess that the tables overflow the cache was wrong. Batches of 256 remain, to bound memory. |
-| curve25519-dalek's IFMA backend, `--cfg curve25519_dalek_backend="avx512"` | commit 35.7 to 24.3 ms, verify 26.8 to 22.1 ms. It is a compiler flag for x86-64 builds, with run-time fallback. |
+| curve25519-dalek's IFMA backend, `--cfg curve25519_dalek_backend="avx512"` | commit 35.7 to 24.3 ms, verify 26.8 to 22.1 ms. It is a compiler flag for x86-64 builds, with run-time fallback. The library has no Cargo feature for it, so `cargo install --git` needs `RUSTFLAGS`. |
+| The `core_hint_black_box` feature of `subtle`. By default each constant-time table lookup makes nine calls that cannot be inlined. | 21.1 to 19.0 ms with AVX2, on a busy machine. |
 | Embedded compressed generators, each decompressed on first use | About 10 ms at start-up instead of the 21 to 26 ms that deriving 2,049 takes. The library has no constructor that skips the square root. |
 | Our own curve arithmetic, eight points at a time | Not built. It would replace a vetted primitive, and NEON's two lanes would gain little. |
 | Variable-time multiplication of randomly split scalars | Not built. A trace of both halves reveals the hash. |
@@ -64,5 +65,6 @@ It takes about 19 of the 33 ms.
 
 A throwaway program marked the seed, the blinding and a full-range update as undefined for Valgrind's
 Memcheck, then masked and committed at dimensions 77 and 90,001. The release build had no report on the
-AVX2 and portable paths, and a deliberate branch on each output was reported. Valgrind cannot run AVX-512,
+AVX2 and portable paths, and a deliberate branch on each output was reported. It gave the same result after the transform was
+restructured and the barrier inlined. Valgrind cannot run AVX-512,
 and NEON was not checked.

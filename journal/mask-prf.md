@@ -45,7 +45,7 @@ row, but only 32-bit ARM, WebAssembly and x86 without AVX2 use it. No ARM device
 | Widen the CRT terms to 64 bits once per tile | none: 12.0 to 14.0 ms. Reverted. |
 | One allocation for the PRF's state instead of 21 | 68,600 short masks on four threads: 45 s of kernel time to 0.2 s, 109 s of CPU to 61 s. glibc trimmed the heap after each call. The single-threaded benchmark did not show it. |
 | One code generation unit | mask 12.0 to 11.1 ms, commit 33.5 to 31.8 ms in one comparison; smaller in a second |
-| A vectorized `add_masked` | Not written. The scalar carry chain takes 1.06 to 1.13 times as long as an XOR of the same buffers. |
+| A vectorized `add_masked` | Not written. The scalar carry chain takes 1.06 to 1.13 times as long as an XOR of the same buffers. [Several bodies a pass](masked-addition.md) later beat both. |
 
 A short update costs 0.4 ms, which is twenty transforms and one block of sampling. The degree cannot
 shrink with the dimension, because the modulus does not.
