@@ -77,3 +77,9 @@ and 1,000 survivors at 30% dropouts need 1,429. The State of the Union addresses
 1,436 consecutive tokens each. The server applies Adam, because a run has only tens of rounds. Its
 rate was chosen on 50 unquantized devices a round, by the held-out loss after 20 rounds: 5.67 at
 0.01, 5.40 at 0.02 and 5.31 at 0.04, with a less even start. The example uses 0.03.
+
+## The gap at 1,000 values
+
+It was an error of measurement. On an idle Zen 3, three runs gave CPU ratios of 1.02, 1.53 and 0.87 for `prepare`: either side took
+3.5 ms or over 5 ms for a whole run, presumably by the virtual core that it stayed on. With both main threads pinned to one core, three
+runs gave 0.98 to 1.07 for `prepare`, 0.91 to 1.08 for `submit` and 1.01 to 1.03 for `verify`. The binding did not change.
