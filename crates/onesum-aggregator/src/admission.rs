@@ -2,7 +2,7 @@
 //!
 //! On a saturated link all uploads slow down together, and so do the commits that share it. So
 //! slow commits set a limit below the current ingress rate, and new uploads are refused above it.
-//! The limit grows while commits are fast.
+//! The limit then grows until commits are slow again.
 //!
 //! Slow storage must not look like a saturated link. It slows every node, so a commit counts as
 //! slow only beside those of the other nodes, unless it takes seconds. If commits then stay slow
@@ -31,8 +31,11 @@ const DURATION_WEIGHT: f64 = 0.05;
 
 /// The limit after slow commits, as a share of the ingress rate during them.
 const LIMIT_SHARE: f64 = 0.8;
-/// The factor by which the limit grows per second while commits are fast.
-const LIMIT_GROWTH_PER_SECOND: f64 = 1.02;
+/// The lowest limit, as a share of the rate that saturated the link.
+const MIN_LIMIT_SHARE: f64 = 0.2;
+/// The age at which a limit has doubled. It grows with the cube of its age, so it stays under the
+/// saturated rate for long, and still ends soon if the link has recovered.
+const LIMIT_DOUBLING_TIME: Duration = Duration::from_secs(30);
 /// The limit is lifted once it is this many times the rate that saturated the link.
 const MAX_LIMIT_FACTOR: f64 = 2.0;
 /// Under this share of the rate that saturated the link, ingress does not explain a slow commit.
@@ -80,10 +83,10 @@ struct State {
 /// All rates are in bytes per second.
 #[derive(Clone, Copy)]
 struct Limit {
-    rate: f64,
+    initial_rate: f64,
     /// The highest ingress rate during a slow commit.
     saturated_rate: f64,
-    updated_at: Instant,
+    set_at: Instant,
 }
 
 impl Admission {
@@ -154,19 +157,17 @@ impl Admission {
         state.mean_commit_seconds += (seconds - state.mean_commit_seconds) * DURATION_WEIGHT;
         state.normal_commit_seconds = state.normal_commit_seconds.min(state.mean_commit_seconds);
         let slow_seconds = state.compute_slow_seconds();
-        // One slow commit may have met an election or a failed store, so a lasting limit takes two.
-        let shorter_seconds =
-            std::mem::replace(&mut state.last_commit_seconds, seconds).min(seconds);
-        if shorter_seconds > slow_seconds {
-            state.lower_limit(end.compute_rate_since(start), shorter_seconds, end.time);
-        } else if seconds <= slow_seconds {
-            state.raise_limit(end.time);
+        // One slow commit may have met an election or a failed store, so a first limit takes two.
+        let last_seconds = std::mem::replace(&mut state.last_commit_seconds, seconds);
+        let has_limit = state.compute_limit_rate(end).is_some();
+        if seconds > slow_seconds && (last_seconds > slow_seconds || has_limit) {
+            state.lower_limit(end.compute_rate_since(start), seconds, end.time);
         }
     }
 
     /// Returns the limit in bytes per second, if there is one.
     pub fn get_limit(&self) -> Option<f64> {
-        self.state.lock().limit.map(|limit| limit.rate)
+        self.state.lock().limit?.compute_rate(Instant::now())
     }
 
     fn sample_ingress(&self) -> IngressSample {
@@ -186,7 +187,7 @@ impl State {
             .filter(|&rate| rate >= MIN_SATURATED_RATE);
         let rates = [
             slow_commit_rate.map(|rate| rate * LIMIT_SHARE),
-            self.limit.map(|limit| limit.rate),
+            self.limit.and_then(|limit| limit.compute_rate(now.time)),
         ];
         rates.into_iter().flatten().reduce(f64::min)
     }
@@ -200,31 +201,31 @@ impl State {
     }
 
     fn lower_limit(&mut self, ingress_rate: f64, commit_seconds: f64, now: Instant) {
-        let saturated_rate =
-            (self.limit).map_or(ingress_rate, |limit| limit.saturated_rate.max(ingress_rate));
-        if ingress_rate < saturated_rate * UNSATURATED_SHARE {
+        let saturated_rate = (self.limit)
+            .filter(|limit| limit.compute_rate(now).is_some())
+            .map_or(ingress_rate, |limit| limit.saturated_rate.max(ingress_rate));
+        let has_fast_peers = (self.peer_interval)
+            .is_some_and(|interval| interval.as_secs_f64() * SLOW_COMMIT_FACTOR < commit_seconds);
+        if ingress_rate < saturated_rate * UNSATURATED_SHARE && !has_fast_peers {
             self.limit = None;
             self.normal_commit_seconds = commit_seconds;
             self.mean_commit_seconds = commit_seconds;
         } else if saturated_rate >= MIN_SATURATED_RATE {
             self.limit = Some(Limit {
-                rate: ingress_rate * LIMIT_SHARE,
+                initial_rate: (ingress_rate * LIMIT_SHARE).max(saturated_rate * MIN_LIMIT_SHARE),
                 saturated_rate,
-                updated_at: now,
+                set_at: now,
             });
         }
     }
+}
 
-    fn raise_limit(&mut self, now: Instant) {
-        self.limit = self.limit.and_then(|limit| {
-            let growth = LIMIT_GROWTH_PER_SECOND.powf((now - limit.updated_at).as_secs_f64());
-            let rate = limit.rate * growth;
-            (rate < limit.saturated_rate * MAX_LIMIT_FACTOR).then_some(Limit {
-                rate,
-                updated_at: now,
-                ..limit
-            })
-        });
+impl Limit {
+    /// Returns `None` once the limit has ended.
+    fn compute_rate(self, now: Instant) -> Option<f64> {
+        let age = (now - self.set_at).div_duration_f64(LIMIT_DOUBLING_TIME);
+        let rate = self.initial_rate * (1.0 + age.powi(3));
+        (rate < self.saturated_rate * MAX_LIMIT_FACTOR).then_some(rate)
     }
 }
 
@@ -374,6 +375,16 @@ mod tests {
         simulation.storage_seconds = 3.0;
         simulation.run(20).await;
         assert_eq!(simulation.run(120).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stays_slower_than_its_peers_keeps_a_limit_above_zero() {
+        let mut simulation = Simulation::new(100e6);
+        simulation.run(30).await;
+        simulation.link_rate = 10e6;
+        simulation.saturation_seconds = 2.0;
+        simulation.run(30).await;
+        assert!(simulation.admission.get_limit().unwrap() >= 19e6);
     }
 
     #[tokio::test(start_paused = true)]
