@@ -40,7 +40,9 @@ pub(crate) async fn run_scheduler(node: Arc<Node>) -> Result<()> {
 impl Node {
     /// Estimates the time to the deadline of the round that is open in `head`.
     pub fn estimate_remaining(&self, head: &Head) -> Duration {
-        self.timer.lock().estimate_remaining(head.clock.value)
+        self.timer
+            .lock()
+            .estimate_remaining(head.open_round(), head.clock.value)
     }
 }
 

@@ -183,10 +183,11 @@ impl IntakeTimer {
         self.has_seen_fault = true;
     }
 
-    /// Estimates the time to the deadline of the round whose ledger record is `clock`.
-    pub fn estimate_remaining(&self, clock: Clock) -> Duration {
-        let elapsed_ms = if clock == self.clock {
-            self.estimate_elapsed_ms()
+    /// Estimates the time to the deadline of `round`, whose ledger record is `clock`. The record may
+    /// be a tick older than one that this node has just written.
+    pub fn estimate_remaining(&self, round: RoundNumber, clock: Clock) -> Duration {
+        let elapsed_ms = if self.round == Some(round) {
+            self.estimate_elapsed_ms().max(clock.elapsed_ms)
         } else {
             clock.elapsed_ms
         };
@@ -360,5 +361,19 @@ mod tests {
         simulation.run(5.0, 0..0, 600);
         simulation.run(15.0, 0..3, 600);
         assert_eq!(simulation.list_close_seconds(), [25.8]);
+    }
+
+    #[test]
+    fn the_remaining_time_does_not_grow_between_a_tick_and_the_read_of_it() {
+        let mut simulation = Simulation::new();
+        simulation.run(1.0, 0..3, MIN_MEMBER_COUNT);
+        let earlier_clock = simulation.clock;
+        simulation.run(0.5, 0..3, MIN_MEMBER_COUNT);
+        assert!(simulation.clock.elapsed_ms > earlier_clock.elapsed_ms);
+        let (_, leader) = &simulation.nodes[0];
+        assert_eq!(
+            leader.estimate_remaining(RoundNumber::FIRST, earlier_clock),
+            leader.estimate_remaining(RoundNumber::FIRST, simulation.clock)
+        );
     }
 }
