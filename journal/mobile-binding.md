@@ -50,7 +50,8 @@ The guess that the gap came from the disk was wrong. On tmpfs it remained: 3.8 m
 It is a fixed 0.6 to 1 ms for preparing and 0.1 to 0.4 ms for verifying and decoding. JNA's marshalling of structures in code that
 the JVM has not yet compiled is the likely cause, but it was not profiled. From 100,000 values on, every ratio was under 1.10.
 
-`JAVA_TOOL_OPTIONS='-Xcomp -XX:TieredStopAtLevel=1'`, which compiles every method before it runs, supports that. In one run each on
-a loaded machine, the ratios at 1,000 values fell from 1.07, 1.07, 1.10 and 1.22 to 1.02, 0.94, 1.05 and 1.13. The benchmark keeps
+`JAVA_TOOL_OPTIONS='-Xcomp -XX:TieredStopAtLevel=1'`, which compiles every method before it runs, supports that. In three runs on
+an idle Zen 3, preparing 1,000 values cost 1.09 to 1.18 times Rust's time, or 0.6 to 1.5 ms more, and 1.05 to 1.09 times with that option.
+Verifying cost 1.02 to 1.11 times, with no clear change. The benchmark keeps
 the default, because a phone makes these calls once a round. The calls already use JNA's direct mapping, so removing the rest
-would mean replacing UniFFI's generated code, for 0.1 ms.
+would mean replacing UniFFI's generated code, for about 0.4 ms.

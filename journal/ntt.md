@@ -53,6 +53,8 @@ The phone missed its 80 ms there. Three alternating runs of the crate's benchmar
 | Portable | Before | 67 to 73 | 142 to 145 | 172 to 192 |
 | Portable | After | 45 to 51 | 134 to 135 | 151 to 153 |
 
+A later Zen 3 host had the same minimums, but its medians reached 27 and 63 ms for seconds at a time.
+
 Only the total was measured there. The steps are from AVX2 on a heavily loaded Zen 5, as minimums of 48 calls.
 
 | Step | Gain |
@@ -63,6 +65,7 @@ Only the total was measured there. The steps are from AVX2 on a heavily loaded Z
 | The mask's products computed in place, without a cleared accumulator | Products' share: 7.1% to 5.9% |
 | `x - (2q - y) + 2q` in the inverse butterfly. LLVM had fused `x + y` and the preceding shuffle into `vphaddd`. | The inverse's short layers: 5.7% to 4.6% |
 | Indexing in place of `chunks` when packing | None: 3.4% and 3.5% |
+| Eight vectors in each iteration of the long layers, in place of four | None, on Zen 3: the least commit time was 44.9 ms against 45.1 ms. Reverted. |
 | One generic `load_repeated` on `array::from_fn` | A loss: it was not inlined, and both times doubled. Each backend now has its own. |
 
 A butterfly is 13 vector operations, so Zen 3's four pipes need 3.25 cycles for it. llvm-mca gives 3.9 for the long layers and
