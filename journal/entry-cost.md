@@ -12,16 +12,17 @@ Totals are from `cargo bench -p onesum-launcher --bench entries -- 8000` on an i
 
 | Change | Its own gain per entry |
 |---|---|
-| Compose `SetupBaseR` from X25519 and HKDF, and keep the round's public key. The hpke crate derives it for each call. | 19 µs: one base-point multiplication and its inversion |
-| AWS-LC's X25519 in place of curve25519-dalek's ladder | 31 µs: 60 to 29 |
 | Find small-order points in a table. The device key was decompressed a second time, and the encapsulation was multiplied by eight and inverted. | About 9 µs, estimated from the 4 µs of one inversion. The aggregator and the auditor gain it too. |
-| All three | **136 to 170 µs before, 84 to 95 µs after**, three runs each |
 | The leader feeds after 192 new entries, not at each 100 ms poll | Not measured: the benchmark above already sends full requests. At 156 members a second, a replica gets about 3 requests a second in place of about 16, and under 192 entries, or 17 ms, more remain at the deadline. |
 
-The price is 0.8 MB of resident memory, and C code in the enclave. That code parses nothing: it gets two
-32-byte strings, and every other node already links it for TLS. It is behind the `decapsulator` feature,
-so the mobile library does not. Devices still use the hpke crate, and a test compares both receivers on
-over 500 points, those on the twist and of mixed order included.
+## Built and removed: a receiver of our own
+
+The hpke crate derives the receiver's public key for each call (19 µs), and its X25519 takes 60 µs against AWS-LC's 29.
+Commit 420648e composes `SetupBaseR` from AWS-LC and HKDF. With it and the table, an entry took 84 to 95 µs, against
+136 to 170 µs before, three runs each.
+
+It was removed. It made the key schedule that protects every update our own code, gave the project two HPKE receivers,
+and put a C library in the enclave, all for 0.2 ms of the server's 20 per update.
 
 ## Rejected
 

@@ -4,12 +4,11 @@
 //! an aggregator sends the entries again.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use onesum_crypto::{Blinding, Commitment, KeySum};
 use onesum_protocol::{
-    Decapsulator, DeviceId, Entry, Hashable, MemberSet, MerkleFrontier, Release, Round,
-    RoundSecretKey, hash_blinding_sum,
+    DeviceId, Entry, Hashable, MemberSet, MerkleFrontier, Release, Round, RoundSecretKey,
+    hash_blinding_sum,
 };
 
 use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
@@ -17,7 +16,7 @@ use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
 #[derive(Clone)]
 pub(crate) struct Accumulator {
     round: Round,
-    decapsulator: Arc<Decapsulator>,
+    round_key: RoundSecretKey,
     /// The only field that grows. A B-tree grows in small nodes, whereas a hash table would need
     /// its old and new allocations at once under the memory cap.
     device_ids: BTreeSet<DeviceId>,
@@ -31,7 +30,7 @@ impl Accumulator {
     pub fn new(round: Round, round_key: RoundSecretKey) -> Self {
         Self {
             round,
-            decapsulator: Arc::new(Decapsulator::new(&round_key)),
+            round_key,
             device_ids: BTreeSet::new(),
             frontier: MerkleFrontier::default(),
             key_sum: KeySum::default(),
@@ -59,7 +58,7 @@ impl Accumulator {
         // Allocated once, because growing would leave copies of the secrets in freed memory.
         let mut member_secrets = Vec::with_capacity(entries.len());
         for (index, entry) in entries.iter().enumerate() {
-            let secrets = (self.decapsulator)
+            let secrets = (self.round_key)
                 .decapsulate(&self.round, entry.device_id(), &entry.encapsulation)
                 .map_err(|error| refuse_entry(index, error.to_string()))?;
             member_secrets.push(secrets);

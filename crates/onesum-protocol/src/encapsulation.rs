@@ -64,7 +64,7 @@ impl MemberSecrets {
         Ok((Encapsulation(encapsulation.to_bytes().into()), secrets))
     }
 
-    pub(crate) fn export(
+    fn export(
         export: impl Fn(&[u8], &mut [u8]) -> Result<(), HpkeError>,
     ) -> Result<Self, EncapsulationError> {
         let mut mask_seed = Zeroizing::new([0; 32]);
@@ -80,7 +80,7 @@ impl MemberSecrets {
 
 /// The enclave's private key for one round. It is zeroized on drop.
 #[derive(Clone)]
-pub struct RoundSecretKey(pub(crate) <Kem as hpke::Kem>::PrivateKey);
+pub struct RoundSecretKey(<Kem as hpke::Kem>::PrivateKey);
 
 impl RoundSecretKey {
     /// Derives the key with HPKE's `DeriveKeyPair`.
@@ -113,6 +113,6 @@ impl RoundSecretKey {
 #[error("the HPKE key exchange failed: {0}")]
 pub struct EncapsulationError(#[from] HpkeError);
 
-pub(crate) fn build_info(round: &Round, device_id: DeviceId) -> Vec<u8> {
+fn build_info(round: &Round, device_id: DeviceId) -> Vec<u8> {
     [INFO_PREFIX, &round.descriptor_digest().0, &device_id.0].concat()
 }

@@ -13,8 +13,6 @@ pub mod api;
 mod certificate;
 mod codec;
 mod credential;
-#[cfg(feature = "decapsulator")]
-mod decapsulator;
 mod digest;
 mod encapsulation;
 mod entry;
@@ -36,8 +34,6 @@ mod verification;
 pub use certificate::{Certificate, CertificateError, Statement, Vote};
 pub use codec::{DecodeError, Document, ParseHexError};
 pub use credential::{Credential, Device, Enrolment};
-#[cfg(feature = "decapsulator")]
-pub use decapsulator::Decapsulator;
 pub use digest::{Digest, Hashable};
 pub use encapsulation::{Encapsulation, EncapsulationError, MemberSecrets, RoundSecretKey};
 pub use entry::{Entry, EntryError, InvalidEntry, ValidEntry};

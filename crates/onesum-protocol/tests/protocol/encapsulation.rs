@@ -43,9 +43,8 @@ fn expose_secrets(secrets: &MemberSecrets) -> (Vec<u8>, [u8; 32]) {
 }
 
 #[test]
-fn every_accepted_encapsulation_decapsulates_alike_in_both_implementations() {
+fn every_accepted_encapsulation_decapsulates() {
     let round_key = FIXTURE.derive_round_key(ROUND.number());
-    let decapsulator = Decapsulator::new(&round_key);
     let mut rng = StdRng::seed_from_u64(1);
     let near_zero = (0..=32).map(|value| alter(&[0; 32], |bytes| bytes[0] = value));
     let near_prime = (-32..19).map(add_to_prime);
@@ -64,13 +63,8 @@ fn every_accepted_encapsulation_decapsulates_alike_in_both_implementations() {
         .collect();
     assert!(accepted.len() > 500);
     for encapsulation in accepted {
-        let device_id = DeviceId(rng.random());
-        let [expected, actual] = [
-            round_key.decapsulate(&ROUND, device_id, &encapsulation),
-            decapsulator.decapsulate(&ROUND, device_id, &encapsulation),
-        ]
-        .map(|secrets| expose_secrets(&secrets.unwrap()));
-        assert!(actual == expected, "{encapsulation:?}");
+        let secrets = round_key.decapsulate(&ROUND, DeviceId([1; 16]), &encapsulation);
+        assert!(secrets.is_ok(), "{encapsulation:?}");
     }
 }
 
@@ -80,9 +74,6 @@ fn small_order_points_would_fail_in_the_enclave() {
     for (name, encapsulation) in &list_weak_encapsulations()[..7] {
         let secrets = round_key.decapsulate(&ROUND, DeviceId([1; 16]), encapsulation);
         assert!(secrets.is_err() && !encapsulation.is_strong(), "{name}");
-        let decapsulator = Decapsulator::new(&round_key);
-        let secrets = decapsulator.decapsulate(&ROUND, DeviceId([1; 16]), encapsulation);
-        assert!(secrets.is_err(), "{name}");
     }
 }
 
