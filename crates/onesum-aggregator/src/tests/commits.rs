@@ -64,10 +64,14 @@ async fn a_slow_append_does_not_lose_to_the_appends_of_other_nodes() {
     let cluster = Cluster::new(3);
     let [fast, slow] = [cluster.start_node().await, cluster.start_node().await];
     let mut phones = cluster.prepare_phones(&cluster.fetch_open_round(&slow).await, 1);
+    // The held request times out after 10 s, so the floor is reached before it starts.
+    phones.extend(cluster.fill_round(&fast, 1_000).await);
     let delayed_append = slow.faults.inject_once(Fault::BlockBefore, is_append);
     let upload = slow.spawn_upload(&phones[0]);
     delayed_append.wait_until_triggered().await;
-    phones.extend(cluster.fill_round(&fast, 1_000).await);
+    for _ in 0..3 {
+        phones.extend(cluster.fill_round(&fast, 10).await);
+    }
 
     let second_append = slow.faults.inject_always(Fault::BlockBefore, is_append);
     delayed_append.release().await;
