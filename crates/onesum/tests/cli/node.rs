@@ -23,6 +23,18 @@ fn build_options(backend: Backend) -> InitOptions {
     }
 }
 
+async fn start_local_cluster(workspace: &Workspace) -> Cluster {
+    let mut cluster = Cluster::create(
+        &workspace.resolve("task"),
+        Path::new(PROGRAM),
+        build_options(Backend::Local),
+    )
+    .unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster
+}
+
 #[test]
 fn unknown_config_key_is_reported_by_name_and_line() {
     let workspace = Workspace::with_deployment("--backend cluster");
@@ -98,14 +110,7 @@ async fn nodes_accept_crlf_and_a_byte_order_mark_and_exit_cleanly_on_sigterm() {
 #[tokio::test]
 async fn handle_pauses_kills_and_starts_nodes_by_name() {
     let workspace = Workspace::new();
-    let mut cluster = Cluster::create(
-        &workspace.resolve("task"),
-        Path::new(PROGRAM),
-        build_options(Backend::Local),
-    )
-    .unwrap();
-    cluster.start_all().unwrap();
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let mut cluster = start_local_cluster(&workspace).await;
 
     for name in ["aggregator-0", "enclave-3"] {
         let pid = cluster.get_pid(name).unwrap();
@@ -131,14 +136,7 @@ async fn handle_pauses_kills_and_starts_nodes_by_name() {
 #[tokio::test]
 async fn aggregator_that_starts_on_a_full_disk_waits_for_space() {
     let workspace = Workspace::new();
-    let mut cluster = Cluster::create(
-        &workspace.resolve("task"),
-        Path::new(PROGRAM),
-        build_options(Backend::Local),
-    )
-    .unwrap();
-    cluster.start_all().unwrap();
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let mut cluster = start_local_cluster(&workspace).await;
     cluster.kill("aggregator-0").unwrap();
 
     // With this soft limit and SIGXFSZ ignored, every write to a file fails.
