@@ -28,6 +28,10 @@ const LISTEN_BACKLOG: u32 = 65_535;
 /// The delay before another attempt to find a free slot or file descriptor.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long an idle thread for blocking work lives. Tokio wakes idle threads in rotation, so at its
+/// default of 10 s, a few calls a second keep every thread of the largest burst alive.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(500);
+
 /// Where and how a node listens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -132,6 +136,7 @@ impl Server {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())
             .thread_name("http")
+            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()
             .map_err(TransportError::Runtime)?;
