@@ -36,6 +36,8 @@ pub(crate) struct Health {
     pub is_commit_failing: AtomicBool,
     /// When the committer began to write the batch that it holds.
     pub save_started_at: Mutex<Option<Instant>>,
+    /// The round that was open at the last `overloaded` reply.
+    pub last_overloaded_round: Mutex<Option<RoundNumber>>,
     pub stores: Mutex<Vec<StoreStatus>>,
     pub replicas: Mutex<Vec<ReplicaStatus>>,
     member_history: Mutex<MemberHistory>,

@@ -85,9 +85,13 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// Counts every error reply, and logs those that the node caused.
+/// Counts every error reply, records overload, and logs those that the node caused.
 pub(super) async fn record_error(State(node): State<Arc<Node>>, response: Response) -> Response {
     if let Some(error) = response.extensions().get::<ApiError>() {
+        if error.problem.code == ErrorCode::Overloaded {
+            let open_round = node.view.head().map(|head| head.open_round());
+            *node.health.last_overloaded_round.lock() = open_round;
+        }
         node.metrics
             .error_replies
             .with_label_values(&[<&str>::from(error.problem.code)])

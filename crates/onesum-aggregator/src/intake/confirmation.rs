@@ -2,7 +2,8 @@
 //!
 //! A node that crashes, stalls or loses its storage just before the deadline takes uploads with
 //! it, and cannot say so. So each node confirms every deadline that it passes with no upload left
-//! to commit, and a round under the floor counts a missing confirmation as a fault.
+//! to commit, and a round under the floor counts a missing confirmation as a fault. A node that
+//! refused an upload as `overloaded` withholds its confirmation too, since it kept a device out.
 
 use onesum_protocol::{Document, MIN_MEMBER_COUNT, RoundNumber};
 use onesum_storage::Transaction;
@@ -20,8 +21,9 @@ const MAX_REMOVALS_PER_CLOSE: usize = 64;
 /// Registers a ready node, or confirms the open round's deadline, if either is due.
 pub(super) async fn record_confirmation(node: &Node, head: &Head, member_count: u32) -> Result<()> {
     let key = keys::build_confirmation_key(&node.settings.name);
+    let was_overloaded = *node.health.last_overloaded_round.lock() == Some(head.open_round());
     let is_confirmed = node.estimate_remaining(head).is_zero()
-        && (member_count >= MIN_MEMBER_COUNT || node.commit_queue.is_idle());
+        && (member_count >= MIN_MEMBER_COUNT || node.commit_queue.is_idle() && !was_overloaded);
     let confirmation = DeadlineConfirmation {
         next_round: RoundNumber(head.open_round().0 + u64::from(is_confirmed)),
     };

@@ -82,7 +82,7 @@ async fn a_commit_that_stalls_at_the_deadline_does_not_abort_the_round() {
 }
 
 /// Fails if the first round closes instead.
-async fn wait_for_extension(cluster: &Cluster) {
+pub(super) async fn wait_for_extension(cluster: &Cluster) {
     let original_ms = cluster.settings.round_duration.as_millis() as u64;
     wait_until(async || {
         let head = cluster.read_head().await;

@@ -1,10 +1,11 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
-use onesum_protocol::{Digest, api};
+use onesum_protocol::{AbortReason, Digest, RoundNumber, Verdict, api};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::harness::{Cluster, Phone, TestNode, send, wait_until};
+use super::harness::{Cluster, Phone, TestNode, get_code, send, wait_until};
+use super::recovery::wait_for_extension;
 use crate::staging::CHUNK_SIZE;
 
 /// An upload of this many values has three full chunks and a partial one.
@@ -164,4 +165,25 @@ async fn a_draining_node_finishes_uploads_in_flight() {
     stream.write_all(&phone.body[40..]).await.unwrap();
     assert!(read_reply(stream).await.contains("200 OK"));
     node.task.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overloaded_round_under_the_floor_is_extended_once() {
+    let mut cluster = Cluster::new(2);
+    // Enough for one staging slot.
+    cluster.settings.staging.memory_bytes = 6 << 10;
+    let node = cluster.start_node().await;
+    wait_until(async || (cluster.read_head().await.confirmations.len() == 1).then_some(())).await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let _open_upload = send_prefix(&node, &phones[0], 1).await;
+    wait_for_prefix(&node, &phones[0], 1).await;
+    let refusal = node.upload(&phones[1]).await;
+    assert_eq!(get_code(refusal), Some(api::ErrorCode::Overloaded));
+
+    cluster.pass_deadline().await;
+    wait_for_extension(&cluster).await;
+    cluster.pass_deadline().await;
+    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    let expected_verdict = Verdict::Aborted(AbortReason::TooFewMembers);
+    assert_eq!(outcome.outcome().verdict, expected_verdict);
 }
