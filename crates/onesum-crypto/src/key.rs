@@ -2,10 +2,13 @@
 //!
 //! This is all of the mask that the trusted component runs. It uses no transform and no table.
 
+use std::ops::RangeInclusive;
+
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
+use crate::layout::MAX_CLIENTS;
 use crate::prime::MAX_DEGREE;
 use crate::simd::dispatch;
 
@@ -16,6 +19,11 @@ const KEY_LABEL: &str = "onesum v1 mask key";
 
 /// Coefficients expanded at a time, so that they stay in the first-level cache.
 const CHUNK_LENGTH: usize = 2048;
+
+/// The coefficients of sums of up to [`MAX_CLIENTS`] keys. The reduction to residues is wrong for
+/// the largest `i64` values, so no decoded key may hold one.
+const COEFFICIENT_RANGE: RangeInclusive<i64> =
+    MAX_CLIENTS as i64 * i16::MIN as i64..=MAX_CLIENTS as i64 * i16::MAX as i64;
 
 /// The secret from which one client's mask key is expanded. Use it for one update only.
 #[derive(ZeroizeOnDrop)]
@@ -61,13 +69,16 @@ impl KeySum {
         Zeroizing::new(bytemuck::cast_slice(&self.0).to_vec())
     }
 
-    /// Decodes the output of [`Self::to_bytes`]. Fails unless there are [`Self::ENCODED_SIZE`] bytes.
+    /// Decodes the output of [`Self::to_bytes`]. Fails unless there are [`Self::ENCODED_SIZE`] bytes,
+    /// and each coefficient is possible in a sum of [`MAX_CLIENTS`] keys.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        (bytes.len() == Self::ENCODED_SIZE).then(|| {
-            let mut sum = Self::default();
-            bytemuck::cast_slice_mut(&mut sum.0).copy_from_slice(bytes);
-            sum
-        })
+        if bytes.len() != Self::ENCODED_SIZE {
+            return None;
+        }
+        let mut sum = Self::default();
+        bytemuck::cast_slice_mut(&mut sum.0).copy_from_slice(bytes);
+        let is_in_range = sum.0.iter().all(|value| COEFFICIENT_RANGE.contains(value));
+        is_in_range.then_some(sum)
     }
 
     pub(crate) fn coefficients(&self) -> &[i64] {

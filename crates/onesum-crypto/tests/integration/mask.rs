@@ -7,6 +7,9 @@ use rand::prelude::*;
 use crate::reference::{self, KEY_DEGREE};
 use crate::{CONTEXT, get_value_range, sample_update, scale_update};
 
+/// The smallest and the largest coefficient of a sum of [`MAX_CLIENTS`] keys.
+const KEY_SUM_BOUNDS: [i64; 2] = [-16_384_000_000, 16_383_500_000];
+
 #[test]
 fn upload_matches_big_integer_reference_on_every_backend() {
     let mut rng = StdRng::seed_from_u64(1);
@@ -138,14 +141,50 @@ fn key_sum_encodes_the_integer_sum() {
 }
 
 #[test]
+fn key_sum_rejects_a_coefficient_that_no_set_of_keys_has() {
+    let [minimum, maximum] = KEY_SUM_BOUNDS;
+    for coefficient in [i64::MIN, minimum - 1, maximum + 1, i64::MAX] {
+        for index in [0, KEY_DEGREE - 1] {
+            let mut key = vec![0; KEY_DEGREE];
+            key[index] = coefficient;
+            assert!(decode_key_sum(&key).is_none(), "{coefficient} at {index}");
+        }
+    }
+}
+
+#[test]
+fn extreme_key_sum_matches_big_integer_reference_on_every_backend() {
+    let mut rng = StdRng::seed_from_u64(5);
+    let layout = Layout::new(40, 32, MAX_CLIENTS).unwrap();
+    let update = sample_update(&layout, &mut rng);
+    let key: Vec<_> = (0..KEY_DEGREE)
+        .map(|_| *KEY_SUM_BOUNDS.choose(&mut rng).unwrap())
+        .collect();
+    let offsets: Vec<_> = (0..layout.upload_size() / WORD_SIZE).collect();
+    let masks = reference::evaluate_prf(&CONTEXT, &key, 0, &offsets);
+    let mut upload = Vec::new();
+    for (offset, mask) in masks.into_iter().enumerate() {
+        upload.extend((reference::pack_word(&layout, &update, offset) + mask).to_bytes_le());
+        upload.resize((offset + 1) * WORD_SIZE, 0);
+    }
+    let key_sum = decode_key_sum(&key).unwrap();
+    for backend in Backend::list_supported() {
+        let sum = backend.run_scoped(|| unmask_sum(&layout, &CONTEXT, &key_sum, 1, &upload));
+        assert_eq!(sum, Ok(scale_update(&update, 1)), "{backend:?}");
+    }
+}
+
+#[test]
 fn arbitrary_bytes_unmask_identically_on_every_backend() {
     let mut rng = StdRng::seed_from_u64(4);
     let layout = Layout::new(1001, 32, MAX_CLIENTS).unwrap();
-    let (mut key_bytes, mut masked_sum) =
-        (vec![0; KeySum::ENCODED_SIZE], vec![0; layout.upload_size()]);
-    rng.fill_bytes(&mut key_bytes);
+    let [minimum, maximum] = KEY_SUM_BOUNDS;
+    let key: Vec<_> = (0..KEY_DEGREE)
+        .map(|_| rng.random_range(minimum..=maximum))
+        .collect();
+    let mut masked_sum = vec![0; layout.upload_size()];
     rng.fill_bytes(&mut masked_sum);
-    let key_sum = KeySum::from_bytes(&key_bytes).unwrap();
+    let key_sum = decode_key_sum(&key).unwrap();
     let unmask = || unmask_sum(&layout, &CONTEXT, &key_sum, MAX_CLIENTS, &masked_sum).unwrap();
     for backend in Backend::list_supported() {
         assert_eq!(backend.run_scoped(unmask), unmask());
@@ -301,4 +340,8 @@ impl Total {
         )
         .unwrap()
     }
+}
+
+fn decode_key_sum(coefficients: &[i64]) -> Option<KeySum> {
+    KeySum::from_bytes(bytemuck::cast_slice(coefficients))
 }
