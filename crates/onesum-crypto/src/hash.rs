@@ -21,12 +21,12 @@ pub(crate) fn get_hash_bits(length: usize, value_bits: u32) -> u32 {
     MULTIPLIER_BITS - 1 + value_bits + length.next_power_of_two().ilog2()
 }
 
-/// Hashes signed `value_bits`-bit values that start at block `first_block` of an otherwise zero
-/// input. The coefficients are in two's complement.
+/// Hashes signed `value_bits`-bit values that start at block `first_block_index` of an otherwise
+/// zero input. The coefficients are in two's complement.
 pub(crate) fn compute_hash<C: Coefficient>(
     values: &[C],
     value_bits: u32,
-    first_block: usize,
+    first_block_index: usize,
 ) -> Buffer<Word> {
     let basis = select_basis(get_hash_bits(values.len(), value_bits));
     let mut terms: Vec<Buffer<u32>> = basis.iter().map(|_| Buffer::new(HASH_DEGREE)).collect();
@@ -34,10 +34,7 @@ pub(crate) fn compute_hash<C: Coefficient>(
     let mut multiplier = Buffer::<i64>::new(HASH_DEGREE);
     let mut block_residues = Buffer::new(HASH_DEGREE);
     let mut multiplier_residues = Buffer::new(HASH_DEGREE);
-    let mut multipliers = Multipliers::new();
-    multipliers
-        .0
-        .seek(first_block * HASH_DEGREE * size_of::<i64>());
+    let mut multipliers = Multipliers::new(first_block_index);
 
     for values in values.chunks(HASH_DEGREE) {
         let (prefix, padding) = block.split_at_mut(values.len());
@@ -65,8 +62,11 @@ pub(crate) fn compute_hash<C: Coefficient>(
 pub(crate) struct Multipliers(Keystream);
 
 impl Multipliers {
-    pub fn new() -> Self {
-        Self(Keystream::new("onesum v1 commitment polynomial", &[], 0))
+    /// Starts at the first coefficient of block `first_block_index`.
+    pub fn new(first_block_index: usize) -> Self {
+        let mut keystream = Keystream::new("onesum v1 commitment polynomial", &[], 0);
+        keystream.seek(first_block_index * HASH_DEGREE * size_of::<i64>());
+        Self(keystream)
     }
 
     pub fn sample(&mut self, coefficients: &mut [i64]) {

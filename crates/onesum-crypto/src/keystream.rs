@@ -12,9 +12,9 @@ impl Keystream {
     pub fn new(label: &str, input: &[u8], nonce: u64) -> Self {
         let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(label));
         let key = Zeroizing::new(hasher.update(input).finalize());
-        let mut first_block = [0; 16];
-        first_block[..8].copy_from_slice(&nonce.to_le_bytes());
-        Self(KeyIvInit::new(key.as_bytes().into(), &first_block.into()))
+        let mut counter_block = [0; 16];
+        counter_block[..8].copy_from_slice(&nonce.to_le_bytes());
+        Self(KeyIvInit::new(key.as_bytes().into(), &counter_block.into()))
     }
 
     /// Continues from `byte_offset` in the stream.

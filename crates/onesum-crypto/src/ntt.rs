@@ -113,7 +113,7 @@ impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
     #[inline(always)]
     fn run_first_layer(self, values: &mut [u32]) {
         let simd = self.modulus.simd;
-        let factor = self.load_factor(1, 1);
+        let factor = self.load_factor(1);
         let (low, high) = values.split_at_mut(values.len() / 2);
         for (low, high) in low
             .chunks_exact_mut(S::LANES)
@@ -134,10 +134,10 @@ impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
             .chunks_exact_mut(4 * quarter_length)
             .zip(group_count..)
         {
-            let outer = self.load_factor(index, 1);
+            let outer = self.load_factor(index);
             let inner = [
-                self.load_factor(2 * index, 1),
-                self.load_factor(2 * index + 1, 1),
+                self.load_factor(2 * index),
+                self.load_factor(2 * index + 1),
             ];
             let (first, rest) = group.split_at_mut(quarter_length);
             let (second, rest) = rest.split_at_mut(quarter_length);
@@ -234,11 +234,11 @@ impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
     }
 
     #[inline(always)]
-    fn load_factor(self, index: usize, period: usize) -> Factor<S::Vector> {
+    fn load_factor(self, index: usize) -> Factor<S::Vector> {
         let simd = self.modulus.simd;
         Factor {
-            value: simd.load_repeated(&self.twiddles.values[index..], period),
-            quotient: simd.load_repeated(&self.twiddles.quotients[index..], period),
+            value: simd.splat(self.twiddles.values[index]),
+            quotient: simd.splat(self.twiddles.quotients[index]),
         }
     }
 

@@ -34,8 +34,8 @@ struct State {
 }
 
 impl<'a> Prf<'a> {
-    /// Starts at the first word of block `first_block`.
-    pub fn new(context: &'a [u8; 32], key: &KeySum, first_block: usize) -> Self {
+    /// Starts at the first word of block `first_block_index`.
+    pub fn new(context: &'a [u8; 32], key: &KeySum, first_block_index: usize) -> Self {
         let mut state = Buffer::<State>::new(1);
         for (prime, residues) in PRIMES.into_iter().zip(&mut state[0].transformed_key) {
             transform_key(prime, key, residues);
@@ -43,7 +43,7 @@ impl<'a> Prf<'a> {
         Self {
             context,
             state,
-            word_index: first_block * KEY_DEGREE,
+            word_index: first_block_index * KEY_DEGREE,
         }
     }
 

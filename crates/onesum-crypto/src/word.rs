@@ -35,7 +35,7 @@ pub fn add_masked_batch(sum: &mut [u8], addends: &[&[u8]]) {
     }
 }
 
-fn add_in_one_pass<const COUNT: usize>(sum: &mut [u8], addends: [&[u8]; COUNT]) {
+fn add_in_one_pass<const ADDEND_COUNT: usize>(sum: &mut [u8], addends: [&[u8]; ADDEND_COUNT]) {
     for addend in addends {
         assert!(
             sum.len() == addend.len() && sum.len().is_multiple_of(WORD_SIZE),

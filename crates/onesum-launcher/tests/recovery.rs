@@ -123,7 +123,7 @@ async fn replica_that_cannot_write_its_pid_file_still_serves() {
     cluster.wait_until_ready().await;
 
     fs::remove_dir(&conflicting_path).unwrap();
-    wait_until_async("the enclave has started", async || config.pid_file.exists()).await;
+    wait_until_async("the pid file exists", async || config.pid_file.exists()).await;
     shutdown.cancel();
     launcher.await.unwrap().unwrap();
 }

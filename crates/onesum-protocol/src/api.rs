@@ -260,7 +260,7 @@ pub enum ErrorCode {
     NotMember,
     /// The sum and member list have passed their retention. The outcome certificate remains.
     ResultExpired,
-    /// The staging budget is used up.
+    /// The staging budget is used up, or the network link is saturated.
     Overloaded,
     /// The aggregator is starting, draining or cut off from its storage. An upload may or may not
     /// be saved.

@@ -30,7 +30,7 @@ define_byte_string!(
 impl Encapsulation {
     /// Whether the point is canonical and not of small order. Such a point always decapsulates.
     pub fn is_strong(&self) -> bool {
-        /// The twist adds one more point of small order, -1.
+        /// The curve's points of small order. The twist has one more, [`FIELD_MINUS_ONE`].
         static CURVE_TORSION: LazyLock<[[u8; 32]; 8]> =
             LazyLock::new(|| EIGHT_TORSION.map(|point| point.to_montgomery().0));
 

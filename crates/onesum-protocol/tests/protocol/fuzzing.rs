@@ -65,7 +65,7 @@ fn fuzz_document<T: Document>(document: &T) {
 }
 
 #[test]
-fn submission_documents() {
+fn submission_documents_decode_strictly() {
     let entry = ABORTED.members.entries()[0];
     fuzz_document(&FIXTURE.announce(&ROUND));
     fuzz_document(&entry.credential);
@@ -74,7 +74,7 @@ fn submission_documents() {
 }
 
 #[test]
-fn result_documents() {
+fn result_documents_decode_strictly() {
     let device_id = PUBLISHED.members.entries()[0].device_id();
     fuzz_document(&FIXTURE.certify(ABORTED.outcome));
     fuzz_document(&FIXTURE.certify(PUBLISHED.outcome));
@@ -84,7 +84,7 @@ fn result_documents() {
 }
 
 #[test]
-fn sum() {
+fn a_sum_decodes_strictly() {
     for values in [
         [1, -2, 3, -4, 5, -6, 70],
         [i64::MIN; DIMENSION],
@@ -99,7 +99,7 @@ fn sum() {
 }
 
 #[test]
-fn key_file() {
+fn a_key_file_decodes_strictly() {
     let valid = FIXTURE.receipt_key.to_file_bytes();
     fuzz_decoder(&valid, SigningKey::from_file_bytes, |key| {
         key.to_file_bytes().to_vec()
@@ -107,7 +107,7 @@ fn key_file() {
 }
 
 #[test]
-fn base64_header() {
+fn a_base64_header_decodes_strictly() {
     let valid = api::encode_base64(&ABORTED.members.entries()[0]);
     for text in generate_mutants(valid.as_bytes(), MUTATION_COUNT) {
         if let Ok(entry) = api::decode_base64::<Entry>(&text) {
@@ -117,7 +117,7 @@ fn base64_header() {
 }
 
 #[test]
-fn trust_file() {
+fn a_mutated_trust_file_never_panics() {
     let valid = FIXTURE.trust.to_toml();
     for bytes in generate_mutants(valid.as_bytes(), MUTATION_COUNT) {
         if let Ok(trust) = Trust::from_toml(&String::from_utf8_lossy(&bytes)) {
