@@ -42,3 +42,55 @@ No wire format changed.
 - **Constants.** The floor, quorum and cap are constants that no feature or variable changes. The `testing` feature only adds a module,
   which in the shipped binaries only `onesum bench` calls.
 - **Secrets.** Types that hold them zeroize and print nothing. Stack copies are not erased, nor is the hash state inside HPKE.
+
+## Second review: the optimized kernels
+
+Another model, which also wrote none of the code, read every change since 9c3cf9d to the transform, the rounding, the reductions,
+batch addition, parallel finalization, the small-order checks and the enclave's feeder. It then checked the threat model and the
+cryptography document against the code, with the `claims` records, admission and eviction. It found no wrong sum and no leak.
+
+| | Finding | Fix |
+|---|---|---|
+| 9, low | Montgomery's reduction of `i64` values has a precondition, a magnitude below 2^61, that `KeySum::from_bytes` did not enforce. A key of `i64::MIN` values gave another mask than at 9c3cf9d. The existing test drew such keys, but compared only the backends, which agree on the wrong value. Two replicas would have to send the key, and verification would reject the sum | The decoder rejects a coefficient that 500,000 keys cannot add up to. A second test compares the extreme accepted key with the big-integer reference |
+| 10, test | `subtle`'s `core_hint_black_box` feature replaces the barrier of every constant-time selection in the program, in X25519 and Ed25519 too, and nothing checked the compiled code | The `secret_flow` example. It found nothing, so the feature stays |
+| 11, claim | The threat model promised P1 under lost disks without exception, while the operations guide named two | Stated as a limit |
+| 12, claim | A trickling upload keeps its staging slot and its connection until the round closes. About 3,300 credentials fill a 40 GiB budget at full size, at every aggregator at once, and appear in no list. This follows from the code and was not run | Stated as a limit. A minimum rate while others are refused would raise the cost, but would also drop the slowest honest phones |
+
+No wire or stored format changed.
+
+### Differential tests against 9c3cf9d
+
+These were throwaway programs that linked both versions, on a Zen 5. Every result was equal.
+
+| Subject | Inputs |
+|---|---|
+| Upload, commitment, unmasked sum and opening; serial on AVX-512, AVX2 and portable, parallel on AVX-512 | 590 layouts: 2 to 32 bits, 1 to 500,000 clients, dimensions at block and job boundaries and 2^25. Values all minimal, all maximal, mixed or random; key coefficients up to ±(2^61 − 1) |
+| The same on NEON, under qemu; and on x86_64 with overflow checks, which the test profile disables | 54 of those layouts, without the largest dimensions |
+| `is_strong` of keys and encapsulations | 1,279,616 encodings: torsion and mixed-order points, values near 0 and p, both top bits, every one-bit change of those, and random ones |
+
+In each layout the parallel verification also refused four out-of-range values with a range error.
+
+### Secret flow in the compiled code
+
+Memcheck 3.19 tracked the seed, blinding, update, signing key and round key through masking, committing, signing and decapsulation.
+The builds were the release profile with the curve library's AVX2 and serial backends, and the serial backend without LTO and at
+`opt-level = "z"`. No freed heap block depended on a secret. Three branches were reported, and none leaks:
+
+- The range check of values under 32 bits branches once, on whether the whole update is valid.
+- HPKE tests whether the shared secret is zero, which it never is for an accepted encapsulation.
+- At `"z"`, the X25519 ladder has a branch in each step. It looked like a leak of the key's bits, but the disassembly compares an
+  `Option<bool>` with the encoding of `None`, so it goes the same way for both bits.
+
+Valgrind cannot run AVX-512, and NEON was not tracked.
+
+### Checked by reading
+
+- **Lazy reduction.** Forward butterflies stay below 4q and transposed ones below 2q. Montgomery products are in (0, 2q), and wide
+  residues in (0, 3q). The terms that reach the rounding are below q, as the bound of `[0, n]` on its error requires.
+- **Parallel verification** hashes only after the range check. Each job picks its CRT basis for its own length and reconstructs exact
+  integers, so the jobs' results add.
+- **Small order.** The curve's torsion has four u-coordinates, and the twist adds only −1. The device key's check no longer
+  decompresses the key, which is safe because both single and batch verification of its signature do.
+- **Claims** never add a member or sign a receipt, defer only the claimed device, and can be written only while their round is open.
+- **The feeder's threshold** changes only when entries are sent. A vote still needs the exact set.
+- **`unsafe`.** The new intrinsics take no pointer, and need only the feature that their backend detects.

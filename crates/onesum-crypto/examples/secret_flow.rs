@@ -1,0 +1,119 @@
+//! Checks the compiled code of masking and committing for uses of a secret that could leak it.
+//!
+//! It marks the seed, the blinding and the update as undefined for Valgrind's Memcheck, which then
+//! reports each branch, memory address and freed heap block that depends on them. It needs Linux on
+//! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command.
+
+use std::alloc::{self, GlobalAlloc, System};
+use std::hint::black_box;
+
+use onesum_crypto::{Backend, Blinding, Layout, MaskSeed, commit_update, mask_update};
+
+/// One whose commitment packs the values, and one whose commitment hashes them.
+const DIMENSIONS: [usize; 2] = [1_000, 100_000];
+
+fn main() {
+    assert!(
+        send_request(Request::IsRunning, &[0_u8; 0]) > 0,
+        "run this program under valgrind, on x86_64"
+    );
+    for backend in Backend::list_supported() {
+        for dimension in DIMENSIONS {
+            let report_count = count_reports(|| backend.run_scoped(|| prepare_upload(dimension)));
+            let name = backend.name();
+            println!("{name}, {dimension} values: {report_count} reports");
+            assert_eq!(report_count, 0);
+        }
+    }
+    println!("The next report is deliberate: it shows that a leak is detected.");
+    let free_secret = || {
+        let mut secret = vec![1_u8; 32];
+        mark_secret(&mut secret);
+        drop(black_box(secret));
+    };
+    assert_eq!(count_reports(free_secret), 1);
+}
+
+fn prepare_upload(dimension: usize) {
+    // With narrower values, the range check branches once, on whether the whole update is valid.
+    let layout = Layout::new(dimension, 32, 65_535).expect("the layout is valid");
+    let (mut update, mut seed, mut blinding) = (vec![0; dimension], [1; 32], [2; 64]);
+    mark_secret(&mut update);
+    mark_secret(&mut seed);
+    mark_secret(&mut blinding);
+    let seed = MaskSeed::from_bytes(seed);
+    let blinding = Blinding::from_uniform_bytes(&blinding);
+    let mut upload = vec![0; layout.upload_size()];
+    mask_update(&layout, &[0; 32], &seed, &update, &mut upload).expect("the update is valid");
+    let commitment = commit_update(&layout, &update, &blinding).expect("the update is valid");
+    black_box(commitment.to_bytes());
+    // The caller owns these two buffers.
+    send_request(Request::MarkDefined, update.as_slice());
+    send_request(Request::MarkDefined, upload.as_slice());
+}
+
+/// The mutable borrow prevents the compiler from assuming the values afterwards.
+fn mark_secret<T>(values: &mut [T]) {
+    send_request(Request::MarkUndefined, black_box(values));
+}
+
+fn count_reports(operation: impl FnOnce()) -> usize {
+    let earlier_count = send_request(Request::CountErrors, &[0_u8; 0]);
+    operation();
+    send_request(Request::CountErrors, &[0_u8; 0]) - earlier_count
+}
+
+/// Client request codes, from `valgrind.h` and `memcheck.h`.
+enum Request {
+    IsRunning = 0x1001,
+    CountErrors = 0x1201,
+    MarkUndefined = 0x4d43_0001,
+    MarkDefined = 0x4d43_0002,
+    CheckDefined = 0x4d43_0005,
+}
+
+/// Sends `request` about `memory` to Valgrind and returns its reply, or 0 outside Valgrind.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "a client request is an instruction sequence")]
+fn send_request<T>(request: Request, memory: *const [T]) -> usize {
+    let (address, size) = (memory.expose_provenance(), memory.len() * size_of::<T>());
+    let arguments = [request as usize, address, size, 0, 0, 0];
+    let mut reply = 0;
+    // SAFETY: the rotations add up to 128 bits, so a processor changes only the flags. Valgrind
+    // reads the six `arguments` and writes `rdx`; it changes no memory of the program.
+    unsafe {
+        std::arch::asm!(
+            "rol rdi, 3", "rol rdi, 13", "rol rdi, 61", "rol rdi, 51", "xchg rbx, rbx",
+            in("rax") arguments.as_ptr(),
+            inout("rdx") reply,
+        );
+    }
+    reply
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn send_request<T>(_request: Request, _memory: *const [T]) -> usize {
+    0
+}
+
+/// Zeroes each new block, so that only a secret can make a freed one undefined.
+struct CheckingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CheckingAllocator = CheckingAllocator;
+
+#[allow(unsafe_code, reason = "only an allocator sees each freed block")]
+// SAFETY: `System` makes and frees every allocation.
+unsafe impl GlobalAlloc for CheckingAllocator {
+    unsafe fn alloc(&self, layout: alloc::Layout) -> *mut u8 {
+        // SAFETY: `alloc_zeroed` has the same contract as this method.
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: alloc::Layout) {
+        let memory = std::ptr::slice_from_raw_parts(block, layout.size());
+        send_request(Request::CheckDefined, memory);
+        // SAFETY: `System` allocated `block` with `layout`.
+        unsafe { System.dealloc(block, layout) }
+    }
+}
