@@ -135,10 +135,7 @@ impl<S: Simd, const IS_FORWARD: bool> Network<'_, S, IS_FORWARD> {
             .zip(group_count..)
         {
             let outer = self.load_factor(index);
-            let inner = [
-                self.load_factor(2 * index),
-                self.load_factor(2 * index + 1),
-            ];
+            let inner = [self.load_factor(2 * index), self.load_factor(2 * index + 1)];
             let (first, rest) = group.split_at_mut(quarter_length);
             let (second, rest) = rest.split_at_mut(quarter_length);
             let (third, fourth) = rest.split_at_mut(quarter_length);
