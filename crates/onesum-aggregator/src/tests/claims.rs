@@ -10,8 +10,7 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::commits::is_append;
-use super::harness::{Cluster, Phone};
+use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
 use crate::intake::run_committer;
 use crate::node::Node;

@@ -2,9 +2,9 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_quorum::testing::TestReplicas;
-use onesum_storage::testing::{Call, CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault};
 
-use super::harness::{Cluster, Phone, get_code};
+use super::harness::{Cluster, Phone, get_code, is_append};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_device_counts_once_across_nodes() {
@@ -131,8 +131,4 @@ async fn racing_nodes_never_exceed_max_clients() {
     assert_eq!(members.len(), 1_000);
     cluster.close_round().await;
     cluster.assert_published(&nodes[0], &members).await;
-}
-
-pub(super) fn is_append(call: &Call) -> bool {
-    call.matches(CallKind::Commit, "/log/")
 }

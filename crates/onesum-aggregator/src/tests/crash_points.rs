@@ -9,8 +9,9 @@ use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_storage::Ledger;
 use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, Phone, TestNode, get_code, wait_until};
+use super::harness::{Cluster, Phone, TestNode, get_code};
 
 type Step = (CallKind, &'static str);
 
@@ -116,7 +117,7 @@ async fn run_commit_scenario((kind, fragment): Step, fault: Fault, continuation:
         }
         Continuation::Crash => {
             faulty_node.task.abort();
-            wait_until(async || faulty_node.task.is_finished().then_some(())).await;
+            wait_for_value(async || faulty_node.task.is_finished().then_some(())).await;
             handle.release().await;
             cluster
                 .upload_all(&healthy_node, std::slice::from_ref(&phone))
@@ -174,7 +175,7 @@ async fn run_finalization_scenario(
     });
     if continuation == Continuation::Crash {
         faulty_node.task.abort();
-        wait_until(async || faulty_node.task.is_finished().then_some(())).await;
+        wait_for_value(async || faulty_node.task.is_finished().then_some(())).await;
     }
     if continuation != Continuation::StayFaulty {
         handle.release().await;
@@ -203,5 +204,5 @@ async fn run_finalization_scenario(
         );
     }
     assert_eq!(cluster.ledger.scan("rounds/1/", "").await.unwrap(), []);
-    wait_until(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
+    wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
 }

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use onesum_protocol::api::{self, CurrentRound, ErrorCode, Problem};
 use onesum_protocol::{
-    Announcement, Certificate, Device, Document, Entry, Hashable, MemberList, Receipt, Round,
-    RoundNumber, Trust, VerifiedOutcome, prepare_submission,
+    AbortReason, Announcement, Certificate, Device, Document, Entry, Hashable, MemberList, Receipt,
+    Round, RoundNumber, Trust, Verdict, VerifiedOutcome, prepare_submission,
 };
 use onesum_quorum::testing::TestReplicas;
-use onesum_storage::testing::{FaultInjector, MemoryBackend, MemoryLedger};
+use onesum_storage::testing::{Call, CallKind, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{Backend, BlobStore, CommitStatus, Ledger};
-pub use onesum_testing::wait_for_value as wait_until;
+use onesum_testing::wait_for_value;
 use onesum_transport::{Server, ServerConfig, build_client};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
@@ -85,7 +85,7 @@ impl Cluster {
 
     pub async fn start_node(&self) -> TestNode {
         let node = self.spawn_node().await;
-        wait_until(async || node.get("/readyz").await.ok()).await;
+        wait_for_value(async || node.get("/readyz").await.ok()).await;
         node
     }
 
@@ -165,6 +165,22 @@ impl Cluster {
         }
     }
 
+    /// Waits until the first round is extended, and fails if it closes instead.
+    pub async fn wait_for_extension(&self) {
+        let original_ms = self.settings.round_duration.as_millis() as u64;
+        wait_for_value(async || {
+            let head = self.read_head().await;
+            assert_eq!(head.open_round(), RoundNumber::FIRST);
+            (head.clock.value.duration_ms > original_ms).then_some(())
+        })
+        .await;
+    }
+
+    pub async fn wait_for_announcement(&self, round: RoundNumber) {
+        let key = keys::build_announcement_key(round);
+        wait_for_value(async || self.ledger.get(&key).await.unwrap()).await;
+    }
+
     pub async fn count_blobs(&self, directory: &str) -> usize {
         let mut count = 0;
         for store in &self.stores {
@@ -176,7 +192,7 @@ impl Cluster {
     /// Waits until `node` takes uploads for the ledger's open round, and returns that round.
     pub async fn fetch_open_round(&self, node: &TestNode) -> Round {
         let open_round = self.read_head().await.open_round();
-        let current = wait_until(async || {
+        let current = wait_for_value(async || {
             let current: CurrentRound =
                 serde_json::from_slice(&node.get(api::CURRENT_ROUND_PATH).await.ok()?).unwrap();
             (current.round >= open_round).then_some(current)
@@ -205,7 +221,7 @@ impl Cluster {
         let upload = async |phone| {
             self.assert_receipt(
                 phone,
-                &wait_until(async || node.upload(phone).await.ok()).await,
+                &wait_for_value(async || node.upload(phone).await.ok()).await,
             )
         };
         futures::stream::iter(phones)
@@ -225,7 +241,7 @@ impl Cluster {
     pub async fn fetch_outcome(&self, node: &TestNode, round: RoundNumber) -> VerifiedOutcome {
         let path = api::build_outcome_path(round) + "?wait_ms=1000";
         let certificate =
-            Certificate::from_bytes(&wait_until(async || node.get(&path).await.ok()).await)
+            Certificate::from_bytes(&wait_for_value(async || node.get(&path).await.ok()).await)
                 .unwrap();
         VerifiedOutcome::new(certificate, &self.trust().task, round).unwrap()
     }
@@ -234,7 +250,8 @@ impl Cluster {
         let outcome = self.fetch_outcome(node, round).await;
         outcome
             .verify_members(
-                &wait_until(async || node.get(&api::build_members_path(round)).await.ok()).await,
+                &wait_for_value(async || node.get(&api::build_members_path(round)).await.ok())
+                    .await,
             )
             .unwrap()
     }
@@ -258,7 +275,7 @@ impl Cluster {
         );
         let sum = outcome
             .verify_sum(
-                &wait_until(async || node.get(&api::build_sum_path(round)).await.ok()).await,
+                &wait_for_value(async || node.get(&api::build_sum_path(round)).await.ok()).await,
             )
             .unwrap();
         let add_column = |index: usize| {
@@ -274,6 +291,17 @@ impl Cluster {
                 .eq((0..phones[0].update.len()).map(add_column))
         );
         outcome
+    }
+
+    pub async fn assert_aborted(&self, node: &TestNode, round: u64, reason: AbortReason) {
+        let outcome = self.fetch_outcome(node, RoundNumber(round)).await;
+        assert_eq!(outcome.outcome().verdict, Verdict::Aborted(reason));
+    }
+
+    pub async fn assert_next_round_publishes(&self, node: &TestNode) {
+        let phones = self.fill_round(node, 1_000).await;
+        self.close_round().await;
+        self.assert_published(node, &phones).await;
     }
 }
 
@@ -342,4 +370,9 @@ pub async fn send(request: reqwest::RequestBuilder) -> Result<Bytes, Problem> {
 
 pub fn get_code<T>(result: Result<T, Problem>) -> Option<ErrorCode> {
     result.err().map(|problem| problem.code)
+}
+
+/// Whether `call` appends a batch to a round's log.
+pub fn is_append(call: &Call) -> bool {
+    call.matches(CallKind::Commit, "/log/")
 }

@@ -1,13 +1,14 @@
 //! Whole aggregators on real sockets, over in-memory storage and in-process enclave replicas, so
 //! that any single storage call can fail, block or apply late.
 
-mod admission;
+mod announcements;
 mod claims;
 mod commits;
 mod crash_points;
 mod fuzzing;
 mod harness;
-mod recovery;
+mod outages;
+mod refusals;
 mod restored_ledger;
 mod results;
 mod staging;

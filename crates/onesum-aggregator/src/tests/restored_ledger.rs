@@ -1,12 +1,187 @@
-//! A restored ledger that is behind the enclave, or behind a running process.
+//! A ledger that was restored from a backup, emptied, or written by another task.
 
-use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{AbortReason, RoundNumber, Verdict};
-use onesum_storage::testing::{CallKind, Fault};
-use onesum_storage::{CommitStatus, Ledger};
+use onesum_protocol::api::{self, ErrorCode};
+use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, RoundNumber};
+use onesum_storage::testing::{CallKind, Fault, MemoryBackend, MemoryLedger};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
+use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, crash, get_code, wait_until};
+use super::harness::{Cluster, TestNode, crash, get_code};
 use crate::AggregatorError;
+use crate::ledger::{Proposal, Versioned};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
+    let mut cluster = Cluster::new(2);
+    let (first, second) = (cluster.start_node().await, cluster.start_node().await);
+    cluster.fill_round(&first, 1_000).await;
+    let backup = cluster.ledger.create_snapshot();
+    // This is the second node's first batch, so no checkpoint of the backup is deleted.
+    cluster.fill_round(&second, 1).await;
+    tokio::join!(crash(first), crash(second));
+
+    cluster.ledger = backup;
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+    cluster.assert_next_round_publishes(&node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ledger_that_lost_nothing_publishes() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let backup = cluster.ledger.create_snapshot();
+    crash(node).await;
+
+    cluster.ledger = backup;
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    for _ in 0..12 {
+        cluster.fetch_open_round(&node).await;
+        cluster.close_round().await;
+    }
+    let outcome = cluster.assert_published(&node, &phones).await;
+    cluster.fetch_outcome(&node, RoundNumber(12)).await;
+    cluster.fill_round(&node, 1).await;
+    crash(node).await;
+
+    cluster.ledger = MemoryLedger::new();
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 13, AbortReason::StorageLost)
+        .await;
+    assert_eq!(
+        cluster.assert_published(&node, &phones).await.certificate(),
+        outcome.certificate()
+    );
+    cluster.assert_next_round_publishes(&node).await;
+}
+
+/// Returns a cluster whose stores are empty, and whose ledger shows the certified round 1 as open.
+async fn lose_ledger_and_stores() -> Cluster {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let backup = cluster.ledger.create_snapshot();
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(1)).await;
+    let outcome = cluster.read_head().await.last_outcome.unwrap().value;
+    cluster
+        .enclave
+        .connect()
+        .relay_outcome(&outcome)
+        .await
+        .unwrap();
+    cluster.fill_round(&node, 1).await;
+    crash(node).await;
+
+    cluster.ledger = backup;
+    cluster.stores.iter().for_each(MemoryBackend::clear);
+    cluster
+}
+
+async fn assert_lost_rounds_are_aborted(cluster: &Cluster, node: &TestNode) {
+    for round in 2..2 + DESCRIPTOR_LOOKAHEAD {
+        cluster
+            .assert_aborted(node, round, AbortReason::StorageLost)
+            .await;
+    }
+    cluster.assert_next_round_publishes(node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_enclave_reveals_an_old_ledger_before_the_first_upload() {
+    let cluster = lose_ledger_and_stores().await;
+    let node = cluster.spawn_node().await;
+    let current = wait_for_value(async || node.get(api::CURRENT_ROUND_PATH).await.ok()).await;
+    let current: api::CurrentRound = serde_json::from_slice(&current).unwrap();
+    assert_eq!(current.round, RoundNumber(2 + DESCRIPTOR_LOOKAHEAD));
+    assert_lost_rounds_are_aborted(&cluster, &node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_enclave_that_hangs_at_start_up_reveals_an_old_ledger_later() {
+    let cluster = lose_ledger_and_stores().await;
+    let set_paused = |is_paused| {
+        (cluster.enclave.replicas.iter()).for_each(|replica| replica.set_paused(is_paused))
+    };
+    set_paused(true);
+    let node = cluster.start_node().await;
+    set_paused(false);
+    assert_lost_rounds_are_aborted(&cluster, &node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outcome_with_two_votes_is_completed_after_the_ledger_is_lost() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let proposal = node.faults.inject_once(Fault::BlockAfter, |call| {
+        call.matches(CallKind::Commit, "/proposal")
+    });
+    cluster.close_round().await;
+    proposal.wait_until_triggered().await;
+    crash(node).await;
+
+    (2..4).for_each(|index| cluster.enclave.replicas[index].stop());
+    let record = cluster
+        .ledger
+        .get("rounds/1/proposal")
+        .await
+        .unwrap()
+        .unwrap();
+    let proposal = Versioned::<Proposal>::decode(&record).unwrap().value;
+    assert!(
+        cluster
+            .enclave
+            .connect()
+            .certify_outcome(&proposal.outcome, proposal.release.as_ref())
+            .await
+            .is_err()
+    );
+    (2..4).for_each(|index| cluster.enclave.replicas[index].restart());
+
+    cluster.ledger = MemoryLedger::new();
+    let node = cluster.start_node().await;
+    assert_eq!(
+        cluster.assert_published(&node, &phones).await.outcome(),
+        &proposal.outcome
+    );
+    cluster.assert_next_round_publishes(&node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_node_stops_when_its_ledger_is_emptied() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let wipe = Transaction::new().delete_prefix("head/");
+    let _ = cluster.ledger.commit(wipe).await.unwrap();
+    assert!(matches!(
+        node.task.await.unwrap(),
+        Err(AggregatorError::LedgerRewound)
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_of_another_task_is_refused() {
+    let (cluster, mut other) = (Cluster::new(2), Cluster::new(3));
+    let _node = cluster.start_node().await;
+    other.ledger = cluster.ledger.clone();
+    assert!(matches!(
+        other.spawn_node().await.task.await.unwrap(),
+        Err(AggregatorError::WrongTask { .. })
+    ));
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
@@ -32,11 +207,9 @@ async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
     // The replicas have released 1,001 members, and never vote for the backup's 1,000.
     cluster.ledger = backup;
     let node = cluster.start_node().await;
-    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
-    assert_eq!(
-        outcome.outcome().verdict,
-        Verdict::Aborted(AbortReason::StorageLost)
-    );
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -52,7 +225,7 @@ async fn a_member_that_the_ledger_lost_gets_no_final_refusal() {
     (0..2).for_each(|index| cluster.enclave.replicas[index].stop());
     cluster.ledger = backup;
     let node = cluster.spawn_node().await;
-    wait_until(async || {
+    wait_for_value(async || {
         (cluster.read_head().await.open_round() > RoundNumber::FIRST).then_some(())
     })
     .await;
@@ -65,7 +238,7 @@ async fn a_member_that_the_ledger_lost_gets_no_final_refusal() {
     (0..2).for_each(|index| cluster.enclave.replicas[index].restart());
     cluster.assert_receipt(
         &phones[0],
-        &wait_until(async || node.get(&path).await.ok()).await,
+        &wait_for_value(async || node.get(&path).await.ok()).await,
     );
 }
 
@@ -85,7 +258,7 @@ async fn a_running_node_stops_when_old_records_return_with_higher_versions() {
         cluster.ledger.commit(rewind).await.unwrap(),
         CommitStatus::Conflict
     );
-    wait_until(async || node.task.is_finished().then_some(())).await;
+    wait_for_value(async || node.task.is_finished().then_some(())).await;
     assert!(matches!(
         node.task.await.unwrap(),
         Err(AggregatorError::LedgerRewound)

@@ -4,9 +4,10 @@ use onesum_protocol::api::{self, ErrorCode, Status};
 use onesum_protocol::{
     AbortReason, DeviceId, Digest, Document, Entry, InclusionProof, Receipt, RoundNumber, Verdict,
 };
+use onesum_testing::wait_for_value;
 use reqwest::{StatusCode, header};
 
-use super::harness::{Cluster, Phone, get_code, wait_until};
+use super::harness::{Cluster, Phone, get_code};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
@@ -175,7 +176,7 @@ async fn an_expired_round_keeps_only_its_certificate() {
         cluster.close_round().await;
     }
     cluster.fetch_outcome(&node, RoundNumber(3)).await;
-    wait_until(async || {
+    wait_for_value(async || {
         (cluster.count_blobs("results/1").await + cluster.count_blobs("checkpoints").await == 0)
             .then_some(())
     })

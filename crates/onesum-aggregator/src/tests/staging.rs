@@ -1,11 +1,11 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
-use onesum_protocol::{AbortReason, Digest, RoundNumber, Verdict, api};
+use onesum_protocol::{AbortReason, Digest, api};
+use onesum_testing::wait_for_value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::harness::{Cluster, Phone, TestNode, get_code, send, wait_until};
-use super::recovery::wait_for_extension;
+use super::harness::{Cluster, Phone, TestNode, get_code, send};
 use crate::staging::CHUNK_SIZE;
 
 /// An upload of this many values has three full chunks and a partial one.
@@ -32,7 +32,7 @@ async fn send_prefix(node: &TestNode, phone: &Phone, sent_size: usize) -> TcpStr
 }
 
 async fn wait_for_prefix(node: &TestNode, phone: &Phone, size: usize) {
-    wait_until(async || {
+    wait_for_value(async || {
         (node
             .get(&phone.build_path())
             .await
@@ -161,7 +161,7 @@ async fn a_draining_node_finishes_uploads_in_flight() {
     let mut stream = send_prefix(&node, &phone, 40).await;
     wait_for_prefix(&node, &phone, 40).await;
     node.shutdown.cancel();
-    wait_until(async || node.get("/readyz").await.err()).await;
+    wait_for_value(async || node.get("/readyz").await.err()).await;
     stream.write_all(&phone.body[40..]).await.unwrap();
     assert!(read_reply(stream).await.contains("200 OK"));
     node.task.await.unwrap().unwrap();
@@ -173,7 +173,8 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     // Enough for one staging slot.
     cluster.settings.staging.memory_bytes = 6 << 10;
     let node = cluster.start_node().await;
-    wait_until(async || (cluster.read_head().await.confirmations.len() == 1).then_some(())).await;
+    wait_for_value(async || (cluster.read_head().await.confirmations.len() == 1).then_some(()))
+        .await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
     let _open_upload = send_prefix(&node, &phones[0], 1).await;
     wait_for_prefix(&node, &phones[0], 1).await;
@@ -181,9 +182,9 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     assert_eq!(get_code(refusal), Some(api::ErrorCode::Overloaded));
 
     cluster.pass_deadline().await;
-    wait_for_extension(&cluster).await;
+    cluster.wait_for_extension().await;
     cluster.pass_deadline().await;
-    let outcome = cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
-    let expected_verdict = Verdict::Aborted(AbortReason::TooFewMembers);
-    assert_eq!(outcome.outcome().verdict, expected_verdict);
+    cluster
+        .assert_aborted(&node, 1, AbortReason::TooFewMembers)
+        .await;
 }

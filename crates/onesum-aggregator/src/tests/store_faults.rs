@@ -1,16 +1,19 @@
-//! Blob stores and spill files that fail, hang, fill up or corrupt a copy.
+//! Blob stores and spill files that fail, hang, fill up, or lose or corrupt a copy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
-use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_protocol::api::{self, ErrorCode};
+use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{Backend, BlobName};
+use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, crash, wait_until};
-use crate::AggregatorError;
+use super::harness::{Cluster, crash, get_code};
 use crate::intake::{ClockStep, IntakeStatus};
 use crate::ledger::Clock;
 use crate::node::Node;
+use crate::{Admin, AggregatorError};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_of_a_checkpoint_take_no_further_space() {
@@ -21,7 +24,7 @@ async fn retries_of_a_checkpoint_take_no_further_space() {
         call.matches(CallKind::PutBlob, "checkpoints/")
     });
     let _upload = node.spawn_upload(&phones[0]);
-    wait_until(async || (outage.get_trigger_count() >= 12).then_some(())).await;
+    wait_for_value(async || (outage.get_trigger_count() >= 12).then_some(())).await;
     assert!(cluster.count_blobs("checkpoints").await <= cluster.stores.len());
 }
 
@@ -41,7 +44,7 @@ async fn a_round_under_the_floor_is_extended_after_the_stores_hang() {
     cluster.pass_deadline().await;
     hang.release().await;
 
-    let head = wait_until(async || {
+    let head = wait_for_value(async || {
         let head = cluster.read_head().await;
         let clock = head.clock.value;
         (clock.elapsed_ms < clock.duration_ms).then_some(head)
@@ -64,9 +67,65 @@ async fn the_ledger_is_compacted_while_a_repair_runs() {
     cluster.close_round().await;
     cluster.fetch_outcome(&node, RoundNumber(2)).await;
     cluster.close_round().await;
-    wait_until(async || (compaction.get_trigger_count() >= 2).then_some(())).await;
+    wait_for_value(async || (compaction.get_trigger_count() >= 2).then_some(())).await;
     // The same pass still waits for its listing of each store.
     assert!(repair.get_trigger_count() <= cluster.stores.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_checkpoints_stall_a_round_until_the_operator_aborts_it() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let admin = Admin::new(
+        Arc::new(cluster.ledger.clone()),
+        cluster.trust().task.digest(),
+    );
+    cluster.fill_round(&node, 1_000).await;
+    assert!(matches!(
+        admin.abort_round(RoundNumber(1)).await,
+        Err(AggregatorError::NotAbortable(_))
+    ));
+    crash(node).await;
+    cluster.stores.iter().for_each(MemoryBackend::clear);
+
+    let node = cluster.start_node().await;
+    let attempts = node.faults.inject_always(Fault::FailAfter, |call| {
+        call.matches(CallKind::Get, "/abort")
+    });
+    cluster.close_round().await;
+    wait_for_value(async || (attempts.get_trigger_count() >= 3).then_some(())).await;
+    attempts.release().await;
+    assert_eq!(
+        get_code(node.get(&api::build_outcome_path(RoundNumber(1))).await),
+        Some(ErrorCode::OutcomePending)
+    );
+    admin.abort_round(RoundNumber(1)).await.unwrap();
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+    cluster.assert_next_round_publishes(&node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn results_survive_the_replacement_of_each_store_in_turn() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    for store in &cluster.stores {
+        cluster.close_round().await;
+        for directory in ["results/1", "outcomes/0/1"] {
+            let expected_count = if directory == "results/1" { 6 } else { 3 };
+            wait_for_value(async || {
+                (cluster.count_blobs(directory).await == expected_count).then_some(())
+            })
+            .await;
+        }
+        store.clear();
+    }
+    crash(node).await;
+    cluster
+        .assert_published(&cluster.start_node().await, &phones)
+        .await;
 }
 
 /// Returns a cluster without nodes whose first round has an outcome with all its copies.
@@ -75,7 +134,7 @@ async fn finish_first_round() -> Cluster {
     let node = cluster.start_node().await;
     cluster.close_round().await;
     for directory in ["outcomes", "results"] {
-        wait_until(async || (cluster.count_blobs(directory).await == 3).then_some(())).await;
+        wait_for_value(async || (cluster.count_blobs(directory).await == 3).then_some(())).await;
     }
     crash(node).await;
     cluster
@@ -94,7 +153,7 @@ async fn a_node_that_starts_on_full_stores_deletes_obsolete_blobs() {
     let node = cluster.spawn_node().await;
     node.faults
         .inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
-    wait_until(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
+    wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,7 +168,7 @@ async fn corrupt_copies_of_a_finished_round_are_rewritten_without_a_download() {
     }
     let node = cluster.spawn_node().await;
     for (content, name) in originals {
-        wait_until(async || (store.get(&name).await == content).then_some(())).await;
+        wait_for_value(async || (store.get(&name).await == content).then_some(())).await;
     }
     crash(node).await;
 }

@@ -1,0 +1,50 @@
+//! Where a node finds a round's announcement: in the ledger, or else at the enclave.
+
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+
+use super::harness::{Cluster, crash};
+use crate::ledger::keys;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_without_the_enclave_reads_announcements_from_the_ledger() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    cluster.fetch_open_round(&node).await;
+    cluster.wait_for_announcement(RoundNumber(2)).await;
+    crash(node).await;
+    (0..2).for_each(|index| cluster.enclave.replicas[index].stop());
+
+    let old_leader = cluster.read_head().await.clock.value.leader;
+    let node = cluster.spawn_node().await;
+    let reads = node.faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::Get, "/announcement")
+    });
+    wait_for_value(async || {
+        (cluster.read_head().await.clock.value.leader != old_leader).then_some(())
+    })
+    .await;
+    let leader_clock = cluster.read_head().await.clock.value;
+    wait_for_value(async || (cluster.read_head().await.clock.value != leader_clock).then_some(()))
+        .await;
+    reads.release().await;
+    cluster.fill_round(&node, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_looks_for_a_new_announcement_in_the_ledger_once() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    let round = RoundNumber(1 + DESCRIPTOR_LOOKAHEAD);
+    cluster.wait_for_announcement(round).await;
+    let key = keys::build_announcement_key(round);
+    let calls = node.faults.take_calls();
+    let reads = calls
+        .iter()
+        .filter(|call| call.matches(CallKind::Get, &key));
+    assert_eq!(reads.count(), 1);
+}
