@@ -5,10 +5,11 @@
 //! The limit then grows until commits are slow again.
 //!
 //! Slow storage must not look like a saturated link. It slows every node, so a commit counts as
-//! slow only beside those of the other nodes, unless it takes seconds. If commits then stay slow
-//! although ingress has fallen, the limit is lifted and their duration counts as normal.
+//! slow only relative to those of the other nodes, unless it takes seconds. If commits then stay
+//! slow although ingress has fallen, the limit is lifted and their duration counts as normal.
 //!
-//! An admitted upload is never slowed or evicted here. `journal/admission.md` has the measurements.
+//! An admitted upload is never slowed or evicted here. All rates are in bytes per second.
+//! `journal/admission.md` has the measurements.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,6 +52,7 @@ const ADMISSION_RATE_FACTOR: f64 = 1.5;
 /// How far admissions may run ahead of that rate.
 const ADMISSION_BURST: Duration = Duration::from_millis(250);
 
+/// Decides from the durations of commits whether a new upload may start.
 pub(crate) struct Admission {
     upload_size: usize,
     received_bytes: AtomicU64,
@@ -69,7 +71,7 @@ struct State {
     /// The bytes per second up to `window_start`.
     ingress_rate: f64,
     window_start: IngressSample,
-    /// When the admitted uploads will have been paid for at the admission rate.
+    /// When the admitted uploads would end if they were sent in turn at the admission rate.
     admitted_until: Instant,
     /// Set while a commit is in progress.
     commit_start: Option<IngressSample>,
@@ -80,7 +82,7 @@ struct State {
     normal_commit_seconds: f64,
 }
 
-/// All rates are in bytes per second.
+/// A bound on the ingress rate that grows with its age.
 #[derive(Clone, Copy)]
 struct Limit {
     initial_rate: f64,
@@ -139,6 +141,7 @@ impl Admission {
         self.received_bytes.fetch_add(byte_count as u64, Relaxed);
     }
 
+    /// Starts to time a commit, and to measure the ingress rate during it.
     pub fn start_commit(&self) {
         let mut state = self.state.lock();
         state.commit_start = Some(self.sample_ingress());
@@ -156,17 +159,17 @@ impl Admission {
         let seconds = (end.time - start.time).as_secs_f64();
         state.mean_commit_seconds += (seconds - state.mean_commit_seconds) * DURATION_WEIGHT;
         state.normal_commit_seconds = state.normal_commit_seconds.min(state.mean_commit_seconds);
-        let slow_seconds = state.compute_slow_seconds();
+        let threshold_seconds = state.compute_threshold_seconds();
         // One slow commit may have met an election or a failed store, so a first limit takes two.
         let last_seconds = std::mem::replace(&mut state.last_commit_seconds, seconds);
         let has_limit = state.compute_limit_rate(end).is_some();
-        if seconds > slow_seconds && (last_seconds > slow_seconds || has_limit) {
-            state.lower_limit(end.compute_rate_since(start), seconds, end.time);
+        if seconds > threshold_seconds && (last_seconds > threshold_seconds || has_limit) {
+            state.adjust_limit(end.compute_rate_since(start), seconds, end.time);
         }
     }
 
     /// Returns the limit in bytes per second, if there is one.
-    pub fn get_limit(&self) -> Option<f64> {
+    pub fn get_limit_rate(&self) -> Option<f64> {
         self.state.lock().limit?.compute_rate(Instant::now())
     }
 
@@ -182,7 +185,9 @@ impl State {
     /// A slow commit limits ingress while it lasts, since on a saturated link that can be seconds.
     fn compute_limit_rate(&self, now: IngressSample) -> Option<f64> {
         let slow_commit_rate = (self.commit_start)
-            .filter(|start| (now.time - start.time).as_secs_f64() > self.compute_slow_seconds())
+            .filter(|start| {
+                (now.time - start.time).as_secs_f64() > self.compute_threshold_seconds()
+            })
             .map(|start| now.compute_rate_since(start))
             .filter(|&rate| rate >= MIN_SATURATED_RATE);
         let rates = [
@@ -192,7 +197,8 @@ impl State {
         rates.into_iter().flatten().reduce(f64::min)
     }
 
-    fn compute_slow_seconds(&self) -> f64 {
+    /// Returns the duration above which a commit is slow.
+    fn compute_threshold_seconds(&self) -> f64 {
         let peer_seconds = (self.peer_interval).map_or(f64::MAX, |interval| {
             interval.as_secs_f64() * PEER_INTERVAL_FACTOR
         });
@@ -200,7 +206,8 @@ impl State {
             .max(self.normal_commit_seconds * SLOW_COMMIT_FACTOR)
     }
 
-    fn lower_limit(&mut self, ingress_rate: f64, commit_seconds: f64, now: Instant) {
+    /// Sets a limit after a slow commit, or lifts it if the storage is the cause.
+    fn adjust_limit(&mut self, ingress_rate: f64, commit_seconds: f64, now: Instant) {
         let saturated_rate = (self.limit)
             .filter(|limit| limit.compute_rate(now).is_some())
             .map_or(ingress_rate, |limit| limit.saturated_rate.max(ingress_rate));
@@ -343,10 +350,10 @@ mod tests {
     async fn the_limit_is_lifted_after_the_link_recovers() {
         let mut simulation = Simulation::new(100e6);
         simulation.run(30).await;
-        assert!(simulation.admission.get_limit().is_some());
+        assert!(simulation.admission.get_limit_rate().is_some());
         simulation.link_rate = 400e6;
         simulation.run(60).await;
-        assert_eq!(simulation.admission.get_limit(), None);
+        assert_eq!(simulation.admission.get_limit_rate(), None);
     }
 
     #[tokio::test(start_paused = true)]
@@ -365,7 +372,7 @@ mod tests {
         assert_eq!(simulation.run(5).await.refused_count, 0);
         simulation.saturation_seconds = 2.0;
         simulation.run(5).await;
-        assert!(simulation.admission.get_limit().is_some());
+        assert!(simulation.admission.get_limit_rate().is_some());
     }
 
     #[tokio::test(start_paused = true)]
@@ -384,7 +391,7 @@ mod tests {
         simulation.link_rate = 10e6;
         simulation.saturation_seconds = 2.0;
         simulation.run(30).await;
-        assert!(simulation.admission.get_limit().unwrap() >= 19e6);
+        assert!(simulation.admission.get_limit_rate().unwrap() >= 19e6);
     }
 
     #[tokio::test(start_paused = true)]

@@ -79,7 +79,8 @@ pub(crate) async fn run_staging_sweeper(node: Arc<Node>) -> Result<()> {
     }
 }
 
-/// On the leader, deletes what finished rounds no longer need and restores missing copies.
+/// On the leader, settles the last outcome, deletes obsolete blobs, restores missing copies and
+/// compacts the ledger.
 pub(crate) async fn run_storage_maintenance(node: Arc<Node>) -> Result<()> {
     let node = &*node;
     // No step waits for another: an enclave outage must not stop repair, and the repair of an empty
@@ -96,7 +97,8 @@ pub(crate) async fn run_storage_maintenance(node: Arc<Node>) -> Result<()> {
     .map(drop)
 }
 
-/// On the leader, runs `step` with the head and a pass index after each outcome, until a fatal error.
+/// On the leader, runs `step` with the head and a pass index after each outcome and at least every
+/// [`MAINTENANCE_INTERVAL`], until a fatal error.
 ///
 /// Full stores leave no node fit to lead, so a node whose writes fail runs it too.
 async fn repeat_step<F: Future<Output = Result<()>>>(

@@ -139,7 +139,7 @@ impl Node {
         add(
             "onesum_ingress_limit_bytes_per_second",
             "The upload rate above which this node refuses new uploads, or 0 if it has no limit.",
-            self.admission.get_limit().unwrap_or_default(),
+            self.admission.get_limit_rate().unwrap_or_default(),
         );
         add(
             "onesum_staging_slots",

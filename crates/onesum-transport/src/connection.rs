@@ -65,6 +65,7 @@ impl ConnectionHandler {
             }
             let _eviction =
                 evictor.allow_eviction(EvictionReason::WaitingForPeer, IDLE_GRACE_PERIOD);
+            // Nothing waits for discarded bytes, so they are read in whole bursts.
             expected_bytes.set(MAX_LINGER_BYTES);
             self.close_with_linger(&mut socket).await;
         };

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) enum EvictionReason {
     /// It is idle, or its transfer has stalled.
     WaitingForPeer,
-    /// It only downloads or polls, which anyone can do for as long as they like.
+    /// It only downloads or polls, which needs no credential and has no time limit.
     NotUploading,
 }
 

@@ -51,7 +51,8 @@ pub(super) async fn get_receipt(
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
     let entry = parse_entry(&headers, device_id)?;
-    let membership = limit_wait(node.find_current_membership(round, device_id)).await??;
+    let membership =
+        apply_storage_timeout(node.find_current_membership(round, device_id)).await??;
     let receipt = resolve_membership(membership, round)?.ok_or_else(|| {
         let received_bytes = node
             .staging
@@ -81,7 +82,7 @@ pub(super) async fn put_update(
         .is_none_or(|head| round > head.open_round())
     {
         // The device may have learned of the round from a node that read the ledger more recently.
-        limit_wait(node.view.refresh()).await??;
+        apply_storage_timeout(node.view.refresh()).await??;
     }
     if let Some(receipt) = find_receipt(&node, round, &entry).await? {
         return Ok(receipt);
@@ -120,7 +121,7 @@ pub(super) async fn put_update(
         Err(error) => return Err(error.into()),
     };
     let received_at = Instant::now();
-    limit_wait(node.commit_queue.push(round, valid_entry, staged_body)).await?;
+    apply_storage_timeout(node.commit_queue.push(round, valid_entry, staged_body)).await?;
     let receipt = find_receipt(&node, round, &entry)
         .await?
         .ok_or(Unready::StorageFailing)?;
@@ -136,7 +137,8 @@ async fn find_receipt(
     round: RoundNumber,
     entry: &Entry,
 ) -> ApiResult<Option<Vec<u8>>> {
-    let membership = limit_wait(node.find_membership(round, entry.device_id())).await??;
+    let membership =
+        apply_storage_timeout(node.find_membership(round, entry.device_id())).await??;
     match resolve_membership(membership, round)? {
         Some(receipt) if receipt.statement.entry_digest != entry.digest() => Err(ApiError::new(
             ErrorCode::ConflictingUpdate,
@@ -206,7 +208,7 @@ fn parse_offset(headers: &HeaderMap, upload_size: usize) -> ApiResult<usize> {
     }
 }
 
-async fn limit_wait<T>(operation: impl Future<Output = T>) -> ApiResult<T> {
+async fn apply_storage_timeout<T>(operation: impl Future<Output = T>) -> ApiResult<T> {
     timeout(STORAGE_TIMEOUT, operation).await.map_err(|_| {
         ApiError::new(ErrorCode::Unavailable, "the aggregator's storage is not responding; look up the receipt before uploading again")
     })

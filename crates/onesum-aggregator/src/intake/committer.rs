@@ -14,7 +14,7 @@ use onesum_storage::{BlobBuffer, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chain::{Chain, StoredSum};
-use super::peer_interval::PeerInterval;
+use super::peer_interval::PeerIntervalEstimator;
 use super::queue::QueuedUpload;
 use crate::AggregatorError;
 use crate::error::Result;
@@ -49,8 +49,8 @@ pub(crate) async fn run_committer(node: Arc<Node>) -> Result<()> {
         chain,
         started_at: Instant::now(),
         append_duration: Duration::ZERO,
-        last_batch_ids: Vec::new(),
-        peer_interval: PeerInterval::default(),
+        last_device_ids: Vec::new(),
+        peer_estimator: PeerIntervalEstimator::default(),
     };
     let max_interval = node.settings.commit_interval;
     let base_interval = max_interval.mul_f64(sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64);
@@ -82,8 +82,8 @@ struct Committer<'a> {
     started_at: Instant,
     append_duration: Duration,
     /// The devices of the last accepted batch, which other nodes may not have read yet.
-    last_batch_ids: Vec<DeviceId>,
-    peer_interval: PeerInterval,
+    last_device_ids: Vec<DeviceId>,
+    peer_estimator: PeerIntervalEstimator,
 }
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
@@ -124,7 +124,7 @@ impl Committer<'_> {
                     self.save_batch(&log, &batch, sum).await?;
                     *self.node.health.save_started_at.lock() = None;
                     let peer_counts = log.count_peer_batches(self.node.id);
-                    let peer_interval = self.peer_interval.measure(peer_counts);
+                    let peer_interval = self.peer_estimator.estimate_interval(peer_counts);
                     self.node.admission.finish_commit(peer_interval);
                 }
                 // A body is lost with the spill file. The devices upload again.
@@ -135,10 +135,10 @@ impl Committer<'_> {
         Ok(())
     }
 
-    /// Claims the devices of `batch`, and puts back the uploads that another node claimed first.
+    /// Claims the devices of `batch`, and requeues the uploads that another node claimed first.
     async fn defer_claimed_uploads(&self, head: &Head, batch: &mut Vec<QueuedUpload>) {
         let device_ids = (batch.iter().map(|upload| upload.entry.device_id()))
-            .chain(self.last_batch_ids.iter().copied());
+            .chain(self.last_device_ids.iter().copied());
         let claimed_ids = self.node.claim_devices(head, device_ids.collect()).await;
         let should_defer = |upload: &mut QueuedUpload| {
             claimed_ids.contains(&upload.entry.device_id())
@@ -149,7 +149,7 @@ impl Committer<'_> {
                     < MAX_DEFERRAL
         };
         for upload in batch.extract_if(.., should_defer) {
-            self.node.commit_queue.put_back(upload);
+            self.node.commit_queue.requeue(upload);
         }
     }
 
@@ -173,7 +173,7 @@ impl Committer<'_> {
         match result {
             AppendResult::Accepted => {
                 self.chain.adopt(sum);
-                self.last_batch_ids = batch.entries.iter().map(Entry::device_id).collect();
+                self.last_device_ids = batch.entries.iter().map(Entry::device_id).collect();
                 let metrics = &self.node.metrics;
                 metrics.committed_updates.inc_by(uploads.len() as u64);
                 metrics

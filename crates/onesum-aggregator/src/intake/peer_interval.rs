@@ -1,4 +1,4 @@
-//! Measures how often the other nodes commit, from their batch counts in the log.
+//! Estimates how often the other nodes commit, from their batch counts in the log.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -7,18 +7,19 @@ use tokio::time::Instant;
 
 use crate::ledger::ProcessId;
 
-/// A measurement spans this many of the node's own commits, as many as make a lasting limit.
+/// An estimate spans this many of the node's own commits, as many as make a lasting limit.
 const WINDOW_COMMIT_COUNT: usize = 2;
 
+/// Holds the batch counts that were seen after each of the latest commits.
 #[derive(Default)]
-pub(super) struct PeerInterval {
+pub(super) struct PeerIntervalEstimator {
     samples: VecDeque<(Instant, HashMap<ProcessId, u32>)>,
 }
 
-impl PeerInterval {
+impl PeerIntervalEstimator {
     /// Takes the other processes' batch counts after a commit. Returns the mean time between the
     /// batches of one of them, over those that appended any.
-    pub fn measure(&mut self, batch_counts: HashMap<ProcessId, u32>) -> Option<Duration> {
+    pub fn estimate_interval(&mut self, batch_counts: HashMap<ProcessId, u32>) -> Option<Duration> {
         let interval = self.samples.front().and_then(|(time, earlier_counts)| {
             // The counts of a new round are lower, which reads as no batch.
             let new_counts = batch_counts.iter().map(|(process, count)| {
@@ -42,7 +43,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_peers_that_append_count() {
         let processes = [(); 3].map(|()| ProcessId::generate());
-        let mut peers = PeerInterval::default();
+        let mut estimator = PeerIntervalEstimator::default();
         for (batch_counts, expected_ms) in [
             ([9, 9, 9], None),
             ([10, 12, 9], Some(500)),
@@ -50,7 +51,8 @@ mod tests {
             ([10, 12, 9], None),
             ([1, 1, 0], None),
         ] {
-            let interval = peers.measure(processes.into_iter().zip(batch_counts).collect());
+            let interval =
+                estimator.estimate_interval(processes.into_iter().zip(batch_counts).collect());
             assert_eq!(interval, expected_ms.map(Duration::from_millis));
             tokio::time::advance(Duration::from_secs(1)).await;
         }

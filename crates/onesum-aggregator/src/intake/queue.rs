@@ -52,7 +52,7 @@ impl CommitQueue {
     }
 
     /// Returns an upload to the front of the queue.
-    pub(super) fn put_back(&self, upload: QueuedUpload) {
+    pub(super) fn requeue(&self, upload: QueuedUpload) {
         self.uploads.lock().push_front(upload);
     }
 

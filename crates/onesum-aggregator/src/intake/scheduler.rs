@@ -48,6 +48,7 @@ impl Node {
 
 /// Closes every round that a restored ledger shows as open although the watermarks show that it
 /// went further. The finalizer then decides which of those rounds lost receipted updates.
+/// The enclave is asked last, in case the watermarks are lost too.
 async fn reconcile_ledger(node: &Node) -> Result<()> {
     loop {
         // Watermarks follow ledger writes, so an intact ledger that is read later covers them all.

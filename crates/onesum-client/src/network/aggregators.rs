@@ -170,7 +170,7 @@ impl Aggregators {
         reply_timeout: Duration,
     ) -> Result<Reply, RequestError> {
         let exchange = async { read_reply(self.send(url_index, path, headers, None).await?).await };
-        limit_time(reply_timeout, exchange).await
+        apply_timeout(reply_timeout, exchange).await
     }
 
     /// Sends a `PUT` if there is a body, and otherwise a `GET`. Has no timeout.
@@ -227,7 +227,7 @@ pub(super) async fn read_chunk(
     chunk.map_err(|error| RequestError::Connection(describe_root_cause(&error)))
 }
 
-pub(super) async fn limit_time<T>(
+pub(super) async fn apply_timeout<T>(
     duration: Duration,
     operation: impl Future<Output = Result<T, RequestError>>,
 ) -> Result<T, RequestError> {

@@ -7,7 +7,7 @@ use http::header::{CONTENT_LENGTH, RANGE};
 use http::{Response, StatusCode};
 use onesum_protocol::Digest;
 
-use super::aggregators::{limit_time, read_chunk, read_reply};
+use super::aggregators::{apply_timeout, read_chunk, read_reply};
 use super::failover::Failover;
 use super::{Aggregators, BodyStream};
 use crate::reply::parse_error;
@@ -73,7 +73,7 @@ impl Aggregators {
         let offset = download.bytes.len();
         let range = (offset > 0).then(|| (RANGE.as_str(), format!("bytes={offset}-")));
         let request = self.send(url_index, path, range.as_slice(), None);
-        let response = limit_time(idle_timeout, request)
+        let response = apply_timeout(idle_timeout, request)
             .await
             .map_err(|error| (error, None))?;
         match response.status() {
@@ -82,7 +82,7 @@ impl Aggregators {
             // The prefix is as long as the file but has another digest.
             StatusCode::RANGE_NOT_SATISFIABLE => return Ok(()),
             _ => {
-                let reply = limit_time(idle_timeout, read_reply(response))
+                let reply = apply_timeout(idle_timeout, read_reply(response))
                     .await
                     .map_err(|error| (error, None))?;
                 return Err((parse_error(reply.status, &reply.body), reply.retry_after));
@@ -105,7 +105,8 @@ impl Aggregators {
         let length = length.unwrap_or(max_length).min(max_length);
         download.bytes.reserve_exact(length);
         let total_bytes = (download.bytes.len() + length) as u64;
-        while let Some(chunk) = limit_time(idle_timeout, read_chunk(response.body_mut())).await? {
+        while let Some(chunk) = apply_timeout(idle_timeout, read_chunk(response.body_mut())).await?
+        {
             download.append(url_index, &chunk)?;
             let received_bytes = download.bytes.len() as u64;
             self.report_progress(Progress::Downloading {

@@ -18,7 +18,7 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 
 /// After this many `overloaded` replies the whole service is taken to be busy, and each further one
 /// lengthens a pause before the next URL. A long list of URLs then does not multiply the requests.
-const FREE_OVERLOAD_COUNT: u32 = 2;
+const MAX_OVERLOADS_WITHOUT_PAUSE: u32 = 2;
 const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
@@ -144,7 +144,9 @@ impl<'a> Failover<'a> {
         self.failing_since.get_or_insert(now);
         if error.code() == Some(ErrorCode::Overloaded) {
             self.overload_count += 1;
-            let step_count = self.overload_count.saturating_sub(FREE_OVERLOAD_COUNT);
+            let step_count = self
+                .overload_count
+                .saturating_sub(MAX_OVERLOADS_WITHOUT_PAUSE);
             let pause = (OVERLOAD_PAUSE_STEP * step_count).min(MAX_OVERLOAD_PAUSE);
             self.paused_until = now + pause.mul_f64(1.0 + rand::random::<f64>());
         }

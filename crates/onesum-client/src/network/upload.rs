@@ -103,7 +103,7 @@ impl Uploader<'_> {
             let url_index = self.failover.wait_for_url().await?;
             let reply = match request {
                 NextRequest::Send { offset } => self.send_body(url_index, offset).await,
-                NextRequest::LookUp => self.look_up(url_index).await,
+                NextRequest::LookUp => self.look_up_receipt(url_index).await,
             };
             let reply = match reply {
                 Ok(reply) => reply,
@@ -184,9 +184,10 @@ impl Uploader<'_> {
         headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
         let progress = Arc::new(SendProgress::default());
         // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.
-        let (_while_sending, finished) = oneshot::channel::<()>();
+        // So the body ends when this function returns and drops the guard.
+        let (_body_guard, guard_dropped) = oneshot::channel::<()>();
         let stream = self.stream_body(offset, Arc::clone(&progress));
-        let stream = stream.take_until(finished).boxed();
+        let stream = stream.take_until(guard_dropped).boxed();
         let exchange = async {
             let path = ticket.build_path();
             read_reply(
@@ -306,7 +307,7 @@ impl Uploader<'_> {
     }
 
     async fn probe_url(&self, url_index: usize) -> Result<Probe, RequestError> {
-        let reply = self.look_up(url_index).await?;
+        let reply = self.look_up_receipt(url_index).await?;
         match self.parse_reply(&reply) {
             Ok(UploadStep::Send { offset }) => Ok(Probe::Received(offset)),
             Err(error) if error.as_verdict().is_none() => Err(error),
@@ -314,7 +315,7 @@ impl Uploader<'_> {
         }
     }
 
-    async fn look_up(&self, url_index: usize) -> Result<Reply, RequestError> {
+    async fn look_up_receipt(&self, url_index: usize) -> Result<Reply, RequestError> {
         let ticket = &self.upload.ticket;
         let (path, headers) = (ticket.build_path(), ticket.build_headers(0));
         self.aggregators

@@ -24,7 +24,7 @@ const MAX_LARGE_STREAMS: usize = 128;
 /// Receipts and readiness wait for small blobs, so those never queue behind large ones.
 const MAX_SMALL_STREAMS: usize = 128;
 /// The largest blob that counts as small, in bytes.
-const MAX_SMALL_SIZE: usize = 64 << 10;
+const MAX_SMALL_BLOB_SIZE: usize = 64 << 10;
 
 pub(in crate::blob) struct DirectoryBackend {
     files: Arc<BlobFiles>,
@@ -45,7 +45,7 @@ impl DirectoryBackend {
 
     async fn acquire_stream_permit(&self, size: usize) -> OwnedSemaphorePermit {
         let permits = match size {
-            ..=MAX_SMALL_SIZE => &self.small_stream_permits,
+            ..=MAX_SMALL_BLOB_SIZE => &self.small_stream_permits,
             _ => &self.large_stream_permits,
         };
         let permit = permits.clone().acquire_owned().await;
