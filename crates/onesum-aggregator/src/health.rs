@@ -30,7 +30,7 @@ const HISTORY_SAMPLE_COUNT: u64 = 120;
 pub(crate) struct Health {
     /// Cancelled when the process is asked to stop.
     pub draining: CancellationToken,
-    /// Set once the ledger has been checked against the watermarks.
+    /// Set once the ledger has been checked against the watermarks, and the enclave if it answered.
     pub is_reconciled: AtomicBool,
     /// Set while the committer cannot save the batch that it holds.
     pub is_commit_failing: AtomicBool,

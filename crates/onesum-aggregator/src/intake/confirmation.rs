@@ -23,7 +23,7 @@ pub(super) async fn record_confirmation(node: &Node, head: &Head, member_count: 
     let key = keys::build_confirmation_key(&node.settings.name);
     let was_overloaded = *node.health.last_overloaded_round.lock() == Some(head.open_round());
     let is_confirmed = node.estimate_remaining(head).is_zero()
-        && (member_count >= MIN_MEMBER_COUNT || node.commit_queue.is_idle() && !was_overloaded);
+        && (member_count >= MIN_MEMBER_COUNT || (node.commit_queue.is_idle() && !was_overloaded));
     let confirmation = DeadlineConfirmation {
         next_round: RoundNumber(head.open_round().0 + u64::from(is_confirmed)),
     };
