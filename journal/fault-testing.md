@@ -107,3 +107,35 @@ a change of leader. It passed under 295 faults, with 1,000 exact sums. The lower
 
 The store's and etcd's memory are inside the soak's limit but still rising.
 [The soak's journal](soak.md) has the causes.
+
+## With admission, claims and bursts
+
+Reading the changes found one defect. A node that refused uploads as `overloaded` still confirmed the deadline, so a
+round could end under the floor with no extension. Full staging always had that gap, and the ingress limit widened
+it: a limit outlasts the slow commits that set it by up to a minute, into the next round.
+
+| Option | Verdict |
+|---|---|
+| Report each refusal as a fault | The report is a write of the clock, so the leader would change at every poll, and endless refusals would hold a round open. Not built |
+| Withhold the confirmation | Chosen. It costs no write, and extends a round once |
+
+Release builds then ran `scenarios/faults-cluster.toml`, six runs at once on 32 cores. The second set followed
+a range check of the key sum and some renames.
+
+| Overrides | Rounds each | Seeds at 2816973 | Faults | Seeds at 9d95e8f | Faults |
+|---|---|---|---|---|---|
+| none | 50 | 7101, 7102 | 184 | 7201, 7202 | 170 |
+| local backend | 50 | 7103, 7104 | 155 | 7203, 7204 | 158 |
+| `duplicate_share` 0.5 | 50 | 7105 | 89 | 7205 | 83 |
+| 250,000 values, 2,400 phones, 15 s rounds, TLS, 1 GB each of staging memory and spill | 20 | 7106 | 68 | 7206 | 69 |
+
+All 540 sums were exact, with no abort and no violation, over 4 million requests. Samples of the metrics showed void
+batches, which start the claims, and up to 1,677 `overloaded` replies of one process in the largest run. None of 310
+samples of seed 7206 showed a lasting ingress limit, so these runs say nothing about one.
+
+A deployment of 9c3cf9d was also upgraded to 2816973 on each backend, under load with 20% duplicates and with published
+rounds and an open one. One new aggregator ran beside two old ones for over a round, and then the other nodes and the enclave
+binary followed. All 16 rounds with phones had exact sums and kept every receipt, and the new build audited the whole chain.
+
+Two nodes can defer the same device to each other after a void batch, since a claim still names the devices that it
+deferred. That ends after 1 s, so it can cost such a device the deadline but no receipt. It was left as it is.
