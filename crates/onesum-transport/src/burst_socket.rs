@@ -23,7 +23,7 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 128 << 10;
 
 /// The most that the kernel collects before it wakes the reader.
-const BURST_BYTES: usize = 512 << 10;
+const BURST_BYTES: usize = 1 << 20;
 
 /// The longest that bytes wait in the kernel for the rest of their burst.
 const BURST_TIMEOUT: Duration = Duration::from_secs(1);

@@ -225,7 +225,7 @@ mod tests {
             burst_sizes.push(expected_bytes.compute_burst_size());
             assert!(expected_bytes.compute_burst_size() <= unsent_bytes.max(1));
         }
-        assert_eq!(burst_sizes[0], 512 << 10);
+        assert_eq!(burst_sizes[0], 1 << 20);
         assert_eq!(burst_sizes[13..], [114_000 - (16 << 10), 1, 1]);
     }
 

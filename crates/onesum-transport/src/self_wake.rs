@@ -13,7 +13,7 @@ use futures::task::AtomicWaker;
 
 /// Polls in a row before the task yields, so that one fast connection cannot hold a worker.
 /// It covers one burst in TLS records of 4 KiB.
-const MAX_CONSECUTIVE_POLLS: usize = 160;
+const MAX_CONSECUTIVE_POLLS: usize = 320;
 
 const IDLE: u8 = 0;
 const POLLING: u8 = 1;
