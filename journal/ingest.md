@@ -129,3 +129,23 @@ Only figures of one column compare. The first three had 32 uploads a second, and
 - rustls's unbuffered interface still copies each record, so it would remove one copy of four. It was not built.
 
 The bare server now uses the same socket. Otherwise the aggregator would have beaten its own roofline, which would have said nothing.
+
+## The last milliseconds
+
+With those changes, the full-size run on an idle Zen 5 fell from 24.5 to 21.6 ms. On an idle Zen 3, alternating three times with
+0.1.0, it fell from 39.5, 39.6 and 40.1 ms to 33.6, 32.2 and 33.0, and the benchmark from 27.4, 26.4 and 28.3 to 19.6, 20.0 and 18.8.
+In one run on Zen 5, `baseline-v1` took 38.8 ms, 0.1.0 took 31.0, and this took 19.1, beside a bare server's 12.7.
+
+Seven variants then ran side by side on all 32 vCPUs, twice:
+
+| Variant | ms per upload |
+|---|---|
+| Bare server, with bursts of 512 KiB | 15.0, 15.4 |
+| Unchanged, two copies | 22.9, 23.1; 24.9, 24.3 |
+| Filling hyper's buffer before each frame | 23.9, 24.1 |
+| Four HTTP threads in place of 32 | 23.0, 23.8 |
+| mimalloc | 21.9, 23.3 |
+| **Bursts of 1 MiB** | 20.1, 21.3 |
+| The last three together | 19.5, 20.7 |
+
+So I was wrong above that 1 MiB is worth only 1 ms, and took it. The timer still bounds what the kernel holds at one second of traffic.

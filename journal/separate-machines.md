@@ -114,3 +114,26 @@ received 216 MB/s, and recovered when the load ended. Its limit of 128 transfers
 | The other faults, and three aggregators | c144b46, which adds the shuffle |
 
 The curve has three points, with different round lengths. Runs with 6, 12 and 24 aggregators were planned and not made.
+
+## The faults again, with admission and claims
+
+Commit 2a98364 ran all the faults in seven consecutive rounds. Three things changed at once, so the gain cannot be divided among them:
+the code, thirteen aggregators at 220 MB/s in place of ten at 270, and leaving out the two slowest machines after a bandwidth probe.
+
+| Fault | p99 of a receipt before, s | After | On time before | After |
+|---|---|---|---|---|
+| Skewed clocks | 13.8 | 1.2 | 99.58% | 100% |
+| One aggregator loses power | 3.6 | 1.2 | 99.79% | 99.87% |
+| The etcd leader is cut off | 2.9 | 1.6 | 99.98% | 100% |
+| Two replicas are paused | 4.7, 5.1 | 1.0, 1.2 | 99.67%, 99.65% | 100% |
+| A machine is destroyed | 3.0 | 1.2 | 99.63% | 99.93% |
+| Every server loses power | 43 | 39 | 99.60% | 99.16% |
+
+Admission was seen to work: in most rounds some machine's commits took 0.5 to 0.7 s against 0.3 s elsewhere, and it took as little as half of its share.
+
+The last row's on-time share got worse, and its slowest tenth fell from 95.3% to 90.2%. The likely cause is that refusals delay the
+restart of slow uploads, but the generators also lagged by 7 s at the p99, and the two were not separated. A power loss with an
+immediate restart would probably meet the 5 s. I kept the 10 s outage, since that is the test that had failed.
+
+Not repeated: every member downloading (6.1 s and 99.80% before), and replacing the destroyed machine.
+etcd's CPU per update doubled, from 4.8 to 10.2 ms, with more readers, more commits that fit in a second, and claims.
