@@ -54,7 +54,7 @@ cryptography document against the code, with the `claims` records, admission and
 | 9, low | Montgomery's reduction of `i64` values has a precondition, a magnitude below 2^61, that `KeySum::from_bytes` did not enforce. A key of `i64::MIN` values gave another mask than at 9c3cf9d. The existing test drew such keys, but compared only the backends, which agree on the wrong value. Two replicas would have to send the key, and verification would reject the sum | The decoder rejects a coefficient that 500,000 keys cannot add up to. A second test compares the extreme accepted key with the big-integer reference |
 | 10, test | `subtle`'s `core_hint_black_box` feature replaces the barrier of every constant-time selection in the program, in X25519 and Ed25519 too, and nothing checked the compiled code | The `secret_flow` example. It found nothing, so the feature stays |
 | 11, claim | The threat model promised P1 under lost disks without exception, while the operations guide named two | Stated as a limit |
-| 12, claim | A trickling upload keeps its staging slot and its connection until the round closes. About 3,300 credentials fill a 40 GiB budget at full size, at every aggregator at once, and appear in no list. This follows from the code and was not run | Stated as a limit. A minimum rate while others are refused would raise the cost, but would also drop the slowest honest phones |
+| 12, claim | A trickling upload keeps its staging slot and its connection until the round closes. About 3,300 credentials fill a 40 GiB budget at full size, at every aggregator at once, and appear in no list. This follows from the code and was not run | While others are refused, an upload that would take over two rounds loses its slot, and its device waits a quarter of a round. A phone that slow would have missed the deadline anyway. The remaining cost is stated as a limit |
 
 No wire or stored format changed.
 

@@ -81,7 +81,11 @@ impl Node {
             timer: IntakeTimer::new(Instant::now()).into(),
             announcements: Announcements::default(),
             admission: Admission::new(task.layout().upload_size()),
-            staging: Staging::new(&settings.staging, task.layout().upload_size())?,
+            staging: Staging::new(
+                &settings.staging,
+                task.layout().upload_size(),
+                settings.round_duration,
+            )?,
             commit_queue: CommitQueue::default(),
             watermarks: Watermarks::new(blobs.clone()),
             archive: Archive::new(blobs.clone(), task.clone()),

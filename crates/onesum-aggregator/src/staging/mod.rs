@@ -3,6 +3,8 @@
 //! An upload is admitted only with a slot, which guarantees room for all of it. Memory and spill
 //! space are then taken as bytes arrive. So slow uploads cost little memory, and half-finished
 //! uploads cannot deadlock. A broken upload's prefix stays for a while, so that it can resume.
+//!
+//! While uploads are being refused, one that is too slow to finish in any round loses its slot.
 
 mod body;
 mod pool;
@@ -17,6 +19,7 @@ use std::time::Duration;
 
 use onesum_protocol::{DeviceId, Entry, RoundNumber};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 pub(crate) use body::StagedBody;
 pub(crate) use pool::CHUNK_SIZE;
@@ -33,9 +36,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The idle timeout while other uploads are being turned away.
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// An upload is too slow if its mean rate would take more than this many rounds.
+const MAX_UPLOAD_ROUND_COUNT: u32 = 2;
+
+/// The share of a round for which the device of such an upload is refused. It would otherwise take
+/// its slot back at once.
+const SUSPENSION_ROUND_SHARE: f64 = 0.25;
+
+type UploadKey = (RoundNumber, DeviceId);
+
 pub(crate) struct Staging {
     pool: Arc<ChunkPool>,
-    uploads: Mutex<HashMap<(RoundNumber, DeviceId), Arc<OpenUpload>>>,
+    round_duration: Duration,
+    uploads: Mutex<HashMap<UploadKey, Arc<OpenUpload>>>,
+    /// Locked after `uploads`.
+    suspended_until: Mutex<HashMap<UploadKey, Instant>>,
     has_refused_since_sweep: AtomicBool,
 }
 
@@ -50,7 +65,7 @@ pub(crate) enum StagingError {
     Incomplete { received_bytes: usize },
     #[error("a later request for this device replaced this one")]
     Superseded,
-    #[error("the upload was silent for too long, or its round closed")]
+    #[error("the upload was silent for too long or too slow, or its round closed")]
     Evicted,
     #[error("the body does not have the BLAKE3 digest that the entry names")]
     WrongDigest,
@@ -59,11 +74,17 @@ pub(crate) enum StagingError {
 }
 
 impl Staging {
-    pub fn new(config: &StagingConfig, upload_size: usize) -> Result<Self> {
+    pub fn new(
+        config: &StagingConfig,
+        upload_size: usize,
+        round_duration: Duration,
+    ) -> Result<Self> {
         let pool = Arc::new(ChunkPool::new(config, upload_size)?);
         Ok(Self {
             pool,
+            round_duration,
             uploads: Mutex::default(),
+            suspended_until: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
     }
@@ -104,7 +125,7 @@ impl Staging {
         upload.map_or(0, |upload| upload.count_received_bytes())
     }
 
-    /// Evicts the uploads that are finished, idle, or of a round before `open_round`.
+    /// Evicts the uploads that are finished, idle, too slow, or of a round before `open_round`.
     pub fn sweep(&self, open_round: RoundNumber) {
         let is_contended = self.has_refused_since_sweep.swap(false, Relaxed);
         let idle_timeout = if is_contended {
@@ -112,13 +133,30 @@ impl Staging {
         } else {
             IDLE_TIMEOUT
         };
-        let is_obsolete = |&(round, _): &(RoundNumber, DeviceId), upload: &mut Arc<OpenUpload>| {
-            round < open_round || upload.is_finished() || upload.measure_idle_time() >= idle_timeout
+        let now = Instant::now();
+        let is_obsolete = |key: &UploadKey, upload: &mut Arc<OpenUpload>| {
+            if key.0 < open_round || upload.is_finished() {
+                return true;
+            }
+            if is_contended && self.is_too_slow(upload) {
+                let suspension = self.round_duration.mul_f64(SUSPENSION_ROUND_SHARE);
+                self.suspended_until.lock().insert(*key, now + suspension);
+                return true;
+            }
+            upload.measure_idle_time() >= idle_timeout
         };
         let evicted: Vec<_> = self.uploads.lock().extract_if(is_obsolete).collect();
+        self.suspended_until.lock().retain(|_, until| *until > now);
         for (_, upload) in evicted {
             upload.evict();
         }
+    }
+
+    fn is_too_slow(&self, upload: &OpenUpload) -> bool {
+        let age = upload.admitted_at().elapsed();
+        let expected_share = age.div_duration_f64(self.round_duration * MAX_UPLOAD_ROUND_COUNT);
+        let received_share = upload.count_received_bytes() as f64 / self.pool.upload_size() as f64;
+        age >= CONTENDED_IDLE_TIMEOUT && received_share < expected_share
     }
 
     fn find_or_admit(
@@ -138,17 +176,23 @@ impl Staging {
         if offset > 0 {
             return Err(StagingError::WrongOffset { received_bytes: 0 });
         }
+        if self.suspended_until.lock().contains_key(&key) {
+            return Err(StagingError::Overloaded);
+        }
+        let mut admitted_at = Instant::now();
         if let Some(replaced) = uploads.remove(&key) {
             replaced.supersede();
+            // Otherwise a device could hide its rate behind a new entry every few seconds.
+            if !replaced.is_finished() {
+                admitted_at = replaced.admitted_at();
+            }
         }
         let Some(slot) = self.pool.try_acquire_slot() else {
             self.has_refused_since_sweep.store(true, Relaxed);
             return Err(StagingError::Overloaded);
         };
-        Ok(Arc::clone(
-            uploads
-                .entry(key)
-                .or_insert(Arc::new(OpenUpload::new(*entry, slot))),
-        ))
+        Ok(Arc::clone(uploads.entry(key).or_insert(Arc::new(
+            OpenUpload::new(*entry, slot, admitted_at),
+        ))))
     }
 }

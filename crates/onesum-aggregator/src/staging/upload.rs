@@ -19,6 +19,7 @@ type BodyCell = Option<Box<PartialBody>>;
 
 pub(super) struct OpenUpload {
     entry: Entry,
+    admitted_at: Instant,
     body: Arc<tokio::sync::Mutex<BodyCell>>,
     progress: Mutex<Progress>,
 }
@@ -42,7 +43,7 @@ pub(crate) struct UploadWriter {
 }
 
 impl OpenUpload {
-    pub fn new(entry: Entry, slot: Slot) -> Self {
+    pub fn new(entry: Entry, slot: Slot, admitted_at: Instant) -> Self {
         let progress = Progress {
             received_bytes: 0,
             active_at: Instant::now(),
@@ -51,6 +52,7 @@ impl OpenUpload {
         };
         Self {
             entry,
+            admitted_at,
             body: Arc::new(Some(Box::new(PartialBody::new(slot))).into()),
             progress: progress.into(),
         }
@@ -58,6 +60,10 @@ impl OpenUpload {
 
     pub fn entry(&self) -> &Entry {
         &self.entry
+    }
+
+    pub fn admitted_at(&self) -> Instant {
+        self.admitted_at
     }
 
     pub fn count_received_bytes(&self) -> usize {

@@ -1,12 +1,16 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
-use onesum_protocol::{AbortReason, Digest, api};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream;
+use onesum_protocol::{AbortReason, Digest, RoundNumber, api};
 use onesum_testing::wait_for_value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::harness::{Cluster, Phone, TestNode, get_code, send};
-use crate::staging::CHUNK_SIZE;
+use crate::staging::{CHUNK_SIZE, Staging, StagingError};
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
@@ -187,4 +191,47 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     cluster
         .assert_aborted(&node, 1, AbortReason::TooFewMembers)
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_upload_too_slow_for_any_round_yields_its_slot_and_only_to_a_refused_one() {
+    const ROUND_DURATION: Duration = Duration::from_secs(100);
+    let mut cluster = Cluster::new(1_000);
+    let round = cluster.enclave.fixture.derive_round(RoundNumber::FIRST);
+    let phones = cluster.prepare_phones(&round, 3);
+    let [trickling, slow, waiting] = [0, 1, 2].map(|index| &phones[index]);
+    // Enough for two staging slots.
+    cluster.settings.staging.memory_bytes = 24 << 10;
+    let upload_size = slow.body.len();
+    let staging = Staging::new(&cluster.settings.staging, upload_size, ROUND_DURATION).unwrap();
+    assert_eq!(staging.slot_count(), 2);
+    let count_bytes =
+        |phone: &Phone| staging.count_received_bytes(phone.round, phone.entry.device_id(), None);
+    let send_more = async |phone: &Phone, size: usize| {
+        let writer = staging.open_writer(phone.round, &phone.entry, count_bytes(phone));
+        let frames = stream::iter([Ok::<_, ()>(Bytes::from(vec![0; size]))]);
+        writer.await?.receive(frames).await.map(drop)
+    };
+    let is_refused =
+        async |phone| matches!(send_more(phone, 1).await, Err(StagingError::Overloaded));
+
+    // The slow device needs just under one round.
+    let slow_rate = upload_size.div_ceil(ROUND_DURATION.as_secs() as usize);
+    for _ in 0..20 {
+        send_more(trickling, 1).await.unwrap_err();
+        send_more(slow, slow_rate).await.unwrap_err();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        staging.sweep(round.number());
+    }
+    assert_eq!(count_bytes(trickling), 20);
+
+    assert!(is_refused(waiting).await);
+    staging.sweep(round.number());
+    assert_eq!([trickling, slow].map(count_bytes), [0, 20 * slow_rate]);
+    assert!(is_refused(trickling).await);
+    assert!(!is_refused(waiting).await);
+
+    tokio::time::advance(ROUND_DURATION / 2).await;
+    staging.sweep(round.number());
+    assert!(!is_refused(trickling).await);
 }
