@@ -24,6 +24,9 @@ Commit 420648e composes `SetupBaseR` from AWS-LC and HKDF. With it and the table
 It was removed. It made the key schedule that protects every update our own code, gave the project two HPKE receivers,
 and put a C library in the enclave, all for 0.2 ms of the server's 20 per update.
 
+Without it, an entry takes 143, 132 and 124 µs alone on Zen 3, against 170, 138 and 150 before. At full size on Zen 5 it takes
+0.14 to 0.16 ms, against 0.19.
+
 ## Rejected
 
 | Option | Result |

@@ -92,6 +92,8 @@ has a quarter as many wake-ups to remove. That explanation was not tested separa
 
 ## Larger, exact bursts
 
+The branches `ingest-experiments` and `ingest-experiments-2` have the variants of this section and the next behind switches.
+
 At full size on Zen 5 the service still took 24.5 ms, and the benchmark gave 1.6 to 1.75 times the bare server, against 1.4 on
 Zen 3. The profile had the necessary work at a third of the samples. Zen 5 does that work faster than Zen 3, but not a
 wake-up, which costs an exit to the hypervisor and a cold cache. So I looked for fewer wake-ups, not fewer copies.
@@ -149,3 +151,6 @@ Seven variants then ran side by side on all 32 vCPUs, twice:
 | The last three together | 19.5, 20.7 |
 
 So I was wrong above that 1 MiB is worth only 1 ms, and took it. The timer still bounds what the kernel holds at one second of traffic.
+
+The full-size run then gave 16.7 ms, and the benchmark 16.7 against a bare 11.8. That is a larger step from 21.6 than the table
+predicts. It is one run, with a soak on four other cores, so some of it is the host.

@@ -64,6 +64,17 @@ emptied. Compaction, repair and the relay of the last outcome now repeat indepen
 
 All 2,140 sums were exact, with no abort, under 677 faults. None of these runs had the shorter idle limit.
 
+Commit 2a98364, which has it, passed 1,000 rounds under 292 faults with the stricter check: exact sums and no abort. Other jobs loaded the host unevenly.
+
+| Series | MB in each quarter |
+|---|---|
+| Store memory | 4.1, 4.8, 4.9, 4.9 |
+| Launcher memory | 3.5, 4.3, 4.4, 4.4 |
+| etcd memory | 100, 101, 99, 105 |
+| Aggregator memory | 85, 96, 96, 103 |
+| Ledger | 2.3, 2.4, 2.5, 2.5 |
+| A store's disk | 7.5 throughout |
+
 ## The check
 
 A limit of 5% instead of 10% would catch the first soak, but the aggregator's floors differ by that much without a
