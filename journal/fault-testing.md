@@ -139,3 +139,6 @@ binary followed. All 16 rounds with phones had exact sums and kept every receipt
 
 Two nodes can defer the same device to each other after a void batch, since a claim still names the devices that it
 deferred. That ends after 1 s, so it can cost such a device the deadline but no receipt. It was left as it is.
+
+Commit 8814033, with 1 MiB bursts and the eviction of slow uploads, ran seeds 7301 and 7302 on the cluster backend and 7303 and 7304
+on the local one: 200 rounds under 337 faults, with exact sums, no violation and no abort.
