@@ -92,7 +92,7 @@ has a quarter as many wake-ups to remove. That explanation was not tested separa
 
 ## Larger, exact bursts
 
-Commits f892dfa and 6029b83 have the variants of this section and the next behind switches.
+The tags `experiment-bursts` and `experiment-threads` have the variants of this section and the next behind switches.
 
 At full size on Zen 5 the service still took 24.5 ms, and the benchmark gave 1.6 to 1.75 times the bare server, against 1.4 on
 Zen 3. The profile had the necessary work at a third of the samples. Zen 5 does that work faster than Zen 3, but not a
