@@ -7,10 +7,25 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use http::{Request, Response};
+use http::header::USER_AGENT;
+use http::uri::Scheme;
+use http::{HeaderValue, Request, Response};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use url::{Host, Url};
 
+use super::connector::{Connector, Roots, build_connector};
 use crate::{ClientError, RequestError};
+
+/// hyper takes the next chunk of a body only while it holds fewer bytes than this. It also bounds a
+/// reply's headers, and each read of its body.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
+
+type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
 
 /// A request or reply body. The chunks of an upload share the body's memory.
 pub type BodyStream = BoxStream<'static, io::Result<Bytes>>;
@@ -30,39 +45,29 @@ pub trait Transport: Send + Sync + 'static {
 
 /// HTTP/1.1 with rustls. Clones share one connection pool.
 #[derive(Clone, Debug)]
-pub struct HttpTransport(reqwest::Client);
+pub struct HttpTransport(Client<Connector, RequestBody>);
 
 impl HttpTransport {
     /// Trusts only the PEM `tls_authority` if there is one, and otherwise the platform's roots.
     /// Uses the environment's proxy settings, unless all `urls` are loopback addresses.
     pub fn new(tls_authority: Option<&str>, urls: &[Url]) -> Result<Self, ClientError> {
-        let reject = |error: reqwest::Error| ClientError::HttpSetup(describe_root_cause(&error));
-        let mut builder = reqwest::Client::builder()
-            .user_agent(concat!("onesum/", env!("CARGO_PKG_VERSION")))
-            .redirect(reqwest::redirect::Policy::none())
-            .retry(reqwest::retry::never());
-        if let Some(pem) = tls_authority {
-            let roots = reqwest::Certificate::from_pem_bundle(pem.as_bytes()).map_err(reject)?;
-            if roots.is_empty() {
-                return Err(ClientError::HttpSetup(
-                    "tls_authority holds no PEM certificate".into(),
-                ));
-            }
-            builder = builder.tls_certs_only(roots);
-        } else if urls.iter().all(|url| url.scheme() == "http") {
+        let roots = match tls_authority {
+            Some(pem) => Roots::Pem(pem),
             // Loading the platform's roots is slow, and fails on a host that has none.
-            builder = builder.tls_certs_only([]);
-        }
-        if urls.iter().all(is_loopback) {
-            builder = builder.no_proxy();
-        }
-        builder.build().map(Self).map_err(reject)
-    }
-}
-
-impl From<reqwest::Client> for HttpTransport {
-    fn from(client: reqwest::Client) -> Self {
-        Self(client)
+            None if urls.iter().all(|url| url.scheme() == "http") => Roots::None,
+            None => Roots::Platform,
+        };
+        let proxies = match urls.iter().all(is_loopback) {
+            true => Matcher::builder().build_lossy(),
+            false => Matcher::from_env(),
+        };
+        let connector = build_connector(roots, proxies)
+            .map_err(|error| ClientError::HttpSetup(describe_root_cause(&*error)))?;
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .http1_max_buf_size(MAX_BUFFER_BYTES)
+            .build(connector);
+        Ok(Self(client))
     }
 }
 
@@ -72,22 +77,16 @@ impl Transport for HttpTransport {
         &self,
         request: Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError> {
-        let (head, body) = request.into_parts();
-        let mut request = self
-            .0
-            .request(head.method, head.uri.to_string())
-            .headers(head.headers);
-        if let Some(body) = body {
-            request = request.body(reqwest::Body::wrap_stream(body));
-        }
-        let mut reply = request
-            .send()
-            .await
-            .map_err(|error| classify_error(&error))?;
-        let (status, headers) = (reply.status(), std::mem::take(reply.headers_mut()));
-        let mut response = Response::new(reply.bytes_stream().map_err(io::Error::other).boxed());
-        (*response.status_mut(), *response.headers_mut()) = (status, headers);
-        Ok(response)
+        let mut request = request.map(|body| match body {
+            Some(chunks) => StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync(),
+            None => RequestBody::default(),
+        });
+        let agent = HeaderValue::from_static(concat!("onesum/", env!("CARGO_PKG_VERSION")));
+        request.headers_mut().entry(USER_AGENT).or_insert(agent);
+        let is_plaintext = request.uri().scheme() == Some(&Scheme::HTTP);
+        let response = (self.0.request(request).await)
+            .map_err(|error| classify_error(&error, is_plaintext))?;
+        Ok(response.map(|body| body.into_data_stream().map_err(io::Error::other).boxed()))
     }
 }
 
@@ -96,7 +95,7 @@ pub(super) fn describe_root_cause(error: &(dyn Error + 'static)) -> String {
     list_causes(error).last().unwrap_or(error).to_string()
 }
 
-fn classify_error(error: &reqwest::Error) -> RequestError {
+fn classify_error(error: &(dyn Error + 'static), is_plaintext: bool) -> RequestError {
     let description = describe_root_cause(error);
     let is_malformed_http = find_cause(error).is_some_and(hyper::Error::is_parse);
     match find_cause(error) {
@@ -106,7 +105,7 @@ fn classify_error(error: &reqwest::Error) -> RequestError {
         Some(rustls::Error::InvalidMessage(_)) => RequestError::Connection(format!(
             "the reply is not TLS ({description}); try an http:// URL"
         )),
-        _ if is_malformed_http && error.url().is_some_and(|url| url.scheme() == "http") => {
+        _ if is_malformed_http && is_plaintext => {
             RequestError::Connection(format!(
                 "the reply is not HTTP ({description}); try an https:// URL"
             ))
@@ -115,7 +114,7 @@ fn classify_error(error: &reqwest::Error) -> RequestError {
     }
 }
 
-fn find_cause<T: Error + 'static>(error: &reqwest::Error) -> Option<&T> {
+fn find_cause<'a, T: Error + 'static>(error: &'a (dyn Error + 'static)) -> Option<&'a T> {
     list_causes(error).find_map(|cause| cause.downcast_ref())
 }
 

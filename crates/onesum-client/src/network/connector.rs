@@ -1,0 +1,124 @@
+//! Opens the connections of [`HttpTransport`](super::HttpTransport): TCP, a proxy's tunnel, and TLS.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::Uri;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::TokioIo;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use rustls_platform_verifier::BuilderVerifierExt;
+use tokio::net::TcpStream;
+use tower::{BoxError, Service, ServiceExt};
+
+/// A socket takes more of a body only while it holds fewer unsent bytes than this.
+///
+/// By default it takes up to 4 MiB, which an upload would report as progress, and which the link
+/// would still carry after a refusal. Bytes in flight do not count, so throughput is not limited.
+/// `journal/send-queue.md` has the measurements.
+#[cfg(any(target_os = "android", target_os = "linux"))]
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
+
+/// Ends an abandoned connection whose peer acknowledges nothing, and so frees its body.
+#[cfg(any(target_os = "android", target_os = "linux"))]
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) type Connector = HttpsConnector<RouteConnector>;
+
+/// The certificate authorities that a connection trusts.
+pub(super) enum Roots<'a> {
+    Pem(&'a str),
+    Platform,
+    None,
+}
+
+pub(super) fn build_connector(roots: Roots<'_>, proxies: Matcher) -> Result<Connector, BoxError> {
+    let tls_config = Arc::new(build_tls_config(roots)?);
+    let route_connector = RouteConnector {
+        proxies: Arc::new(proxies),
+        tls_config: Arc::clone(&tls_config),
+    };
+    Ok(HttpsConnector::from((route_connector, tls_config)))
+}
+
+fn build_tls_config(roots: Roots<'_>) -> Result<ClientConfig, BoxError> {
+    let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?;
+    let builder = match roots {
+        Roots::Pem(pem) => builder.with_root_certificates(parse_roots(pem)?),
+        Roots::Platform => builder.with_platform_verifier()?,
+        Roots::None => builder.with_root_certificates(RootCertStore::empty()),
+    };
+    let mut config = builder.with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(config)
+}
+
+fn parse_roots(pem: &str) -> Result<RootCertStore, BoxError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err("tls_authority holds no PEM certificate".into());
+    }
+    Ok(roots)
+}
+
+/// Connects to a destination directly, or through the `CONNECT` tunnel of its proxy.
+#[derive(Clone, Debug)]
+pub(super) struct RouteConnector {
+    proxies: Arc<Matcher>,
+    /// For an `https` proxy.
+    tls_config: Arc<ClientConfig>,
+}
+
+impl Service<Uri> for RouteConnector {
+    type Response = MaybeHttpsStream<TokioIo<TcpStream>>;
+    type Error = BoxError;
+    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, destination: Uri) -> Self::Future {
+        let Some(proxy) = self.proxies.intercept(&destination) else {
+            return async { Ok(MaybeHttpsStream::Http(open_socket(destination).await?)) }.boxed();
+        };
+        let proxy_connector =
+            HttpsConnector::from((tower::service_fn(open_socket), Arc::clone(&self.tls_config)));
+        let mut tunnel = Tunnel::new(proxy.uri().clone(), proxy_connector);
+        if let Some(credentials) = proxy.basic_auth() {
+            tunnel = tunnel.with_auth(credentials.clone());
+        }
+        async { Ok(tunnel.oneshot(destination).await?) }.boxed()
+    }
+}
+
+async fn open_socket(address: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    let stream = connector.oneshot(address).await?;
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    {
+        // An upload works without these options, which some sandboxes refuse.
+        let socket = socket2::SockRef::from(stream.inner());
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT));
+    }
+    Ok(stream)
+}
