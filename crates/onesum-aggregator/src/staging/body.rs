@@ -85,6 +85,18 @@ impl PartialBody {
         Ok(())
     }
 
+    /// Discards the received bytes, and keeps the slot.
+    pub fn clear(&mut self) {
+        for location in self.filled_chunks.drain(..) {
+            if let ChunkLocation::Spilled(index) = location {
+                self.slot.pool.spill_file.free(index);
+            }
+        }
+        self.slot.release_shared_chunks();
+        self.received_bytes = 0;
+        self.hasher.reset();
+    }
+
     /// Checks a complete body against `expected_digest`.
     pub fn finish(self: Box<Self>, expected_digest: Digest) -> Result<StagedBody, StagingError> {
         let is_intact =
@@ -101,11 +113,7 @@ impl PartialBody {
 
 impl Drop for PartialBody {
     fn drop(&mut self) {
-        for location in &self.filled_chunks {
-            if let ChunkLocation::Spilled(index) = *location {
-                self.slot.pool.spill_file.free(index);
-            }
-        }
+        self.clear();
     }
 }
 

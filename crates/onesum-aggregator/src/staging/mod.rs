@@ -4,7 +4,8 @@
 //! space are then taken as bytes arrive. So slow uploads cost little memory, and half-finished
 //! uploads cannot deadlock. A broken upload's prefix stays for a while, so that it can resume.
 //!
-//! While uploads are being refused, one that is too slow to finish in any round loses its slot.
+//! While uploads are being refused, one that is too slow to finish in any round loses its slot. Its
+//! device is then suspended: it gets a slot only if that leaves half of all slots free.
 
 mod body;
 mod pool;
@@ -23,9 +24,9 @@ use tokio::time::Instant;
 
 pub(crate) use body::StagedBody;
 pub(crate) use pool::CHUNK_SIZE;
-use pool::ChunkPool;
-use upload::OpenUpload;
+use pool::{ChunkPool, Slot};
 pub(crate) use upload::UploadWriter;
+use upload::{OpenUpload, UploadRequest};
 
 use crate::StagingConfig;
 use crate::error::Result;
@@ -39,8 +40,8 @@ const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An upload is too slow if its mean rate would take more than this many rounds.
 const MAX_UPLOAD_ROUND_COUNT: u32 = 2;
 
-/// The share of a round for which the device of such an upload is refused. It would otherwise take
-/// its slot back at once.
+/// The share of a round for which the device of such an upload is suspended. It would otherwise
+/// take its slot back at once.
 const SUSPENSION_ROUND_SHARE: f64 = 0.25;
 
 type UploadKey = (RoundNumber, DeviceId);
@@ -48,10 +49,13 @@ type UploadKey = (RoundNumber, DeviceId);
 pub(crate) struct Staging {
     pool: Arc<ChunkPool>,
     round_duration: Duration,
-    uploads: Mutex<HashMap<UploadKey, Arc<OpenUpload>>>,
-    /// Locked after `uploads`.
-    suspended_until: Mutex<HashMap<UploadKey, Instant>>,
+    devices: Mutex<HashMap<UploadKey, DeviceState>>,
     has_refused_since_sweep: AtomicBool,
+}
+
+enum DeviceState {
+    Uploading(Arc<OpenUpload>),
+    Suspended { until: Instant },
 }
 
 /// Why a body was not staged.
@@ -83,8 +87,7 @@ impl Staging {
         Ok(Self {
             pool,
             round_duration,
-            uploads: Mutex::default(),
-            suspended_until: Mutex::default(),
+            devices: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
     }
@@ -106,8 +109,8 @@ impl Staging {
         entry: &Entry,
         offset: usize,
     ) -> Result<UploadWriter, StagingError> {
-        self.find_or_admit(round, entry, offset)?
-            .open_writer(offset)
+        self.start_request(round, entry, offset)?
+            .open_writer()
             .await
     }
 
@@ -118,11 +121,14 @@ impl Staging {
         device_id: DeviceId,
         entry: Option<&Entry>,
     ) -> usize {
-        let uploads = self.uploads.lock();
-        let upload = uploads
-            .get(&(round, device_id))
-            .filter(|upload| entry.is_none_or(|entry| upload.entry() == entry));
-        upload.map_or(0, |upload| upload.count_received_bytes())
+        match self.devices.lock().get(&(round, device_id)) {
+            Some(DeviceState::Uploading(upload))
+                if entry.is_none_or(|entry| upload.entry() == entry) =>
+            {
+                upload.count_received_bytes()
+            }
+            _ => 0,
+        }
     }
 
     /// Evicts the uploads that are finished, idle, too slow, or of a round before `open_round`.
@@ -134,65 +140,70 @@ impl Staging {
             IDLE_TIMEOUT
         };
         let now = Instant::now();
-        let is_obsolete = |key: &UploadKey, upload: &mut Arc<OpenUpload>| {
-            if key.0 < open_round || upload.is_finished() {
+        self.devices.lock().retain(|&(round, _), state| {
+            let upload = match state {
+                DeviceState::Uploading(upload) => upload,
+                DeviceState::Suspended { until } => return *until > now,
+            };
+            let is_obsolete = round < open_round || upload.is_finished();
+            let is_too_slow = !is_obsolete && is_contended && self.is_too_slow(upload);
+            if !is_obsolete && !is_too_slow && upload.measure_idle_time() < idle_timeout {
                 return true;
             }
-            if is_contended && self.is_too_slow(upload) {
-                let suspension = self.round_duration.mul_f64(SUSPENSION_ROUND_SHARE);
-                self.suspended_until.lock().insert(*key, now + suspension);
-                return true;
-            }
-            upload.measure_idle_time() >= idle_timeout
-        };
-        let evicted: Vec<_> = self.uploads.lock().extract_if(is_obsolete).collect();
-        self.suspended_until.lock().retain(|_, until| *until > now);
-        for (_, upload) in evicted {
             upload.evict();
-        }
+            if is_too_slow {
+                let until = now + self.round_duration.mul_f64(SUSPENSION_ROUND_SHARE);
+                *state = DeviceState::Suspended { until };
+            }
+            is_too_slow
+        });
     }
 
     fn is_too_slow(&self, upload: &OpenUpload) -> bool {
-        let age = upload.admitted_at().elapsed();
+        let (age, total_bytes) = upload.measure_slot_use();
         let expected_share = age.div_duration_f64(self.round_duration * MAX_UPLOAD_ROUND_COUNT);
-        let received_share = upload.count_received_bytes() as f64 / self.pool.upload_size() as f64;
+        let received_share = total_bytes as f64 / self.pool.upload_size() as f64;
         age >= CONTENDED_IDLE_TIMEOUT && received_share < expected_share
     }
 
-    fn find_or_admit(
+    /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
+    fn start_request(
         &self,
         round: RoundNumber,
         entry: &Entry,
         offset: usize,
-    ) -> Result<Arc<OpenUpload>, StagingError> {
+    ) -> Result<UploadRequest, StagingError> {
         let key = (round, entry.device_id());
-        let mut uploads = self.uploads.lock();
-        if let Some(upload) = uploads
-            .get(&key)
-            .filter(|upload| upload.entry() == entry && !upload.is_finished())
-        {
-            return Ok(Arc::clone(upload));
-        }
-        if offset > 0 {
-            return Err(StagingError::WrongOffset { received_bytes: 0 });
-        }
-        if self.suspended_until.lock().contains_key(&key) {
-            return Err(StagingError::Overloaded);
-        }
-        let mut admitted_at = Instant::now();
-        if let Some(replaced) = uploads.remove(&key) {
-            replaced.supersede();
-            // Otherwise a device could hide its rate behind a new entry every few seconds.
-            if !replaced.is_finished() {
-                admitted_at = replaced.admitted_at();
+        let mut devices = self.devices.lock();
+        let upload = match devices.get(&key) {
+            Some(DeviceState::Uploading(upload))
+                if upload.entry() == entry && !upload.is_finished() =>
+            {
+                return upload.start_request(offset);
             }
-        }
-        let Some(slot) = self.pool.try_acquire_slot() else {
-            self.has_refused_since_sweep.store(true, Relaxed);
-            return Err(StagingError::Overloaded);
+            _ if offset > 0 => return Err(StagingError::WrongOffset { received_bytes: 0 }),
+            Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
+                upload.replace_entry(*entry)
+            }
+            Some(DeviceState::Suspended { .. }) if !self.has_spare_slot() => {
+                return Err(StagingError::Overloaded);
+            }
+            _ => OpenUpload::new(*entry, self.acquire_slot()?),
         };
-        Ok(Arc::clone(uploads.entry(key).or_insert(Arc::new(
-            OpenUpload::new(*entry, slot, admitted_at),
-        ))))
+        let upload = Arc::new(upload);
+        devices.insert(key, DeviceState::Uploading(Arc::clone(&upload)));
+        upload.start_request(offset)
+    }
+
+    /// Whether one more upload would leave half of the slots free.
+    fn has_spare_slot(&self) -> bool {
+        self.measure_usage().slot_count < self.slot_count() / 2
+    }
+
+    fn acquire_slot(&self) -> Result<Slot, StagingError> {
+        self.pool.try_acquire_slot().ok_or_else(|| {
+            self.has_refused_since_sweep.store(true, Relaxed);
+            StagingError::Overloaded
+        })
     }
 }

@@ -145,13 +145,20 @@ impl Slot {
             pool.try_take_buffer(|state| (&mut state.used_shared_count, pool.shared_chunk_count));
         buffer.map(|buffer| self.buffers.push(buffer)).is_some()
     }
+
+    /// Leaves only the slot's own chunk in `buffers`.
+    pub fn release_shared_chunks(&mut self) {
+        let mut state = self.pool.state.lock();
+        state.used_shared_count -= self.buffers.len() - 1;
+        state.free_buffers.extend(self.buffers.drain(1..));
+    }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
+        self.release_shared_chunks();
         let mut state = self.pool.state.lock();
         state.used_slot_count -= 1;
-        state.used_shared_count -= self.buffers.len() - 1;
         state.free_buffers.append(&mut self.buffers);
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use onesum_protocol::Entry;
 use parking_lot::Mutex;
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::Instant;
 
@@ -19,7 +20,11 @@ type BodyCell = Option<Box<PartialBody>>;
 
 pub(super) struct OpenUpload {
     entry: Entry,
+    /// When the device got its slot, which may have been for an earlier entry.
     admitted_at: Instant,
+    /// The bytes that the slot received for the device's earlier entries.
+    replaced_bytes: usize,
+    /// Shared with the uploads of those entries, whose requests may not have ended yet.
     body: Arc<tokio::sync::Mutex<BodyCell>>,
     progress: Mutex<Progress>,
 }
@@ -29,8 +34,15 @@ struct Progress {
     received_bytes: usize,
     active_at: Instant,
     is_finished: bool,
-    /// Ends the current request with the given error.
+    /// Ends the current request with the given error, or as superseded if it is dropped.
     interrupt: Option<oneshot::Sender<StagingError>>,
+}
+
+/// A request that has superseded the earlier ones, and waits for them to release the body.
+pub(super) struct UploadRequest {
+    upload: Arc<OpenUpload>,
+    offset: usize,
+    interrupted: oneshot::Receiver<StagingError>,
 }
 
 /// One request's exclusive access to an upload. Dropping it keeps the received prefix.
@@ -43,18 +55,27 @@ pub(crate) struct UploadWriter {
 }
 
 impl OpenUpload {
-    pub fn new(entry: Entry, slot: Slot, admitted_at: Instant) -> Self {
-        let progress = Progress {
-            received_bytes: 0,
-            active_at: Instant::now(),
-            is_finished: false,
-            interrupt: None,
-        };
+    pub fn new(entry: Entry, slot: Slot) -> Self {
         Self {
             entry,
-            admitted_at,
+            admitted_at: Instant::now(),
+            replaced_bytes: 0,
             body: Arc::new(Some(Box::new(PartialBody::new(slot))).into()),
-            progress: progress.into(),
+            progress: Progress::new().into(),
+        }
+    }
+
+    /// Supersedes the current request, and returns an upload of `entry` in the same slot. It keeps
+    /// this one's age and byte count, so a new entry neither hides nor lowers the device's rate.
+    pub fn replace_entry(&self, entry: Entry) -> Self {
+        let mut progress = self.progress.lock();
+        progress.interrupt = None;
+        Self {
+            entry,
+            admitted_at: self.admitted_at,
+            replaced_bytes: self.replaced_bytes.saturating_add(progress.received_bytes),
+            body: Arc::clone(&self.body),
+            progress: Progress::new().into(),
         }
     }
 
@@ -62,8 +83,10 @@ impl OpenUpload {
         &self.entry
     }
 
-    pub fn admitted_at(&self) -> Instant {
-        self.admitted_at
+    /// Returns how long the device has held its slot, and the bytes received in that time.
+    pub fn measure_slot_use(&self) -> (Duration, usize) {
+        let total_bytes = (self.replaced_bytes).saturating_add(self.count_received_bytes());
+        (self.admitted_at.elapsed(), total_bytes)
     }
 
     pub fn count_received_bytes(&self) -> usize {
@@ -84,35 +107,59 @@ impl OpenUpload {
         }
     }
 
-    /// Dropping the sender is what reports [`StagingError::Superseded`].
-    pub fn supersede(&self) {
-        self.progress.lock().interrupt = None;
-    }
-
-    pub async fn open_writer(self: Arc<Self>, offset: usize) -> Result<UploadWriter, StagingError> {
-        let (interrupt, interrupted) = oneshot::channel();
-        {
-            let mut progress = self.progress.lock();
-            if offset > progress.received_bytes {
-                return Err(StagingError::WrongOffset {
-                    received_bytes: progress.received_bytes,
-                });
-            }
-            progress.interrupt = Some(interrupt);
-            progress.active_at = Instant::now();
+    /// Supersedes the current request with one whose body starts at byte `offset`.
+    pub fn start_request(self: &Arc<Self>, offset: usize) -> Result<UploadRequest, StagingError> {
+        let mut progress = self.progress.lock();
+        if offset > progress.received_bytes {
+            return Err(StagingError::WrongOffset {
+                received_bytes: progress.received_bytes,
+            });
         }
-        let body = Arc::clone(&self.body).lock_owned().await;
-        // The earlier request may have completed the body in the meantime.
-        let repeated_bytes = body
-            .as_ref()
-            .ok_or(StagingError::Superseded)?
-            .received_bytes()
-            - offset;
-        Ok(UploadWriter {
-            upload: self,
-            body,
-            repeated_bytes,
+        let (interrupt, interrupted) = oneshot::channel();
+        progress.interrupt = Some(interrupt);
+        progress.active_at = Instant::now();
+        Ok(UploadRequest {
+            upload: Arc::clone(self),
+            offset,
             interrupted,
+        })
+    }
+}
+
+impl Progress {
+    fn new() -> Self {
+        Self {
+            received_bytes: 0,
+            active_at: Instant::now(),
+            is_finished: false,
+            interrupt: None,
+        }
+    }
+}
+
+impl UploadRequest {
+    pub async fn open_writer(mut self) -> Result<UploadWriter, StagingError> {
+        let mut cell = Arc::clone(&self.upload.body).lock_owned().await;
+        // A request that was interrupted while it waited must not touch a later entry's bytes.
+        match self.interrupted.try_recv() {
+            Ok(reason) => return Err(reason),
+            Err(TryRecvError::Closed) => return Err(StagingError::Superseded),
+            Err(TryRecvError::Empty) => {}
+        }
+        let Some(body) = cell.as_mut() else {
+            // The earlier request completed the body in the meantime, and took the slot with it.
+            self.upload.progress.lock().is_finished = true;
+            return Err(StagingError::Superseded);
+        };
+        if self.upload.count_received_bytes() == 0 {
+            // Any bytes are of a replaced entry, or were never reported to the device.
+            body.clear();
+        }
+        Ok(UploadWriter {
+            repeated_bytes: body.received_bytes() - self.offset,
+            upload: self.upload,
+            body: cell,
+            interrupted: self.interrupted,
         })
     }
 }

@@ -1,58 +1,15 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
-use std::time::Duration;
-
-use bytes::Bytes;
-use futures::stream;
-use onesum_protocol::{AbortReason, Digest, RoundNumber, api};
+use onesum_protocol::{AbortReason, Digest, api};
 use onesum_testing::wait_for_value;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 
-use super::harness::{Cluster, Phone, TestNode, get_code, send};
-use crate::staging::{CHUNK_SIZE, Staging, StagingError};
+use super::harness::{Cluster, get_code, send};
+use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+use crate::staging::CHUNK_SIZE;
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
-
-/// Sends the headers of a whole upload and the first `sent_size` bytes of its body.
-async fn send_prefix(node: &TestNode, phone: &Phone, sent_size: usize) -> TcpStream {
-    let mut stream = TcpStream::connect(node.url.strip_prefix("http://").unwrap())
-        .await
-        .unwrap();
-    let (path, entry, length) = (
-        phone.build_path(),
-        api::encode_base64(&phone.entry),
-        phone.body.len(),
-    );
-    let head = format!(
-        "PUT {path} HTTP/1.1\r\nhost: test\r\nconnection: close\r\nonesum-entry: {entry}\r\ncontent-length: {length}\r\n\r\n"
-    );
-    stream
-        .write_all(&[head.as_bytes(), &phone.body[..sent_size]].concat())
-        .await
-        .unwrap();
-    stream
-}
-
-async fn wait_for_prefix(node: &TestNode, phone: &Phone, size: usize) {
-    wait_for_value(async || {
-        (node
-            .get(&phone.build_path())
-            .await
-            .unwrap_err()
-            .received_bytes
-            == Some(size as u64))
-        .then_some(())
-    })
-    .await;
-}
-
-async fn read_reply(mut stream: TcpStream) -> String {
-    let mut reply = Vec::new();
-    stream.read_to_end(&mut reply).await.unwrap();
-    String::from_utf8_lossy(&reply).into()
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_broken_upload_resumes_from_any_held_offset() {
@@ -191,47 +148,4 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     cluster
         .assert_aborted(&node, 1, AbortReason::TooFewMembers)
         .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_an_upload_too_slow_for_any_round_yields_its_slot_and_only_to_a_refused_one() {
-    const ROUND_DURATION: Duration = Duration::from_secs(100);
-    let mut cluster = Cluster::new(1_000);
-    let round = cluster.enclave.fixture.derive_round(RoundNumber::FIRST);
-    let phones = cluster.prepare_phones(&round, 3);
-    let [trickling, slow, waiting] = [0, 1, 2].map(|index| &phones[index]);
-    // Enough for two staging slots.
-    cluster.settings.staging.memory_bytes = 24 << 10;
-    let upload_size = slow.body.len();
-    let staging = Staging::new(&cluster.settings.staging, upload_size, ROUND_DURATION).unwrap();
-    assert_eq!(staging.slot_count(), 2);
-    let count_bytes =
-        |phone: &Phone| staging.count_received_bytes(phone.round, phone.entry.device_id(), None);
-    let send_more = async |phone: &Phone, size: usize| {
-        let writer = staging.open_writer(phone.round, &phone.entry, count_bytes(phone));
-        let frames = stream::iter([Ok::<_, ()>(Bytes::from(vec![0; size]))]);
-        writer.await?.receive(frames).await.map(drop)
-    };
-    let is_refused =
-        async |phone| matches!(send_more(phone, 1).await, Err(StagingError::Overloaded));
-
-    // The slow device needs just under one round.
-    let slow_rate = upload_size.div_ceil(ROUND_DURATION.as_secs() as usize);
-    for _ in 0..20 {
-        send_more(trickling, 1).await.unwrap_err();
-        send_more(slow, slow_rate).await.unwrap_err();
-        tokio::time::advance(Duration::from_secs(1)).await;
-        staging.sweep(round.number());
-    }
-    assert_eq!(count_bytes(trickling), 20);
-
-    assert!(is_refused(waiting).await);
-    staging.sweep(round.number());
-    assert_eq!([trickling, slow].map(count_bytes), [0, 20 * slow_rate]);
-    assert!(is_refused(trickling).await);
-    assert!(!is_refused(waiting).await);
-
-    tokio::time::advance(ROUND_DURATION / 2).await;
-    staging.sweep(round.number());
-    assert!(!is_refused(trickling).await);
 }

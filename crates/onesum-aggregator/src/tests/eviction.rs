@@ -1,0 +1,263 @@
+//! Which uploads lose their staging slots, and when their devices get one again.
+
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, stream};
+use onesum_protocol::{Round, RoundNumber};
+use tokio::task::JoinHandle;
+use tokio::time::advance;
+
+use super::harness::{Cluster, Phone};
+use crate::StagingConfig;
+use crate::staging::{CHUNK_SIZE, StagedBody, Staging, StagingError};
+
+const ROUND_DURATION: Duration = Duration::from_secs(100);
+
+/// A staging area with two slots, and three phones.
+struct Fixture {
+    staging: Staging,
+    round: Round,
+    phones: [Phone; 3],
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::with_budget(1_000, 24 << 10, 0)
+    }
+
+    fn with_budget(dimension: u32, memory_bytes: usize, spill_bytes: usize) -> Self {
+        let cluster = Cluster::new(dimension);
+        let round = cluster.enclave.fixture.derive_round(RoundNumber::FIRST);
+        let phones = [(); 3].map(|()| cluster.prepare_phones(&round, 1).remove(0));
+        let config = StagingConfig {
+            memory_bytes: memory_bytes as u64,
+            spill_bytes: spill_bytes as u64,
+            ..cluster.settings.staging
+        };
+        let staging = Staging::new(&config, phones[0].body.len(), ROUND_DURATION).unwrap();
+        assert_eq!(staging.slot_count(), 2);
+        Self {
+            staging,
+            round,
+            phones,
+        }
+    }
+
+    /// Returns the same device with another entry, as after a restart of its app.
+    fn prepare_again(&self, phone: &Phone) -> Phone {
+        Phone::prepare(&self.round, phone.device.clone())
+    }
+
+    fn count_bytes(&self, phone: &Phone) -> usize {
+        (self.staging).count_received_bytes(phone.round, phone.device.id(), Some(&phone.entry))
+    }
+
+    /// Sends the next `size` bytes in a request of their own.
+    async fn send_bytes(&self, phone: &Phone, size: usize) -> Result<StagedBody, StagingError> {
+        let offset = self.count_bytes(phone);
+        let writer = self.staging.open_writer(phone.round, &phone.entry, offset);
+        let frames = stream::iter([Ok::<_, ()>(phone.body.slice(offset..offset + size))]);
+        writer.await?.receive(frames).await
+    }
+
+    /// Like [`Self::send_bytes`], for bytes that do not complete the body.
+    async fn try_send_bytes(&self, phone: &Phone, size: usize) -> bool {
+        match self.send_bytes(phone, size).await.err() {
+            Some(StagingError::Incomplete { .. }) => true,
+            Some(StagingError::Overloaded) => false,
+            error => panic!("expected Incomplete or Overloaded, got {error:?}"),
+        }
+    }
+
+    /// Starts a request that sends nothing, and stays open until the staging area ends it.
+    async fn open_request(&self, phone: &Phone) -> Result<JoinHandle<StagingError>, StagingError> {
+        let offset = self.count_bytes(phone);
+        let writer = self.staging.open_writer(phone.round, &phone.entry, offset);
+        let receiving = writer
+            .await?
+            .receive(stream::pending::<Result<Bytes, ()>>());
+        Ok(tokio::spawn(async { receiving.await.err().unwrap() }))
+    }
+
+    /// Sends one second of a body that takes just under a round.
+    async fn send_at_round_rate(&self, phone: &Phone) {
+        let size = phone.body.len().div_ceil(ROUND_DURATION.as_secs() as usize);
+        assert!(self.try_send_bytes(phone, size).await);
+    }
+
+    async fn advance_one_second(&self) {
+        advance(Duration::from_secs(1)).await;
+        self.staging.sweep(self.round.number());
+    }
+
+    /// Sweeps after a refusal of `waiting`.
+    async fn sweep_under_contention(&self, waiting: &Phone) {
+        assert!(!self.try_send_bytes(waiting, 1).await);
+        self.staging.sweep(self.round.number());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_upload_too_slow_for_any_round_yields_its_slot_and_only_to_a_refused_one() {
+    let fixture = Fixture::new();
+    let [trickling, slow, waiting] = &fixture.phones;
+    for _ in 0..20 {
+        assert!(fixture.try_send_bytes(trickling, 1).await);
+        fixture.send_at_round_rate(slow).await;
+        fixture.advance_one_second().await;
+    }
+    assert_eq!(fixture.count_bytes(trickling), 20);
+    let slow_bytes = fixture.count_bytes(slow);
+
+    fixture.sweep_under_contention(waiting).await;
+    assert_eq!(fixture.count_bytes(trickling), 0);
+    assert_eq!(fixture.count_bytes(slow), slow_bytes);
+    assert!(!fixture.try_send_bytes(trickling, 1).await);
+    assert!(fixture.try_send_bytes(waiting, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspension_ends_after_a_quarter_of_a_round() {
+    let fixture = Fixture::new();
+    let [trickling, slow, waiting] = &fixture.phones;
+    for _ in 0..5 {
+        assert!(fixture.try_send_bytes(trickling, 1).await);
+        fixture.send_at_round_rate(slow).await;
+        fixture.advance_one_second().await;
+    }
+    fixture.sweep_under_contention(waiting).await;
+    for _ in 0..25 {
+        assert!(!fixture.try_send_bytes(trickling, 1).await);
+        fixture.send_at_round_rate(slow).await;
+        fixture.advance_one_second().await;
+    }
+    assert!(fixture.try_send_bytes(trickling, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspended_device_is_admitted_while_most_slots_are_free() {
+    let fixture = Fixture::new();
+    let [interrupted, other, waiting] = &fixture.phones;
+    // The phone's link drops for 5 s, just after its first bytes.
+    assert!(fixture.try_send_bytes(interrupted, 100).await);
+    for _ in 0..5 {
+        fixture.send_at_round_rate(other).await;
+        fixture.advance_one_second().await;
+    }
+    fixture.sweep_under_contention(waiting).await;
+    assert!(!fixture.try_send_bytes(interrupted, 1).await);
+
+    let remaining_size = other.body.len() - fixture.count_bytes(other);
+    drop(fixture.send_bytes(other, remaining_size).await.unwrap());
+    let upload = fixture.send_bytes(interrupted, interrupted.body.len());
+    upload.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bytes_of_a_replaced_entry_count_toward_the_rate() {
+    let fixture = Fixture::new();
+    let [restarting, other, waiting] = &fixture.phones;
+    for _ in 0..30 {
+        fixture.send_at_round_rate(restarting).await;
+        fixture.send_at_round_rate(other).await;
+        fixture.advance_one_second().await;
+    }
+    let restarted = fixture.prepare_again(restarting);
+    assert!(fixture.try_send_bytes(&restarted, 200).await);
+    fixture.sweep_under_contention(waiting).await;
+    assert_eq!(fixture.count_bytes(&restarted), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_entry_takes_over_the_slot_and_the_age_of_an_open_request() {
+    let fixture = Fixture::new();
+    let [trickling, other, waiting] = &fixture.phones;
+    let mut request = fixture.open_request(trickling).await.unwrap();
+    for _ in 0..5 {
+        fixture.send_at_round_rate(other).await;
+        fixture.advance_one_second().await;
+        let restarted = fixture.prepare_again(trickling);
+        let next_request = fixture.open_request(&restarted).await.unwrap();
+        assert!(matches!(request.await.unwrap(), StagingError::Superseded));
+        request = next_request;
+    }
+    fixture.sweep_under_contention(waiting).await;
+    assert!(matches!(request.await.unwrap(), StagingError::Evicted));
+}
+
+#[tokio::test]
+async fn a_new_entry_frees_the_chunks_of_the_replaced_one_and_is_staged_intact() {
+    let fixture = Fixture::with_budget(130_001, 4 * CHUNK_SIZE, 6 * CHUNK_SIZE);
+    let replaced = &fixture.phones[0];
+    let upload_size = replaced.body.len();
+    assert!(fixture.try_send_bytes(replaced, upload_size - 1).await);
+    let get_usage = || {
+        let usage = fixture.staging.measure_usage();
+        (usage.memory_bytes, usage.spill_bytes)
+    };
+    assert_eq!(get_usage(), (2 * CHUNK_SIZE, 2 * CHUNK_SIZE));
+
+    let restarted = fixture.prepare_again(replaced);
+    assert!(fixture.try_send_bytes(&restarted, 1).await);
+    assert_eq!(get_usage(), (CHUNK_SIZE, 0));
+    assert_eq!(fixture.count_bytes(replaced), 0);
+    let body = fixture.send_bytes(&restarted, upload_size - 1).await;
+    let (body, mut scratch) = (body.unwrap(), Vec::new());
+    for (index, expected) in restarted.body.chunks(CHUNK_SIZE).enumerate() {
+        assert!(body.read_chunk(index, &mut scratch).unwrap() == expected);
+    }
+}
+
+#[test]
+fn a_request_that_starts_during_a_sweep_does_not_outlive_its_round() {
+    let fixture = Fixture::new();
+    let (staging, phone) = (&fixture.staging, &fixture.phones[0]);
+    let is_evicted_after_close = |_| {
+        let opening = staging.open_writer(phone.round, &phone.entry, 0);
+        let receiving = async {
+            let frames = stream::pending::<Result<Bytes, ()>>();
+            let writer = opening.await?;
+            staging.sweep(phone.round.next());
+            writer.receive(frames).await
+        };
+        matches!(receiving.now_or_never(), Some(Err(StagingError::Evicted)))
+    };
+    let is_finished = AtomicBool::new(false);
+    let is_always_evicted = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Relaxed) {
+                staging.sweep(phone.round.next());
+            }
+        });
+        let is_always_evicted = (0..50_000).all(is_evicted_after_close);
+        is_finished.store(true, Relaxed);
+        is_always_evicted
+    });
+    assert!(is_always_evicted);
+}
+
+#[tokio::test]
+async fn a_new_entry_gets_a_slot_of_its_own_if_the_replaced_one_completes_first() {
+    let fixture = Fixture::new();
+    let (staging, replaced) = (&fixture.staging, &fixture.phones[0]);
+    let restarted = fixture.prepare_again(replaced);
+    let writer = staging
+        .open_writer(replaced.round, &replaced.entry, 0)
+        .await;
+    let mut opening = pin!(staging.open_writer(restarted.round, &restarted.entry, 0));
+    // The new entry arrives after the writer has checked for an interruption, with its last frame.
+    let frames = stream::poll_fn(|context| {
+        assert!(opening.poll_unpin(context).is_pending());
+        Poll::Ready(Some(Ok::<_, ()>(replaced.body.clone())))
+    });
+    let _replaced_body = writer.unwrap().receive(frames).await.unwrap();
+    assert!(matches!(opening.await, Err(StagingError::Superseded)));
+
+    let retry = fixture.send_bytes(&restarted, restarted.body.len());
+    retry.await.unwrap();
+}
