@@ -168,6 +168,11 @@ impl Admission {
         }
     }
 
+    /// Returns how long the commit in progress has taken, if there is one.
+    pub fn measure_commit_duration(&self) -> Option<Duration> {
+        Some(self.state.lock().commit_start?.time.elapsed())
+    }
+
     /// Returns the limit in bytes per second, if there is one.
     pub fn get_limit_rate(&self) -> Option<f64> {
         self.state.lock().limit?.compute_rate(Instant::now())

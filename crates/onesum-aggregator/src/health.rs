@@ -34,8 +34,6 @@ pub(crate) struct Health {
     pub is_reconciled: AtomicBool,
     /// Set while the committer cannot save the batch that it holds.
     pub is_commit_failing: AtomicBool,
-    /// When the committer began to write the batch that it holds.
-    pub save_started_at: Mutex<Option<Instant>>,
     /// The round that was open at the last `overloaded` reply.
     pub last_overloaded_round: Mutex<Option<RoundNumber>>,
     pub stores: Mutex<Vec<StoreStatus>>,
@@ -80,14 +78,6 @@ impl Health {
         self.member_history.lock().samples.clone()
     }
 
-    /// Whether storage is holding up a batch. A hung store reports no failure until its timeout.
-    /// The node stays ready meanwhile, since a slow write only delays the uploads that it admits.
-    pub fn is_commit_stalled(&self) -> bool {
-        self.save_started_at
-            .lock()
-            .is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
-    }
-
     pub fn has_store_majority(&self) -> bool {
         let stores = self.stores.lock();
         2 * stores.iter().filter(|store| store.error.is_some()).count() < stores.len().max(1)
@@ -110,6 +100,12 @@ pub(crate) enum Unready {
 }
 
 impl Node {
+    /// Whether storage is holding up a batch. A hung store reports no failure until its timeout.
+    /// The node stays ready meanwhile, since a slow write only delays the uploads that it admits.
+    pub fn is_commit_stalled(&self) -> bool {
+        (self.admission.measure_commit_duration()).is_some_and(|duration| duration >= STALL_TIMEOUT)
+    }
+
     /// Checks that an upload admitted now can expect a receipt.
     pub fn check_readiness(&self) -> Result<(), Unready> {
         if self.health.draining.is_cancelled() {

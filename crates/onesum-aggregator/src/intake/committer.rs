@@ -119,10 +119,8 @@ impl Committer<'_> {
             self.chain.enter_round(round);
             match self.chain.add_uploads(&batch).await {
                 Ok(sum) => {
-                    *self.node.health.save_started_at.lock() = Some(Instant::now());
                     self.node.admission.start_commit();
                     self.save_batch(&log, &batch, sum).await?;
-                    *self.node.health.save_started_at.lock() = None;
                     let peer_counts = log.count_peer_batches(self.node.id);
                     let peer_interval = self.peer_estimator.estimate_interval(peer_counts);
                     self.node.admission.finish_commit(peer_interval);

@@ -79,7 +79,7 @@ async fn advance_clock(node: &Node) -> Result<()> {
         node.quorum.feed_new_entries(log.round(), log.members());
     }
 
-    let readiness = if node.health.is_commit_stalled() {
+    let readiness = if node.is_commit_stalled() {
         Err(Unready::StorageFailing)
     } else {
         node.check_readiness()
