@@ -45,7 +45,7 @@ const UNSATURATED_SHARE: f64 = 0.6;
 const MIN_SATURATED_RATE: f64 = 8e6;
 
 /// The shortest time over which the ingress rate is measured for admission.
-const RATE_WINDOW: Duration = Duration::from_millis(200);
+pub(crate) const RATE_WINDOW: Duration = Duration::from_millis(200);
 /// Under a limit, admitted uploads total at most this multiple of it. An upload shows in the
 /// ingress rate only after it has started, so waiting devices would otherwise all enter at once.
 const ADMISSION_RATE_FACTOR: f64 = 1.5;
@@ -141,6 +141,11 @@ impl Admission {
         self.received_bytes.fetch_add(byte_count as u64, Relaxed);
     }
 
+    /// Returns the total of [`Self::record_received`].
+    pub fn count_received_bytes(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
+    }
+
     /// Starts to time a commit, and to measure the ingress rate during it.
     pub fn start_commit(&self) {
         let mut state = self.state.lock();
@@ -181,7 +186,7 @@ impl Admission {
     fn sample_ingress(&self) -> IngressSample {
         IngressSample {
             time: Instant::now(),
-            received_bytes: self.received_bytes.load(Relaxed),
+            received_bytes: self.count_received_bytes(),
         }
     }
 }

@@ -48,6 +48,14 @@ pub async fn serve_aggregator(
     shutdown: CancellationToken,
 ) -> Result<(), AggregatorError> {
     let node = Arc::new(Node::new(settings, dependencies)?);
+    serve_node(server, node, shutdown).await
+}
+
+pub(crate) async fn serve_node(
+    server: Server,
+    node: Arc<Node>,
+    shutdown: CancellationToken,
+) -> Result<(), AggregatorError> {
     tracing::info!(address = %server.local_address(), process = %node.id, slot_count = node.staging.slot_count(), "aggregator started");
 
     let mut tasks = JoinSet::new();

@@ -1,6 +1,6 @@
 //! A cluster whose rounds end when the test says so, and phones that speak raw HTTP to it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::{Clock, Head, keys};
-use crate::{AggregatorError, Dependencies, Settings, StagingConfig, serve_aggregator};
+use crate::node::Node;
+use crate::service::serve_node;
+use crate::{AggregatorError, Dependencies, Settings, StagingConfig};
 
 pub struct Cluster {
     pub enclave: TestReplicas,
@@ -32,6 +34,8 @@ pub struct Cluster {
 /// A running aggregator. Dropping it is a crash.
 pub struct TestNode {
     pub url: String,
+    /// Weak, so that a crash frees it.
+    pub state: Weak<Node>,
     pub faults: FaultInjector,
     pub shutdown: CancellationToken,
     pub task: AbortOnDropHandle<Result<(), AggregatorError>>,
@@ -111,14 +115,12 @@ impl Cluster {
             format!("http://{}", server.local_address()),
             CancellationToken::new(),
         );
-        let task = tokio::spawn(serve_aggregator(
-            server,
-            self.settings.clone(),
-            dependencies,
-            shutdown.clone(),
-        ));
+        let node = Arc::new(Node::new(self.settings.clone(), dependencies).unwrap());
+        let state = Arc::downgrade(&node);
+        let task = tokio::spawn(serve_node(server, node, shutdown.clone()));
         TestNode {
             url,
+            state,
             faults,
             shutdown,
             task: AbortOnDropHandle::new(task),

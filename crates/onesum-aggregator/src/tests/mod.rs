@@ -8,6 +8,7 @@ mod crash_points;
 mod eviction;
 mod fuzzing;
 mod harness;
+mod ingress_limit;
 mod outages;
 mod partial_upload;
 mod refusals;
