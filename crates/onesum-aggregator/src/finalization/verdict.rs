@@ -153,6 +153,8 @@ async fn add_checkpoints(node: &Node, log: &RoundLog) -> Result<Vec<u8>> {
         .buffer_unordered(CONCURRENT_READ_COUNT)
         .map_err(|reason| AggregatorError::CheckpointUnreadable { round, reason })
         .try_fold(vec![0; sum_size], |mut sum, checkpoint| async move {
+            // Unlike a group commit, this runs once per round and delays the result, so it sets
+            // no minimum task size and uses every thread.
             let addition = spawn_blocking(move || {
                 sum.par_chunks_mut(CHUNK_SIZE)
                     .zip(checkpoint.par_chunks(CHUNK_SIZE))
