@@ -62,10 +62,14 @@ impl BlobFiles {
     pub fn open_blob(&self, name: &BlobName) -> Result<(File, usize), BackendError> {
         let file =
             ignore_not_found(File::open(self.get_path(name)))?.ok_or(BackendError::Missing)?;
-        match usize::try_from(file.metadata()?.len()) {
-            Ok(size) if size <= MAX_BLOB_SIZE => Ok((file, size)),
-            _ => Err(BackendError::Corrupt),
-        }
+        let size = check_blob_size(&file.metadata()?)?;
+        Ok((file, size))
+    }
+
+    /// Returns the size of `name` without opening its file.
+    pub fn read_blob_size(&self, name: &BlobName) -> Result<usize, BackendError> {
+        let metadata = ignore_not_found(fs::metadata(self.get_path(name)))?;
+        check_blob_size(&metadata.ok_or(BackendError::Missing)?)
     }
 
     /// Also removes what crashes left in the listed directories, since it visits them anyway.
@@ -153,6 +157,14 @@ impl BlobFiles {
 
     fn get_path(&self, name: &BlobName) -> PathBuf {
         self.root.join(name.to_string())
+    }
+}
+
+/// Returns the size in `metadata`. A file above [`MAX_BLOB_SIZE`] is corrupt.
+fn check_blob_size(metadata: &fs::Metadata) -> Result<usize, BackendError> {
+    match usize::try_from(metadata.len()) {
+        Ok(size) if size <= MAX_BLOB_SIZE => Ok(size),
+        _ => Err(BackendError::Corrupt),
     }
 }
 

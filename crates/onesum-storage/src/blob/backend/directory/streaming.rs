@@ -73,11 +73,12 @@ impl DirectoryBackend {
         &self,
         name: BlobName,
     ) -> Result<(usize, impl Stream<Item = io::Result<Bytes>> + use<>), BackendError> {
-        let open_blob = |name: BlobName| self.run_call(move |files| files.open_blob(&name));
-        // The file is opened twice, so that a request that waits holds no descriptor for it.
-        let size = open_blob(name.clone()).await?.1;
+        let read_size = |name: BlobName| self.run_call(move |files| files.read_blob_size(&name));
+        // A request that waits for a permit holds no descriptor. A repair may replace the file
+        // meanwhile, so the response has the size of the file that is opened.
+        let size = read_size(name.clone()).await?;
         let permit = self.acquire_stream_permit(size).await;
-        let (file, size) = open_blob(name).await?;
+        let (file, size) = self.run_call(move |files| files.open_blob(&name)).await?;
         let (sender, mut receiver) = mpsc::channel(1);
         spawn_blocking(move || {
             let _permit = permit;
