@@ -43,9 +43,15 @@ pub(crate) async fn run_store_probe(node: Arc<Node>) -> Result<()> {
     }
 }
 
-/// Keeps the replicas' status current, and catches up those that restarted.
+/// Keeps the replicas' status current, and catches up those that restarted. A probe follows each
+/// outcome, since that changes every replica's `next_round`.
 pub(crate) async fn run_replica_probe(node: Arc<Node>) -> Result<()> {
     loop {
+        let head = node.view.head();
+        // The probe may precede the leader's relay of this outcome, so it delivers the outcome too.
+        if let Some(certificate) = head.as_deref().and_then(Head::last_certificate) {
+            node.quorum.observe_outcome(certificate);
+        }
         let mut replicas = node.quorum.probe_replicas().await;
         for (index, replica) in replicas.iter_mut().enumerate() {
             replica.error = replica
@@ -54,7 +60,13 @@ pub(crate) async fn run_replica_probe(node: Arc<Node>) -> Result<()> {
                 .map(|error| redact_error(&node, "replica probe", &index.to_string(), &error));
         }
         *node.health.replicas.lock() = replicas;
-        sleep(PROBE_INTERVAL).await;
+        let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
+        let _ = timeout(
+            PROBE_INTERVAL,
+            node.view
+                .wait_for(|later| later.pending_round() > pending_round),
+        )
+        .await;
     }
 }
 

@@ -10,6 +10,14 @@ use crate::quorum::list_replicas;
 use crate::{Quorum, ReplicaError};
 
 impl Quorum {
+    /// Keeps `certificate` if it is valid and the latest. Later probes and calls send it to the
+    /// replicas that lack it.
+    pub fn observe_outcome(&self, certificate: &Certificate<Outcome>) {
+        if certificate.verify(self.task()).is_ok() {
+            self.remember_outcome(certificate);
+        }
+    }
+
     /// Sends `request`. If the replica is not up to date, updates it and sends `request` again.
     pub(crate) async fn call_caught_up(
         &self,

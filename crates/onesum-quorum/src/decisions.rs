@@ -126,9 +126,7 @@ impl Quorum {
         &self,
         certificate: &Certificate<Outcome>,
     ) -> Result<(), QuorumError> {
-        if certificate.verify(self.task()).is_ok() {
-            self.remember_outcome(certificate);
-        }
+        self.observe_outcome(certificate);
         let request = &Request::AdoptOutcome(certificate.clone());
         let adopt_outcome = |index| async move {
             match self.call_caught_up(index, request).await? {

@@ -12,6 +12,7 @@ mod ingress_limit;
 mod outages;
 mod partial_upload;
 mod refusals;
+mod replica_probe;
 mod restored_ledger;
 mod results;
 mod staging;

@@ -1,0 +1,59 @@
+//! The replicas' status that a node reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::{
+    AbortReason, Digest, Document, MemberList, Outcome, REPLICA_COUNT, RoundNumber, Verdict,
+};
+use onesum_storage::testing::FaultInjector;
+use onesum_storage::{CommitStatus, Ledger};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::harness::Cluster;
+use crate::ledger::keys;
+use crate::maintenance::run_replica_probe;
+use crate::node::Node;
+
+#[tokio::test(start_paused = true)]
+async fn status_follows_an_outcome_that_no_leader_has_relayed() {
+    let cluster = Cluster::new(2);
+    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let node = Arc::new(Node::new(cluster.settings.clone(), dependencies).unwrap());
+    node.view.refresh().await.unwrap();
+    let _probe = AbortOnDropHandle::new(tokio::spawn(run_replica_probe(Arc::clone(&node))));
+    assert_next_round(&node, RoundNumber::FIRST).await;
+
+    record_empty_round(&cluster).await;
+    node.view.refresh().await.unwrap();
+    assert_next_round(&node, RoundNumber(2)).await;
+}
+
+/// Closes round 1 and records its outcome in the ledger, as another node's finalizer does.
+async fn record_empty_round(cluster: &Cluster) {
+    cluster.close_round().await;
+    let (head, quorum) = (cluster.read_head().await, cluster.enclave.connect());
+    let announcement = quorum.fetch_announcement(RoundNumber::FIRST).await.unwrap();
+    let outcome = Outcome {
+        descriptor: announcement.certificate.statement,
+        previous_digest: head.compute_chain_digest(),
+        members: MemberList::default().to_set(),
+        list_digest: Digest::default(),
+        verdict: Verdict::Aborted(AbortReason::TooFewMembers),
+    };
+    let certificate = quorum.certify_outcome(&outcome, None).await.unwrap();
+    let transaction = head
+        .require_pending_round()
+        .put(keys::OUTCOME, certificate.to_bytes());
+    let status = cluster.ledger.commit(transaction).await.unwrap();
+    assert_ne!(status, CommitStatus::Conflict);
+}
+
+async fn assert_next_round(node: &Node, expected: RoundNumber) {
+    // The paused clock reaches the end of this sleep only when no task can run, and it stays far
+    // below the probe interval.
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let replicas = node.health.replicas.lock();
+    let next_rounds: Vec<_> = replicas.iter().map(|replica| replica.next_round).collect();
+    assert_eq!(next_rounds, [Some(expected); REPLICA_COUNT]);
+}
