@@ -2,7 +2,11 @@
 //!
 //! Borsh is canonical, so a value has exactly one encoding and decoding rejects trailing bytes.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use hex::FromHexError;
+use serde::de::{self, Deserializer, Unexpected, Visitor};
 
 /// Length of the magic and version that open every [`Document`].
 pub(crate) const HEADER_SIZE: usize = 5;
@@ -69,6 +73,34 @@ pub struct ParseHexError {
     pub(crate) digit_count: usize,
 }
 
+/// Deserializes `SIZE` bytes from hexadecimal. Every error states the expected number of digits.
+pub(crate) fn deserialize_hex<'de, D: Deserializer<'de>, const SIZE: usize>(
+    deserializer: D,
+) -> Result<[u8; SIZE], D::Error> {
+    struct HexVisitor<const SIZE: usize>;
+
+    impl<const SIZE: usize> Visitor<'_> for HexVisitor<SIZE> {
+        type Value = [u8; SIZE];
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "a string of {} hexadecimal digits", 2 * SIZE)
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+            let mut bytes = [0; SIZE];
+            match hex::decode_to_slice(text, &mut bytes) {
+                Ok(()) => Ok(bytes),
+                Err(FromHexError::InvalidHexCharacter { .. }) => {
+                    Err(E::invalid_value(Unexpected::Str(text), &self))
+                }
+                Err(_) => Err(E::invalid_length(text.len(), &self)),
+            }
+        }
+    }
+
+    deserializer.deserialize_str(HexVisitor)
+}
+
 /// Defines a public fixed-size byte string whose text form is lowercase hexadecimal.
 macro_rules! define_byte_string {
     ($(#[$attribute:meta])* $name:ident, $size:literal) => {
@@ -77,7 +109,13 @@ macro_rules! define_byte_string {
             Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord,
             borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
         )]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $size]);
+        pub struct $name(
+            #[serde(
+                serialize_with = "hex::serialize",
+                deserialize_with = "crate::codec::deserialize_hex"
+            )]
+            pub [u8; $size],
+        );
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -79,7 +79,11 @@ impl Task {
         keys.push(parameters.enrolment_key);
         for (index, key) in keys.iter().enumerate() {
             if !key.is_strong() || keys[..index].contains(key) {
-                return Err(TaskError::UnusableKey(*key));
+                let field = match index {
+                    REPLICA_COUNT => "enrolment_key",
+                    _ => "voting_keys",
+                };
+                return Err(TaskError::UnusableKey { field, key: *key });
             }
         }
         let layout = Layout::new(dimension as usize, value_bits, max_clients)?;
@@ -133,8 +137,8 @@ pub enum TaskError {
     MaxClientsBelowFloor(u32),
     #[error("selection_ppm is {0}; expected 1 to {SELECT_ALL_PPM}")]
     SelectionRateOutOfRange(u32),
-    #[error("the key {0} is repeated or is not a strong Ed25519 public key")]
-    UnusableKey(PublicKey),
+    #[error("{key} in {field} is repeated or is not a strong Ed25519 public key")]
+    UnusableKey { field: &'static str, key: PublicKey },
     #[error(transparent)]
     Layout(#[from] LayoutError),
 }

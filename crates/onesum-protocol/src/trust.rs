@@ -56,11 +56,15 @@ impl Trust {
         if self.receipt_keys.is_empty() {
             return Err(TrustError::EmptyList("receipt_keys"));
         }
-        let mut keys = self.platform_keys.iter().chain(&self.receipt_keys);
-        match keys.find(|key| !key.is_strong()) {
-            Some(&key) => Err(TrustError::WeakKey(key)),
-            None => Ok(self),
+        for (field, keys) in [
+            ("platform_keys", &self.platform_keys[..]),
+            ("receipt_keys", &self.receipt_keys),
+        ] {
+            if let Some(&key) = keys.iter().find(|key| !key.is_strong()) {
+                return Err(TrustError::WeakKey { field, key });
+            }
         }
+        Ok(self)
     }
 }
 
@@ -72,10 +76,20 @@ pub enum TrustError {
         "the trust file has format version {0}, which this release cannot read; upgrade onesum"
     )]
     UnsupportedVersion(u32),
-    #[error("the trust file is invalid: {0}")]
+    #[error("the trust file is invalid: {}", describe_toml_error(.0))]
     Invalid(#[from] toml::de::Error),
     #[error("the trust file is invalid: {0} is empty; expected at least one item")]
     EmptyList(&'static str),
-    #[error("the trust file is invalid: the key {0} is not a strong Ed25519 public key")]
-    WeakKey(PublicKey),
+    #[error("the trust file is invalid: {key} in {field} is not a strong Ed25519 public key")]
+    WeakKey { field: &'static str, key: PublicKey },
+}
+
+/// Appends the field's path to the message of `error`, whose quoted line lacks the field in a
+/// multi-line array. `toml` formats the path only for an error without its input.
+fn describe_toml_error(error: &toml::de::Error) -> String {
+    let mut without_input = error.clone();
+    without_input.set_input(None);
+    let location = without_input.to_string().replacen(error.message(), "", 1);
+    let description = format!("{} {}", error.to_string().trim_end(), location.trim());
+    description.trim_end().to_owned()
 }

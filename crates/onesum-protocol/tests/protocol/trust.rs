@@ -73,20 +73,26 @@ fn each_error_names_its_cause() {
             text.replace("value_bits = 32", "value_bits = 33"),
             "value_bits is 33",
         ),
-        (text.replace(&second_key, &first_key), "is repeated"),
-        (text.replace(&enrolment_key, &first_key), "is repeated"),
+        (
+            text.replace(&second_key, &first_key),
+            "in voting_keys is repeated",
+        ),
+        (
+            text.replace(&enrolment_key, &first_key),
+            "in enrolment_key is repeated",
+        ),
         (
             text.replace(&enrolment_key, &"00".repeat(32)),
-            "not a strong",
+            "in enrolment_key is repeated or is not a strong",
         ),
         (text.replace(&enrolment_key, &enrolment_key[2..]), "length"),
         (
             edit(|trust| trust.receipt_keys.push(PublicKey([0; 32]))),
-            "not a strong",
+            "in receipt_keys is not a strong",
         ),
         (
             edit(|trust| trust.platform_keys[3] = PublicKey([0; 32])),
-            "not a strong",
+            "in platform_keys is not a strong",
         ),
         (
             edit(|trust| trust.receipt_keys.clear()),
@@ -99,6 +105,30 @@ fn each_error_names_its_cause() {
     ] {
         let message = Trust::from_toml(&variant).unwrap_err().to_string();
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
+
+#[test]
+fn a_malformed_key_is_reported_with_its_field_and_expected_form() {
+    let trust =
+        Fixture::with_parameters(|parameters| parameters.schema_digest = Some(Digest([7; 32])))
+            .trust;
+    let (text, task) = (trust.to_toml(), trust.task.parameters());
+    for (field, value) in [
+        ("platform_keys", trust.platform_keys[2].to_string()),
+        ("measurements", trust.measurements[0].to_string()),
+        ("receipt_keys", trust.receipt_keys[0].to_string()),
+        ("task.schema_digest", Digest([7; 32]).to_string()),
+        ("task.enrolment_key", task.enrolment_key.to_string()),
+        ("task.voting_keys", task.voting_keys[1].to_string()),
+    ] {
+        let non_hexadecimal = format!("'{}'", "g".repeat(64));
+        for malformed in ["''", "'abc'", "7", &non_hexadecimal] {
+            let variant = text.replace(&format!("\"{value}\""), malformed);
+            let message = Trust::from_toml(&variant).unwrap_err().to_string();
+            let expected = format!("expected a string of 64 hexadecimal digits in `{field}`");
+            assert!(message.ends_with(&expected), "{message}");
+        }
     }
 }
 
