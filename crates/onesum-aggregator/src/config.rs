@@ -6,7 +6,7 @@ use std::time::Duration;
 use onesum_protocol::{REPLICA_COUNT, SigningKey, Trust};
 use onesum_quorum::Quorum;
 use onesum_storage::{BackendConfig, BlobStore, LedgerConfig, open_ledger};
-use onesum_transport::{ClientTls, ServerConfig};
+use onesum_transport::{ClientTls, ServerConfig, deserialize_file_path};
 use serde::{Deserialize, Serialize};
 use url::Url;
 use zeroize::Zeroizing;
@@ -26,8 +26,10 @@ pub struct AggregatorConfig {
     /// The node's name in its status and in the ledger. No two aggregators should share one.
     pub name: String,
     /// The trust file.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub trust: PathBuf,
     /// The key file that signs receipts. Its public key must be in the trust file.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub receipt_key: PathBuf,
     /// The length of each round that this aggregator opens.
     pub round_seconds: u32,

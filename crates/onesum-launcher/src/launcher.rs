@@ -6,7 +6,7 @@ use std::{fs, io, thread};
 
 use onesum_enclave::Provision;
 use onesum_protocol::Trust;
-use onesum_transport::{Server, ServerConfig};
+use onesum_transport::{Server, ServerConfig, deserialize_file_path};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
@@ -29,10 +29,12 @@ const PID_FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 #[serde(deny_unknown_fields)]
 pub struct LauncherConfig {
     /// The trust file.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub trust: PathBuf,
     /// The replica's index in the trust file's keys.
     pub replica_index: u8,
     /// The file that holds the replica's keys. Keep it outside `state_directory`.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub platform_secret: PathBuf,
     /// The directory of the sealed state. It is created if it is missing.
     pub state_directory: PathBuf,

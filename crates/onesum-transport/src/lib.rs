@@ -6,6 +6,7 @@
 mod activity;
 mod burst_socket;
 mod client;
+mod config_path;
 mod connection;
 mod error;
 mod error_chain;
@@ -19,6 +20,7 @@ mod tls;
 
 pub use burst_socket::{BurstSocket, ExpectedBytes};
 pub use client::build_client;
+pub use config_path::deserialize_file_path;
 pub use error::TransportError;
 pub use error_chain::format_error_chain;
 pub use open_files::raise_open_file_limit;

@@ -12,17 +12,20 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::TransportError;
+use crate::{TransportError, deserialize_file_path};
 
 /// A server's TLS identity. Paths name PEM files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ServerTls {
     /// The certificate chain, leaf first.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub certificate: PathBuf,
     /// The leaf certificate's private key.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub private_key: PathBuf,
     /// If set, every client must present a certificate from this authority.
+    #[serde(default, deserialize_with = "deserialize_file_path")]
     pub client_authority: Option<PathBuf>,
 }
 
@@ -31,10 +34,13 @@ pub struct ServerTls {
 #[serde(deny_unknown_fields)]
 pub struct ClientTls {
     /// The only authority that the client trusts.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub authority: PathBuf,
     /// The certificate chain, leaf first.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub certificate: PathBuf,
     /// The leaf certificate's private key.
+    #[serde(deserialize_with = "deserialize_file_path")]
     pub private_key: PathBuf,
 }
 

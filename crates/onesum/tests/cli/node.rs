@@ -60,6 +60,35 @@ fn unknown_config_key_is_reported_by_name_and_line() {
 }
 
 #[test]
+fn empty_file_path_is_reported_with_its_config_file_and_field() {
+    let workspace = Workspace::with_deployment("--backend cluster");
+    for (role, field) in [
+        ("aggregator", "trust"),
+        ("aggregator", "receipt_key"),
+        ("aggregator", "authority"),
+        ("aggregator", "private_key"),
+        ("enclave", "trust"),
+        ("enclave", "platform_secret"),
+        ("store", "certificate"),
+        ("store", "private_key"),
+        ("store", "client_authority"),
+    ] {
+        let text = workspace.read_text(&format!("task/{role}-0/config.toml"));
+        let prefix = format!("{field} = ");
+        let line = text.lines().find(|line| line.starts_with(&prefix)).unwrap();
+        let empty_field = format!("{prefix}\"\"");
+        let path = format!("task/{role}-0/empty.toml");
+        workspace.write_file(&path, text.replace(line, &empty_field));
+        let command = format!("{role} --config {path}");
+        let stderr = workspace.expect_failure(&command, 1, "expected a file path");
+        assert!(
+            stderr.contains(&empty_field) && stderr.contains(&path),
+            "{stderr}"
+        );
+    }
+}
+
+#[test]
 fn json_log_format_covers_the_final_error() {
     let stderr = Workspace::new().expect_failure(
         "store --config missing.toml --log-format json",
