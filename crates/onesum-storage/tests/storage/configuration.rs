@@ -47,6 +47,31 @@ fn unusable_backends_are_rejected() {
     }
 }
 
+#[test]
+fn empty_s3_credentials_are_rejected_by_field() {
+    let parse_config = |access_key_id: &str, secret_path: &str| {
+        toml::from_str::<BackendConfig>(&format!(
+            "type = 's3'\nendpoint = 'http://127.0.0.1:1'\nregion = 'region'\nbucket = 'bucket'\n\
+             access_key_id = '{access_key_id}'\nsecret_access_key_file = '{secret_path}'"
+        ))
+    };
+    for (result, expected) in [
+        (parse_config("", "secret"), "access_key_id is empty"),
+        (parse_config("id", ""), "secret_access_key_file is empty"),
+    ] {
+        let error = result.unwrap_err();
+        assert!(error.message().starts_with(expected), "{error}");
+    }
+
+    let secret_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&secret_file, "\r\n").unwrap();
+    let secret_path = secret_file.path().to_str().unwrap();
+    let config = parse_config("id", secret_path).unwrap();
+    let message = config.open(None).err().unwrap().to_string();
+    let expected = format!("secret_access_key_file {secret_path} is empty");
+    assert!(message.contains(&expected), "{message}");
+}
+
 #[tokio::test]
 async fn unusable_etcd_endpoints_are_rejected() {
     for (urls, expected) in [

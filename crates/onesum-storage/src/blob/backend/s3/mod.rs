@@ -17,7 +17,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use onesum_transport::format_error_chain;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use url::Url;
 
 use self::listing::ListingValidator;
@@ -45,8 +45,10 @@ pub struct S3Config {
     #[serde(default)]
     pub key_prefix: String,
     /// The identifier of the access key.
+    #[serde(deserialize_with = "deserialize_access_key_id")]
     pub access_key_id: String,
     /// A file that holds the secret access key. Surrounding whitespace is ignored.
+    #[serde(deserialize_with = "deserialize_secret_path")]
     pub secret_access_key_file: PathBuf,
     /// A PEM file with the only authority to trust, instead of the system's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -158,6 +160,14 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
         }
     }
     let secret = zeroize::Zeroizing::new(read_file(&config.secret_access_key_file)?);
+    let secret = secret.trim_start_matches('\u{feff}').trim();
+    if secret.is_empty() {
+        let path = config.secret_access_key_file.display();
+        return Err(format!(
+            "secret_access_key_file {path} is empty; expected the secret access key"
+        )
+        .into());
+    }
     let mut builder = AmazonS3Builder::new()
         .with_client_options(options)
         .with_http_connector(ListingValidator)
@@ -165,7 +175,7 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
         .with_access_key_id(&config.access_key_id)
-        .with_secret_access_key(secret.trim_start_matches('\u{feff}').trim())
+        .with_secret_access_key(secret)
         // Signing would run SHA-256 over the content on a worker thread. TLS authenticates it instead.
         .with_unsigned_payload(true)
         .with_disable_bulk_delete(true)
@@ -178,6 +188,29 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
         builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
     }
     Ok(builder.build()?)
+}
+
+fn deserialize_access_key_id<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<String, D::Error> {
+    deserialize_non_empty(deserializer, "access_key_id", "the access key's identifier")
+}
+
+fn deserialize_secret_path<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<PathBuf, D::Error> {
+    deserialize_non_empty(deserializer, "secret_access_key_file", "a file path").map(PathBuf::from)
+}
+
+/// The message names `field`, because in a tagged enum the parser locates only the whole table.
+fn deserialize_non_empty<'de, D: Deserializer<'de>>(
+    deserializer: D,
+    field: &str,
+    expected: &str,
+) -> Result<String, D::Error> {
+    Some(String::deserialize(deserializer)?)
+        .filter(|text| !text.is_empty())
+        .ok_or_else(|| de::Error::custom(format!("{field} is empty; expected {expected}")))
 }
 
 /// A missing bucket or a wrong endpoint also gives status 404; only the error code tells them apart.
