@@ -57,6 +57,9 @@ pub(super) async fn get_receipt(
         let received_bytes = node
             .staging
             .count_received_bytes(round, device_id, entry.as_ref());
+        if received_bytes == 0 {
+            node.timer.lock().record_missing_upload();
+        }
         Problem::new(
             ErrorCode::NoReceipt,
             format!("round {round} is open and has no update of this device"),

@@ -4,6 +4,9 @@
 //! its monotonic clock how long it has been able to take uploads since the clock record last
 //! changed, and a writer adds its own measurement. So skewed clocks do not matter, no time is
 //! counted twice, and an outage of all nodes pauses the round.
+//!
+//! If all nodes restart, the uploads in progress are lost too. The first new leader then moves the
+//! deadline, so that devices on slow links can repeat them. `journal/total-outage.md` has the reasons.
 
 use std::time::Duration;
 
@@ -18,6 +21,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Another node takes the lease once the clock has not changed for this long.
 const LEASE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
+/// A process that has just started waits this long instead, so that any surviving node comes first.
+const RESTART_LEASE_TIMEOUT: Duration = Duration::from_millis(2_500);
+
 /// A longer gap between two observations was a pause or an outage, and is not intake time.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 
@@ -26,6 +32,12 @@ const FLUSH_GRACE_MS: u64 = 600;
 
 /// How long devices need to return after a fault: the client's longest wait for a silent node.
 const RECOVERY_MS: u64 = 10_000;
+
+/// The share of a round's duration that remains for repeating lost uploads.
+const REPEAT_DURATION_SHARE: f64 = 0.75;
+
+/// Repeated restarts extend a round to at most this many durations.
+const MAX_DURATION_FACTOR: u32 = 2;
 
 /// What decides whether a fault has put the open round at risk of an abort.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +68,11 @@ pub(crate) struct IntakeTimer {
     unrecorded: Duration,
     /// Whether this node has seen a fault that the clock record may not show. A start is one.
     has_seen_fault: bool,
+    /// The elapsed time when this process started, as long as no other process has shown that it
+    /// is alive, and devices may still be returning.
+    restart_ms: Option<u64>,
+    /// Whether a device has asked for an upload of which this process holds nothing.
+    has_seen_missing_upload: bool,
 }
 
 impl IntakeTimer {
@@ -67,6 +84,8 @@ impl IntakeTimer {
             observed_at: now,
             unrecorded: Duration::ZERO,
             has_seen_fault: true,
+            restart_ms: None,
+            has_seen_missing_upload: false,
         }
     }
 
@@ -84,15 +103,17 @@ impl IntakeTimer {
         if is_intake_time {
             self.unrecorded += gap;
         }
-        let is_same_round = self.round.replace(round) == Some(round);
+        let last_round = self.round.replace(round);
         if clock == self.clock {
             return;
         }
+        let is_mid_round = (1..clock.duration_ms).contains(&clock.elapsed_ms);
+        self.restart_ms = (last_round.is_none() && is_mid_round).then_some(clock.elapsed_ms);
         // A record is already old when it is read. Both it and this node's own estimate are lower
         // bounds, so the larger one stays: otherwise each change of leader would lose that age.
         let lead_ms = self.estimate_elapsed_ms().saturating_sub(clock.elapsed_ms);
         self.restart_from(clock);
-        if is_same_round {
+        if last_round == Some(round) {
             self.unrecorded = Duration::from_millis(lead_ms);
         }
     }
@@ -124,6 +145,22 @@ impl IntakeTimer {
             };
 
         let is_under_floor = intake_status.member_count < MIN_MEMBER_COUNT;
+        // A round under the floor has its own extension, below.
+        self.restart_ms
+            .take_if(|restart_ms| is_under_floor || clock.elapsed_ms > *restart_ms + RECOVERY_MS);
+        if let Some(restart_ms) = self.restart_ms {
+            if !is_leader && clock_age < RESTART_LEASE_TIMEOUT {
+                return None;
+            }
+            let duration_ms = compute_repeat_deadline_ms(restart_ms, round_duration);
+            if self.has_seen_missing_upload && duration_ms > clock.duration_ms {
+                return Some(ClockStep::Update(Clock {
+                    duration_ms,
+                    ..clock
+                }));
+            }
+        }
+
         // Starts and takeovers are routine in a task that no device uses yet.
         let has_devices =
             intake_status.member_count > 0 || intake_status.last_member_count >= MIN_MEMBER_COUNT;
@@ -164,6 +201,8 @@ impl IntakeTimer {
     /// Notes that the chosen step was applied. Time since the last observation is still to be counted.
     pub fn record_write(&mut self, step: ClockStep) {
         let (ClockStep::Update(clock) | ClockStep::Close(clock)) = step;
+        self.restart_ms
+            .take_if(|_| matches!(step, ClockStep::Close(_)));
         self.restart_from(clock);
     }
 
@@ -181,6 +220,11 @@ impl IntakeTimer {
     /// Notes that a fault of this node cost an upload.
     pub fn record_lost_upload(&mut self) {
         self.has_seen_fault = true;
+    }
+
+    /// Notes that a device asked for an upload of which this process holds nothing.
+    pub fn record_missing_upload(&mut self) {
+        self.has_seen_missing_upload = true;
     }
 
     /// Estimates the time to the deadline of `round`, whose ledger record is `clock`. The record may
@@ -205,175 +249,14 @@ impl IntakeTimer {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const ROUND: Duration = Duration::from_secs(10);
-    const POLL: Duration = Duration::from_millis(100);
-
-    /// Three nodes that poll one clock record in turn.
-    struct Simulation {
-        start: Instant,
-        now: Duration,
-        clock: Clock,
-        round_duration: Duration,
-        last_member_count: u32,
-        nodes: Vec<(ProcessId, IntakeTimer)>,
-        close_times: Vec<Duration>,
-    }
-
-    impl Simulation {
-        fn new() -> Self {
-            Self::with_round_duration(ROUND)
-        }
-
-        fn with_round_duration(round_duration: Duration) -> Self {
-            let start = Instant::now();
-            let nodes = (0..3)
-                .map(|_| (ProcessId::generate(), IntakeTimer::new(start)))
-                .collect();
-            let mut simulation = Self {
-                start,
-                now: Duration::ZERO,
-                clock: Clock::start(round_duration),
-                round_duration,
-                last_member_count: 0,
-                nodes,
-                close_times: vec![],
-            };
-            simulation.run(0.1, 0..3, 0);
-            simulation
-        }
-
-        fn run(&mut self, seconds: f64, live_nodes: std::ops::Range<usize>, member_count: u32) {
-            let intake_status = IntakeStatus {
-                member_count,
-                last_member_count: self.last_member_count,
-                is_deadline_confirmed: live_nodes.len() == self.nodes.len(),
-            };
-            for _ in 0..(seconds / POLL.as_secs_f64()).round() as u32 {
-                self.now += POLL;
-                for (process, timer) in &mut self.nodes[live_nodes.clone()] {
-                    let round = RoundNumber::FIRST.advance_by(self.close_times.len() as u64);
-                    timer.observe(self.start + self.now, round, self.clock, true);
-                    if let Some(step) =
-                        timer.choose_step(*process, intake_status, self.round_duration)
-                    {
-                        timer.record_write(step);
-                        self.clock = timer.clock;
-                        self.close_times
-                            .extend(matches!(step, ClockStep::Close(_)).then_some(self.now));
-                    }
-                }
-            }
-        }
-
-        fn list_close_seconds(&self) -> Vec<f64> {
-            self.close_times
-                .iter()
-                .map(|time| (time.as_secs_f64() * 10.0).round() / 10.0)
-                .collect()
-        }
-    }
-
-    #[test]
-    fn frequent_changes_of_leader_lose_no_time() {
-        const LEDGER_DELAY: Duration = Duration::from_secs(1);
-        let mut simulation = Simulation::with_round_duration(10 * ROUND);
-        let intake_status = IntakeStatus {
-            member_count: MIN_MEMBER_COUNT,
-            last_member_count: 0,
-            is_deadline_confirmed: true,
-        };
-        // Each record is read one delay after its write. The nodes take turns to write the next.
-        let writer_indexes = (0..simulation.nodes.len()).cycle().skip(1);
-        for writer_index in writer_indexes.take(20) {
-            let (process, round_duration) =
-                (simulation.nodes[writer_index].0, simulation.round_duration);
-            let step = loop {
-                simulation.now += LEDGER_DELAY;
-                let now = simulation.start + simulation.now;
-                for (_, timer) in &mut simulation.nodes {
-                    timer.observe(now, RoundNumber::FIRST, simulation.clock, true);
-                }
-                let timer = &mut simulation.nodes[writer_index].1;
-                if let Some(step) = timer.choose_step(process, intake_status, round_duration) {
-                    break step;
-                }
-            };
-            let timer = &mut simulation.nodes[writer_index].1;
-            timer.record_write(step);
-            simulation.clock = timer.clock;
-        }
-        let lost_time = simulation.now - Duration::from_millis(simulation.clock.elapsed_ms);
-        assert!(lost_time <= LEDGER_DELAY, "{lost_time:?}");
-    }
-
-    #[test]
-    fn deadlines_keep_their_period() {
-        let mut simulation = Simulation::new();
-        simulation.run(35.0, 0..3, 999);
-        assert_eq!(simulation.list_close_seconds(), [10.7, 20.7, 30.7]);
-    }
-
-    #[test]
-    fn losing_the_leader_costs_no_time() {
-        let mut simulation = Simulation::new();
-        simulation.run(4.0, 0..3, 1_000);
-        simulation.run(8.0, 1..3, 1_000);
-        assert_eq!(simulation.list_close_seconds(), [10.7]);
-    }
-
-    #[test]
-    fn an_outage_pauses_the_round() {
-        let mut simulation = Simulation::new();
-        simulation.run(4.0, 0..3, 1_000);
-        simulation.run(100.0, 0..0, 1_000);
-        simulation.run(12.0, 0..3, 1_000);
-        assert_eq!(simulation.list_close_seconds(), [110.8]);
-    }
-
-    #[test]
-    fn a_follower_lost_at_the_deadline_extends_a_round_under_the_floor_once() {
-        let mut simulation = Simulation::new();
-        simulation.run(9.9, 0..3, 999);
-        simulation.run(15.0, 0..2, 999);
-        assert_eq!(simulation.list_close_seconds(), [21.3]);
-    }
-
-    #[test]
-    fn a_short_round_waits_for_devices_to_return_but_not_past_the_floor() {
-        for (returned_count, close_seconds) in [(0, 13.8), (1_000, 11.8)] {
-            let mut simulation = Simulation::with_round_duration(Duration::from_secs(2));
-            simulation.last_member_count = 1_000;
-            simulation.run(3.0, 0..0, 0);
-            simulation.run(7.0, 0..3, 0);
-            simulation.run(6.0, 0..3, returned_count);
-            assert_eq!(simulation.list_close_seconds()[0], close_seconds);
-        }
-    }
-
-    #[test]
-    fn an_interrupted_round_under_the_floor_is_extended_once() {
-        let mut simulation = Simulation::new();
-        simulation.run(9.0, 0..3, 600);
-        simulation.run(5.0, 0..0, 600);
-        simulation.run(15.0, 0..3, 600);
-        assert_eq!(simulation.list_close_seconds(), [25.8]);
-    }
-
-    #[test]
-    fn the_remaining_time_does_not_grow_between_a_tick_and_the_read_of_it() {
-        let mut simulation = Simulation::new();
-        simulation.run(1.0, 0..3, MIN_MEMBER_COUNT);
-        let earlier_clock = simulation.clock;
-        simulation.run(0.5, 0..3, MIN_MEMBER_COUNT);
-        assert!(simulation.clock.elapsed_ms > earlier_clock.elapsed_ms);
-        let (_, leader) = &simulation.nodes[0];
-        assert_eq!(
-            leader.estimate_remaining(RoundNumber::FIRST, earlier_clock),
-            leader.estimate_remaining(RoundNumber::FIRST, simulation.clock)
-        );
-    }
+/// Returns the elapsed time by which devices can have repeated the uploads lost at `restart_ms`.
+fn compute_repeat_deadline_ms(restart_ms: u64, round_duration: Duration) -> u64 {
+    let deadline =
+        Duration::from_millis(restart_ms) + round_duration.mul_f64(REPEAT_DURATION_SHARE);
+    deadline
+        .min(round_duration * MAX_DURATION_FACTOR)
+        .as_millis() as u64
 }
+
+#[cfg(test)]
+mod tests;
