@@ -8,6 +8,9 @@
 //! slow only relative to those of the other nodes, unless it takes seconds. If commits then stay
 //! slow although ingress has fallen, the limit is lifted and their duration counts as normal.
 //!
+//! After an outage, the waiting devices return before any commit could show saturation. So a node
+//! that starts during a round begins with a limit, derived from the load that the ledger shows.
+//!
 //! An admitted upload is never slowed or evicted here. All rates are in bytes per second.
 //! `journal/admission.md` has the measurements.
 
@@ -44,6 +47,12 @@ const UNSATURATED_SHARE: f64 = 0.6;
 /// No server's link is saturated by fewer bytes per second.
 const MIN_SATURATED_RATE: f64 = 8e6;
 
+/// The limit of a starting node, as a multiple of its share of the members' mean rate. A cluster
+/// that is sized for a round's peak with one node of three lost carries that much.
+const START_LIMIT_FACTOR: f64 = 2.0;
+/// The share of a round's duration for which that limit holds.
+const START_LIMIT_DURATION_SHARE: f64 = 1.0 / 3.0;
+
 /// The shortest time over which the ingress rate is measured for admission.
 pub(crate) const RATE_WINDOW: Duration = Duration::from_millis(200);
 /// Under a limit, admitted uploads total at most this multiple of it. An upload shows in the
@@ -68,6 +77,7 @@ struct IngressSample {
 
 struct State {
     limit: Option<Limit>,
+    start_limit: Option<StartLimit>,
     /// The bytes per second up to `window_start`.
     ingress_rate: f64,
     window_start: IngressSample,
@@ -91,11 +101,19 @@ struct Limit {
     set_at: Instant,
 }
 
+/// A constant bound on the ingress rate of a node that has just started.
+#[derive(Clone, Copy)]
+struct StartLimit {
+    rate: f64,
+    ends_at: Instant,
+}
+
 impl Admission {
     pub fn new(upload_size: usize) -> Self {
         let now = Instant::now();
         let state = State {
             limit: None,
+            start_limit: None,
             ingress_rate: 0.0,
             window_start: IngressSample {
                 time: now,
@@ -115,6 +133,15 @@ impl Admission {
         }
     }
 
+    /// Limits a starting node, given the members per second that each node took before.
+    pub fn set_start_limit(&self, member_rate: f64, round_duration: Duration) {
+        let limit = StartLimit {
+            rate: member_rate * self.upload_size as f64 * START_LIMIT_FACTOR,
+            ends_at: Instant::now() + round_duration.mul_f64(START_LIMIT_DURATION_SHARE),
+        };
+        self.state.lock().start_limit = (limit.rate >= MIN_SATURATED_RATE).then_some(limit);
+    }
+
     /// Returns whether a new upload may start now, and counts it if so.
     pub fn try_admit(&self) -> bool {
         let mut state = self.state.lock();
@@ -123,7 +150,8 @@ impl Admission {
             state.ingress_rate = sample.compute_rate_since(state.window_start);
             state.window_start = sample;
         }
-        let Some(limit_rate) = state.compute_limit_rate(sample) else {
+        let limit_rate = state.compute_limit_rate(sample);
+        let Some(limit_rate) = state.apply_start_limit(limit_rate, sample.time) else {
             return true;
         };
         if state.ingress_rate >= limit_rate || state.admitted_until > sample.time + ADMISSION_BURST
@@ -180,7 +208,8 @@ impl Admission {
 
     /// Returns the limit in bytes per second, if there is one.
     pub fn get_limit_rate(&self) -> Option<f64> {
-        self.state.lock().limit?.compute_rate(Instant::now())
+        let (state, now) = (self.state.lock(), Instant::now());
+        state.apply_start_limit(state.limit.and_then(|limit| limit.compute_rate(now)), now)
     }
 
     fn sample_ingress(&self) -> IngressSample {
@@ -205,6 +234,13 @@ impl State {
             self.limit.and_then(|limit| limit.compute_rate(now.time)),
         ];
         rates.into_iter().flatten().reduce(f64::min)
+    }
+
+    /// Returns the lower of `limit_rate` and the start limit.
+    fn apply_start_limit(&self, limit_rate: Option<f64>, now: Instant) -> Option<f64> {
+        let start_rate =
+            (self.start_limit).and_then(|limit| (now < limit.ends_at).then_some(limit.rate));
+        limit_rate.into_iter().chain(start_rate).reduce(f64::min)
     }
 
     /// Returns the duration above which a commit is slow.
@@ -417,6 +453,31 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_commits_with_little_ingress_set_no_limit() {
         assert_eq!(Simulation::new(4e6).run(30).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_starting_node_takes_twice_its_earlier_load_until_the_limit_ends() {
+        let mut simulation = Simulation::new(400e6);
+        simulation
+            .admission
+            .set_start_limit(5.0, Duration::from_secs(90));
+        simulation.run(5).await;
+        let totals = simulation.run(10).await;
+        assert!(
+            (80e6..120e6).contains(&totals.mean_ingress_rate),
+            "{totals:?}"
+        );
+        simulation.run(15).await;
+        assert_eq!(simulation.run(10).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_earlier_load_sets_no_start_limit() {
+        let mut simulation = Simulation::new(400e6);
+        simulation
+            .admission
+            .set_start_limit(0.1, Duration::from_secs(90));
+        assert_eq!(simulation.run(10).await.refused_count, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -24,6 +24,10 @@ pub(crate) async fn run_scheduler(node: Arc<Node>) -> Result<()> {
     while let Err(error) = reconcile_ledger(&node).await {
         node.back_off("reconcile", error).await?;
     }
+    if let Some(member_rate) = estimate_member_rate(&node) {
+        node.admission
+            .set_start_limit(member_rate, node.settings.round_duration);
+    }
     node.health.is_reconciled.store(true, Relaxed);
 
     let mut polls = interval(POLL_INTERVAL);
@@ -70,6 +74,21 @@ async fn reconcile_ledger(node: &Node) -> Result<()> {
     }
 }
 
+/// Estimates the members per second that each node has taken, unless the open round has none.
+fn estimate_member_rate(node: &Node) -> Option<f64> {
+    let head = node.view.head()?;
+    let member_count = node.view.get_log(head.open_round()).ok()?.count_members();
+    let elapsed = Duration::from_millis(head.clock.value.elapsed_ms);
+    if member_count == 0 || elapsed.is_zero() {
+        return None;
+    }
+    // Early in a round few uploads have ended, so its own rate is too low.
+    let open_rate = f64::from(member_count) / elapsed.as_secs_f64();
+    let last_rate =
+        f64::from(head.count_last_members()) / node.settings.round_duration.as_secs_f64();
+    Some(open_rate.max(last_rate) / head.confirmations.len().max(1) as f64)
+}
+
 async fn advance_clock(node: &Node) -> Result<()> {
     let head = node.view.refresh().await?;
     let log = node.view.get_log(head.open_round())?;
@@ -86,7 +105,7 @@ async fn advance_clock(node: &Node) -> Result<()> {
     };
     let intake_status = IntakeStatus {
         member_count,
-        last_member_count: (head.last_certificate()).map_or(0, |last| last.statement.members.count),
+        last_member_count: head.count_last_members(),
         is_deadline_confirmed: is_deadline_confirmed(&head),
     };
     let step = {

@@ -67,6 +67,11 @@ impl Head {
         )
     }
 
+    /// Returns the member count of the latest outcome, or 0 before the first.
+    pub fn count_last_members(&self) -> u32 {
+        (self.last_certificate()).map_or(0, |last| last.statement.members.count)
+    }
+
     pub fn open_round(&self) -> RoundNumber {
         self.schedule.value.open_round
     }
