@@ -9,6 +9,7 @@ pub fn check_urls(urls: &[Url]) -> Result<(), ClientError> {
     let is_invalid = |url: &&Url| {
         !matches!(url.scheme(), "http" | "https")
             || url.query().or(url.fragment()).is_some()
+            || url.authority().contains('@')
             || url.as_str().parse::<http::Uri>().is_err()
     };
     match urls.iter().find(is_invalid) {

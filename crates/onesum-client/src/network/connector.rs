@@ -122,3 +122,42 @@ async fn open_socket(address: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
     }
     Ok(stream)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_proxy_gets_its_credentials_and_carries_the_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
+        let proxies = Matcher::builder().all(proxy_url).build_strict().unwrap();
+        let connecting = build_connector(Roots::None, proxies)
+            .unwrap()
+            .oneshot(Uri::from_static("http://aggregator.invalid:7400/v1/status"));
+        let proxying = async {
+            let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while !head.ends_with("\r\n\r\n") {
+                assert_ne!(stream.read_line(&mut head).await.unwrap(), 0);
+            }
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            (head, stream)
+        };
+        let (connection, (head, mut stream)) = tokio::join!(connecting, proxying);
+        assert!(
+            head.starts_with("CONNECT aggregator.invalid:7400 "),
+            "{head}"
+        );
+        assert!(
+            head.contains("Proxy-Authorization: Basic dXNlcjpzZWNyZXQ="),
+            "{head}"
+        );
+
+        TokioIo::new(connection.unwrap()).write_u8(7).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 7);
+    }
+}

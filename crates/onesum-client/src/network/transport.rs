@@ -105,11 +105,9 @@ fn classify_error(error: &(dyn Error + 'static), is_plaintext: bool) -> RequestE
         Some(rustls::Error::InvalidMessage(_)) => RequestError::Connection(format!(
             "the reply is not TLS ({description}); try an http:// URL"
         )),
-        _ if is_malformed_http && is_plaintext => {
-            RequestError::Connection(format!(
-                "the reply is not HTTP ({description}); try an https:// URL"
-            ))
-        }
+        _ if is_malformed_http && is_plaintext => RequestError::Connection(format!(
+            "the reply is not HTTP ({description}); try an https:// URL"
+        )),
         _ => RequestError::Connection(description),
     }
 }

@@ -72,10 +72,13 @@ async fn a_url_may_have_a_path_prefix_and_a_trailing_slash() {
             .to_string()
             .contains("HTTP status 404")
     );
-    assert!(matches!(
-        submit_at("/onesum?key=1").await,
-        Err(ClientError::InvalidUrl(_))
-    ));
+    for url in [
+        format!("http://{address}/onesum?key=1"),
+        format!("http://user@{address}/onesum"),
+    ] {
+        let result = submit(&mock, mock.fixture.trust.clone(), url).await;
+        assert!(matches!(result, Err(ClientError::InvalidUrl(_))));
+    }
 }
 
 #[tokio::test]
@@ -141,4 +144,45 @@ async fn an_upload_gets_through_connections_that_each_break_early() {
     submit(&mock, mock.fixture.trust.clone(), url)
         .await
         .unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_transport_takes_a_body_only_as_fast_as_it_is_sent() {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use onesum_client::{HttpTransport, Transport};
+
+    const CHUNK_BYTES: usize = 64 << 10;
+    const CHUNK_COUNT: usize = 200;
+    /// Covers the receiver's buffer too. The default send buffer alone grows to 4 MiB.
+    const MAX_LEAD_BYTES: usize = 6 * CHUNK_BYTES;
+
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(CHUNK_BYTES as u32).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    let listener = socket.listen(1).unwrap();
+
+    let taken_bytes = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&taken_bytes);
+    let body = futures::stream::iter(0..CHUNK_COUNT).map(move |_| {
+        counter.fetch_add(CHUNK_BYTES, Ordering::Relaxed);
+        Ok(vec![0; CHUNK_BYTES].into())
+    });
+    let request = http::Request::put(&url)
+        .header(http::header::CONTENT_LENGTH, CHUNK_COUNT * CHUNK_BYTES)
+        .body(Some(body.boxed()))
+        .unwrap();
+    let transport = HttpTransport::new(None, &[url.parse().unwrap()]).unwrap();
+    tokio::spawn(async move { transport.send(request).await.map(drop) });
+
+    let (mut stream, _) = listener.accept().await.unwrap();
+    let mut buffer = vec![0; CHUNK_BYTES];
+    for chunk_index in 0..CHUNK_COUNT {
+        stream.read_exact(&mut buffer).await.unwrap();
+        tokio::task::yield_now().await;
+        let lead_bytes = taken_bytes.load(Ordering::Relaxed) - chunk_index * CHUNK_BYTES;
+        assert!(lead_bytes <= MAX_LEAD_BYTES, "{lead_bytes} bytes ahead");
+    }
 }
