@@ -83,26 +83,19 @@ impl Link {
         let byte_limit = fault.map_or(usize::MAX, |fault| {
             fault.offset.saturating_sub(read_offset(&request))
         });
-        let (reached_fault, finished) = (CancellationToken::new(), CancellationToken::new());
+        let reached_fault = CancellationToken::new();
         let request = request.map(|body| {
             let writes = pace_stream(
                 split_chunks(body, self.shape.write_bytes),
                 self.shape.uplink,
             );
-            let writes = truncate_stream(writes, byte_limit, reached_fault.clone());
-            // The HTTP stack would otherwise go on sending after an early reply.
-            Some(
-                writes
-                    .take_until(finished.clone().cancelled_owned())
-                    .boxed(),
-            )
+            Some(truncate_stream(writes, byte_limit, reached_fault.clone()))
         });
-        let exchange = self.recorder.clone().send(self.http.clone(), request);
-        let mut exchange = async move {
-            let _finished = finished.drop_guard();
-            exchange.await
-        }
-        .boxed();
+        let mut exchange = self
+            .recorder
+            .clone()
+            .send(self.http.clone(), request)
+            .boxed();
 
         let Some(fault) = fault else {
             return exchange.await;
