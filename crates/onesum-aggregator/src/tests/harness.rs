@@ -151,10 +151,15 @@ impl Cluster {
 
     /// Moves the open round's clock past its deadline, and leaves the close to the nodes.
     pub async fn pass_deadline(&self) {
+        self.set_elapsed_ms(|clock| clock.duration_ms).await;
+    }
+
+    /// Moves the open round's clock.
+    pub async fn set_elapsed_ms(&self, compute_elapsed_ms: impl Fn(Clock) -> u64) {
         loop {
             let head = self.read_head().await;
             let clock = Clock {
-                elapsed_ms: head.clock.value.duration_ms,
+                elapsed_ms: compute_elapsed_ms(head.clock.value),
                 ..head.clock.value
             };
             let update = head

@@ -11,7 +11,7 @@ use onesum_testing::wait_until_async;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::harness::{Cluster, Phone, TestNode, get_code, is_append, send};
+use super::harness::{Cluster, Phone, TestNode, crash, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, send_range, wait_for_prefix};
 use crate::admission::RATE_WINDOW;
 use crate::node::Node;
@@ -81,13 +81,13 @@ impl Fixture {
         let receipt = self.node.upload(phone).await.unwrap();
         self.cluster.assert_receipt(phone, &receipt);
     }
+}
 
-    async fn fetch_limit_rate(&self) -> f64 {
-        let metrics = self.node.get("/metrics").await.unwrap();
-        let value = (str::from_utf8(&metrics).unwrap().lines())
-            .find_map(|line| line.strip_prefix("onesum_ingress_limit_bytes_per_second "));
-        value.unwrap().parse().unwrap()
-    }
+async fn fetch_limit_rate(node: &TestNode) -> f64 {
+    let metrics = node.get("/metrics").await.unwrap();
+    let value = (str::from_utf8(&metrics).unwrap().lines())
+        .find_map(|line| line.strip_prefix("onesum_ingress_limit_bytes_per_second "));
+    value.unwrap().parse().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,7 +121,7 @@ async fn one_slow_commit_refuses_only_new_uploads_and_only_while_it_lasts() {
     wait_for_prefix(node, open, last_index).await;
 
     fixture.finish_commit(blocked).await;
-    assert_eq!(fixture.fetch_limit_rate().await, 0.0);
+    assert_eq!(fetch_limit_rate(node).await, 0.0);
     fixture.raise_ingress_rate().await;
     fixture.assert_accepted(refused).await;
     for (phone, mut stream) in [(open, open_stream), (resuming, resumed_stream)] {
@@ -143,7 +143,7 @@ async fn two_slow_commits_refuse_new_uploads_until_ingress_falls() {
     drop(broken_stream);
     fixture.raise_ingress_rate().await;
     fixture.finish_commit(blocked).await;
-    assert!(fixture.fetch_limit_rate().await > 0.0);
+    assert!(fetch_limit_rate(node).await > 0.0);
 
     fixture.raise_ingress_rate().await;
     fixture.assert_refused(refused).await;
@@ -159,5 +159,19 @@ async fn two_slow_commits_refuse_new_uploads_until_ingress_falls() {
 
     sleep(RATE_WINDOW).await;
     fixture.assert_accepted(refused).await;
-    assert!(fixture.fetch_limit_rate().await > 0.0);
+    assert!(fetch_limit_rate(node).await > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_during_a_round_has_a_limit_of_twice_the_earlier_load() {
+    let cluster = Cluster::new(1_000);
+    let node = cluster.start_node().await;
+    assert_eq!(fetch_limit_rate(&node).await, 0.0);
+    let phones = cluster.fill_round(&node, 10).await;
+    crash(node).await;
+    cluster.set_elapsed_ms(|_| 1).await;
+
+    let node = cluster.start_node().await;
+    let earlier_rate = (phones.len() * phones[0].body.len() * 1_000) as f64;
+    assert_eq!(fetch_limit_rate(&node).await.round(), 2.0 * earlier_rate);
 }

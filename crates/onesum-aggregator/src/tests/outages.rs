@@ -23,6 +23,31 @@ async fn a_round_under_the_floor_is_extended_after_an_outage() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_a_restart_lost_gets_time_to_be_repeated() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let mut phones = cluster.fill_round(&node, 1_000).await;
+    let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    crash(node).await;
+    cluster.set_elapsed_ms(|clock| clock.duration_ms / 2).await;
+
+    let node = cluster.start_node().await;
+    let lookup = node.get(&last_phone[0].build_path()).await;
+    assert_eq!(get_code(lookup), Some(ErrorCode::NoReceipt));
+    cluster.wait_for_extension().await;
+    let duration_ms = cluster.read_head().await.clock.value.duration_ms;
+    assert_eq!(
+        u128::from(duration_ms),
+        cluster.settings.round_duration.as_millis() * 5 / 4
+    );
+
+    cluster.upload_all(&node, &last_phone).await;
+    phones.extend(last_phone);
+    cluster.pass_deadline().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_that_crashes_at_the_deadline_does_not_abort_the_round() {
     let mut cluster = Cluster::new(2);
     let leader = cluster.start_node().await;
