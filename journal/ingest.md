@@ -154,3 +154,28 @@ So I was wrong above that 1 MiB is worth only 1 ms, and took it. The timer still
 
 The full-size run then gave 16.7 ms, and the benchmark 16.7 against a bare 11.8. That is a larger step from 21.6 than the table
 predicts. It is one run, with a soak on four other cores, so some of it is the host.
+
+## Bursts and the receive window
+
+Every run above had a round trip near zero, which hid a cost to the phone. Linux grows a socket's receive window just enough
+to fit its mark. So the window closed at the end of each burst, and the sender waited a round trip for it to open.
+
+One 12.8 MB upload in plain HTTP went through a TUN device with a user-space delay and rate limit (1,500-byte MTU, no loss, BBR,
+Linux 7.3, Zen 5). Figures are seconds, the median of three alternating runs. Runs differed by under 4%.
+
+| Link | Round trip | Largest `tcp_rmem` | No bursts | Window of one burst | **Of two** | Of three |
+|---|---|---|---|---|---|---|
+| 10 Mbit/s | 100 ms | 6 MiB | 11.29 | 11.29 | 11.29 | 11.29 |
+| 30 Mbit/s | 20 ms | 6 MiB | 3.62 | 3.62 | 3.62 | 3.62 |
+| 30 Mbit/s | 100 ms | 6 MiB | 4.08 | 4.87 | 4.08 | 4.08 |
+| 100 Mbit/s | 50 ms | 6 MiB | 1.39 | 1.89 | 1.38 | 1.38 |
+| 100 Mbit/s | 200 ms | 6 MiB | 2.66 | 5.55 | 2.80 | 2.68 |
+| 30 Mbit/s | 100 ms | 208 KiB | 10.32 | 23.76 | 14.90 | 13.22 |
+
+The socket now raises its mark to two bursts once, which enlarges the window, and uses half of what the kernel granted.
+`SO_RCVBUF` was not tried: it turns autotuning off, and `net.core.rmem_max` caps it. A third burst gains little, and lets the
+kernel hold more when the server falls behind. Server CPU did not change: 14.7, 14.0 and 14.3 ms per upload before, and 14.7, 13.8
+and 14.0 after (`--rate 25 --count 250`, side by side on 8 vCPUs).
+
+I had suspected the last partial burst instead, and it never waited. The reply followed the last packet within 25 ms in every variant.
+`onesum-transport`'s `tests/bursts.rs` checks this with a paused clock, so that the timer cannot hide a mark that is too high.

@@ -25,6 +25,10 @@ const MAX_READ_BYTES: usize = 128 << 10;
 /// The most that the kernel collects before it wakes the reader.
 const BURST_BYTES: usize = 1 << 20;
 
+/// The receive window holds this many bursts. With one, the sender would stop at the end of each
+/// burst, for a round trip.
+const WINDOW_BURST_COUNT: usize = 2;
+
 /// The longest that bytes wait in the kernel for the rest of their burst.
 const BURST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -55,6 +59,8 @@ pub struct BurstSocket {
     /// is already in cache.
     buffer: BytesMut,
     expected_bytes: ExpectedBytes,
+    /// The largest burst that the receive window has room for. Set before the first burst.
+    max_burst_size: Option<usize>,
     low_water_mark: usize,
     burst_timer: Pin<Box<Sleep>>,
 }
@@ -67,6 +73,7 @@ impl BurstSocket {
             socket,
             buffer: BytesMut::new(),
             expected_bytes,
+            max_burst_size: None,
             low_water_mark: 1,
             burst_timer,
         }
@@ -86,12 +93,30 @@ impl BurstSocket {
         }
         self.buffer = BytesMut::new();
         let may_wait = burst_size > 1 && self.burst_timer.as_mut().poll(context).is_pending();
-        let low_water_mark = if may_wait { burst_size } else { 1 };
+        let low_water_mark = if may_wait {
+            burst_size.min(self.reserve_window()?)
+        } else {
+            1
+        };
         if low_water_mark != self.low_water_mark {
             set_low_water_mark(&self.socket, low_water_mark)?;
             self.low_water_mark = low_water_mark;
         }
         Poll::Pending
+    }
+
+    /// Enlarges the receive window once, and returns the largest burst that leaves it open.
+    ///
+    /// Linux grows the window to fit a mark, and keeps it when the mark falls. Unlike `SO_RCVBUF`,
+    /// this leaves autotuning on. It caps the mark at half of the largest `net.ipv4.tcp_rmem`.
+    fn reserve_window(&mut self) -> io::Result<usize> {
+        if let Some(size) = self.max_burst_size {
+            return Ok(size);
+        }
+        set_low_water_mark(&self.socket, WINDOW_BURST_COUNT * BURST_BYTES)?;
+        self.low_water_mark = get_low_water_mark(&self.socket)?;
+        let size = (self.low_water_mark / WINDOW_BURST_COUNT).max(1);
+        Ok(*self.max_burst_size.insert(size))
     }
 }
 
@@ -122,6 +147,36 @@ fn set_low_water_mark(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
     } else {
         Err(io::Error::last_os_error())
     }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "as for `set_low_water_mark`")]
+fn get_low_water_mark(socket: &TcpStream) -> io::Result<usize> {
+    use std::os::fd::AsRawFd;
+
+    let mut value: libc::c_int = 0;
+    let mut size = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the descriptor is open while `socket` is borrowed, and the kernel writes only `size`
+    // and that many bytes of `value`, which both outlive the call.
+    let status = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            (&raw mut value).cast(),
+            &raw mut size,
+        )
+    };
+    if status == 0 {
+        Ok(value as usize)
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn get_low_water_mark(_socket: &TcpStream) -> io::Result<usize> {
+    Ok(1)
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -182,15 +237,21 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_partial_burst_and_the_end_of_input_are_delivered() {
+    /// Returns a socket that expects endless input, and its peer.
+    async fn connect_pair() -> (BurstSocket, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut peer = TcpStream::connect(listener.local_addr().unwrap())
+        let peer = TcpStream::connect(listener.local_addr().unwrap())
             .await
             .unwrap();
         let expected_bytes = ExpectedBytes::default();
         expected_bytes.set(u64::MAX);
-        let mut socket = BurstSocket::new(listener.accept().await.unwrap().0, expected_bytes);
+        let socket = listener.accept().await.unwrap().0;
+        (BurstSocket::new(socket, expected_bytes), peer)
+    }
+
+    #[tokio::test]
+    async fn a_partial_burst_and_the_end_of_input_are_delivered() {
+        let (mut socket, mut peer) = connect_pair().await;
 
         // The reader waits first, and so has raised the mark when the byte arrives.
         let (received, sent) = tokio::join!(biased; socket.read_u8(), peer.write_u8(7));
@@ -203,5 +264,28 @@ mod tests {
         };
         tokio::try_join!(biased; socket.read_to_end(&mut received), send).unwrap();
         assert!(received == expected);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    async fn the_receive_buffer_has_room_for_a_second_burst() {
+        use std::os::fd::AsFd;
+
+        use futures::FutureExt;
+
+        let get_buffer_size = |socket: &TcpStream| {
+            let descriptor = socket.as_fd().try_clone_to_owned().unwrap();
+            let socket = tokio::net::TcpSocket::from_std_stream(descriptor.into());
+            socket.recv_buffer_size().unwrap()
+        };
+        let (mut socket, peer) = connect_pair().await;
+        assert!(socket.read_u8().now_or_never().is_none());
+        let mark = get_low_water_mark(&socket.socket).unwrap();
+        assert!(mark > 1);
+
+        // The kernel decides how large a buffer a window needs, so the peer serves as the reference.
+        set_low_water_mark(&peer, 2 * mark).unwrap();
+        assert_eq!(get_low_water_mark(&peer).unwrap(), 2 * mark);
+        assert!(get_buffer_size(&socket.socket) >= get_buffer_size(&peer));
     }
 }
