@@ -1,0 +1,33 @@
+# Evicting slow uploads
+
+## Problem
+
+One byte every few seconds held a staging slot for a whole round ([finding 12](cryptography-review.md)). So while uploads are refused,
+one whose mean rate would take over two rounds is evicted, and its device is suspended for a quarter of a round.
+
+The first version, 8814033, had four defects. Each was found by reading, and reproduced in the aggregator's `tests/eviction.rs`.
+None lost or corrupted a receipted upload.
+
+| Defect | Change |
+|---|---|
+| A new entry inherited the age of the one that it replaced, but not its bytes. A phone whose app restarted 30 s into an upload was evicted and suspended at the next refusal. | It inherits both. |
+| On a full node, a new entry asked for a slot while the replaced request still held one. It was refused and the age was forgotten. An honest phone lost its slot, and a trickling one could reset its age at will. | The new entry takes over the slot. |
+| A suspended device was refused even by an idle node. A link that drops for 5 s after the first bytes is enough for a suspension, which lasts 45 s of a 180 s round. | It is admitted if half of the slots stay free. |
+| A sweep could remove an upload just before its request registered. Nothing ended that request afterwards, not even the close of the round. | A request registers under the map's lock. |
+
+## Options
+
+These were judged by reasoning, and not run under load.
+
+| Option | Why not |
+|---|---|
+| Suspend only while others are refused | An eviction frees slots and so ends the refusals. The evicted devices would take every slot back a second later. |
+| Do not suspend a device that was silent | A trickling device would go silent instead, and return at once. |
+| One rule of minimum progress in place of the mean rate and the idle timeout | The mean rate alone lets a phone that vanished at 90% keep its slot until the close. A short window alone evicts a phone for one bad stretch of its link. |
+
+## Choice
+
+Both rules stay. An upload and a suspension are two states of one map entry, under one lock.
+
+On a node that stays over half full, a phone that stalls for its first 5 s still waits out its suspension or goes to another node.
+The rate is judged against the node's configured round duration, not against an extended round.
