@@ -63,7 +63,7 @@ async fn no_tls_body_waits_for_the_burst_timeout() {
         client_authority: None,
     };
     let client_tls = ClientTls {
-        authority: write_file("authority.pem", &authority.certificate_pem()),
+        authority: write_file("authority.pem", authority.certificate_pem()),
         certificate: server_tls.certificate.clone(),
         private_key: server_tls.private_key.clone(),
     };
