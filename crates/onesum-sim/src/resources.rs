@@ -24,7 +24,7 @@ pub(crate) enum Probe {
     /// Lists the current processes of a deployment on this host.
     Local(Box<dyn Fn() -> Vec<ProcessEntry> + Send + Sync>),
     Remote {
-        transport: HttpTransport,
+        transport: Box<HttpTransport>,
         urls: Vec<Url>,
     },
 }

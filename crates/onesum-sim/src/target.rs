@@ -129,7 +129,10 @@ impl Target {
                 }))
             }
             TargetKind::Running { process_list: None } => Probe::Remote {
-                transport: HttpTransport::new(self.trust.tls_authority.as_deref(), &self.urls)?,
+                transport: Box::new(HttpTransport::new(
+                    self.trust.tls_authority.as_deref(),
+                    &self.urls,
+                )?),
                 urls: self.urls.clone(),
             },
         })
