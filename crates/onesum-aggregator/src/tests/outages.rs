@@ -29,7 +29,9 @@ async fn an_upload_that_a_restart_lost_gets_time_to_be_repeated() {
     let mut phones = cluster.fill_round(&node, 1_000).await;
     let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     crash(node).await;
-    cluster.set_elapsed_ms(|clock| clock.duration_ms / 2).await;
+    cluster
+        .set_elapsed_ms(|clock| clock.duration_ms - 400_000)
+        .await;
 
     let node = cluster.start_node().await;
     let lookup = node.get(&last_phone[0].build_path()).await;
@@ -38,7 +40,7 @@ async fn an_upload_that_a_restart_lost_gets_time_to_be_repeated() {
     let duration_ms = cluster.read_head().await.clock.value.duration_ms;
     assert_eq!(
         u128::from(duration_ms),
-        cluster.settings.round_duration.as_millis() * 5 / 4
+        cluster.settings.round_duration.as_millis() + 200_000
     );
 
     cluster.upload_all(&node, &last_phone).await;

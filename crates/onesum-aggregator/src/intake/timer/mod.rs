@@ -36,6 +36,9 @@ const RECOVERY_MS: u64 = 10_000;
 /// The share of a round's duration that remains for repeating lost uploads.
 const REPEAT_DURATION_SHARE: f64 = 0.75;
 
+/// Bounds that time, since an upload is no slower in a long round: 12.8 MB take 205 s at 0.5 Mbit/s.
+const MAX_REPEAT_DURATION: Duration = Duration::from_secs(600);
+
 /// Repeated restarts extend a round to at most this many durations.
 const MAX_DURATION_FACTOR: u32 = 2;
 
@@ -251,8 +254,8 @@ impl IntakeTimer {
 
 /// Returns the elapsed time by which devices can have repeated the uploads lost at `restart_ms`.
 fn compute_repeat_deadline_ms(restart_ms: u64, round_duration: Duration) -> u64 {
-    let deadline =
-        Duration::from_millis(restart_ms) + round_duration.mul_f64(REPEAT_DURATION_SHARE);
+    let repeat_duration = (round_duration.mul_f64(REPEAT_DURATION_SHARE)).min(MAX_REPEAT_DURATION);
+    let deadline = Duration::from_millis(restart_ms) + repeat_duration;
     deadline
         .min(round_duration * MAX_DURATION_FACTOR)
         .as_millis() as u64

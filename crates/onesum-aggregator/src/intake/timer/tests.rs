@@ -235,3 +235,15 @@ fn repeated_restarts_cannot_hold_a_round_open() {
     assert_eq!(simulation.close_times.len(), 1);
     assert!(simulation.close_times[0] > 18 * ROUND);
 }
+
+#[test]
+fn the_time_to_repeat_uploads_is_bounded_in_a_long_round() {
+    // A round of one hour. Each close is 0.8 s after the deadline: the grace, and one poll per start.
+    for (restart_seconds, close_seconds) in [(1_800.0, 3_600.8), (3_500.0, 4_100.8)] {
+        let mut simulation = Simulation::with_round_duration(360 * ROUND);
+        simulation.run(restart_seconds, 0..3, 1_000);
+        simulation.restart(0..3, true);
+        simulation.run(3_000.0, 0..3, 1_000);
+        assert_eq!(simulation.list_close_seconds()[0], close_seconds);
+    }
+}
