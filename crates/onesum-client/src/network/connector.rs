@@ -32,6 +32,7 @@ const MAX_UNSENT_BYTES: u32 = 16 << 10;
 #[cfg(any(target_os = "android", target_os = "linux"))]
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 pub(super) type Connector = HttpsConnector<RouteConnector>;
 
@@ -112,6 +113,7 @@ async fn open_socket(address: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
     connector.set_nodelay(true);
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
     connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
     let stream = connector.oneshot(address).await?;
     #[cfg(any(target_os = "android", target_os = "linux"))]
     {

@@ -8,4 +8,5 @@ mod results;
 mod sockets;
 mod steps;
 mod submit;
+mod transport;
 mod upload;
