@@ -52,6 +52,8 @@ const MIN_SATURATED_RATE: f64 = 8e6;
 const START_LIMIT_FACTOR: f64 = 2.0;
 /// The share of a round's duration for which that limit holds.
 const START_LIMIT_DURATION_SHARE: f64 = 1.0 / 3.0;
+/// Bounds that time. The waiting devices have returned by then, and a later burst is not theirs.
+const MAX_START_LIMIT_DURATION: Duration = Duration::from_secs(60);
 
 /// The shortest time over which the ingress rate is measured for admission.
 pub(crate) const RATE_WINDOW: Duration = Duration::from_millis(200);
@@ -135,9 +137,10 @@ impl Admission {
 
     /// Limits a starting node, given the members per second that each node took before.
     pub fn set_start_limit(&self, member_rate: f64, round_duration: Duration) {
+        let duration = round_duration.mul_f64(START_LIMIT_DURATION_SHARE);
         let limit = StartLimit {
             rate: member_rate * self.upload_size as f64 * START_LIMIT_FACTOR,
-            ends_at: Instant::now() + round_duration.mul_f64(START_LIMIT_DURATION_SHARE),
+            ends_at: Instant::now() + duration.min(MAX_START_LIMIT_DURATION),
         };
         self.state.lock().start_limit = (limit.rate >= MIN_SATURATED_RATE).then_some(limit);
     }
@@ -469,6 +472,16 @@ mod tests {
         );
         simulation.run(15).await;
         assert_eq!(simulation.run(10).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_limit_does_not_refuse_a_later_burst_in_a_long_round() {
+        let mut simulation = Simulation::new(400e6);
+        simulation
+            .admission
+            .set_start_limit(1.0, Duration::from_secs(3_600));
+        advance(Duration::from_secs(120)).await;
+        assert_eq!(simulation.run(30).await.refused_count, 0);
     }
 
     #[tokio::test(start_paused = true)]
