@@ -13,7 +13,7 @@ pub fn check_urls(urls: &[Url]) -> Result<(), ClientError> {
             || url.as_str().parse::<http::Uri>().is_err()
     };
     match urls.iter().find(is_invalid) {
-        Some(url) => Err(ClientError::InvalidUrl(url.to_string())),
+        Some(url) => Err(ClientError::InvalidUrl(redact_password(url))),
         None if urls.is_empty() => Err(ClientError::NoUrls),
         None => Ok(()),
     }
@@ -22,4 +22,11 @@ pub fn check_urls(urls: &[Url]) -> Result<(), ClientError> {
 /// Appends an API path to a base URL, which may have a path prefix and a trailing slash.
 pub fn join_url(base: &Url, path: &str) -> String {
     format!("{}{path}", base.as_str().trim_end_matches('/'))
+}
+
+fn redact_password(url: &Url) -> String {
+    match url.password() {
+        Some(password) => url.as_str().replacen(&format!(":{password}@"), ":***@", 1),
+        None => url.to_string(),
+    }
 }

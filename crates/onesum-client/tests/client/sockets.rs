@@ -74,10 +74,10 @@ async fn a_url_may_have_a_path_prefix_and_a_trailing_slash() {
     );
     for url in [
         format!("http://{address}/onesum?key=1"),
-        format!("http://user@{address}/onesum"),
+        format!("http://user:secret@{address}/onesum"),
     ] {
         let result = submit(&mock, mock.fixture.trust.clone(), url).await;
-        assert!(matches!(result, Err(ClientError::InvalidUrl(_))));
+        assert!(matches!(result, Err(ClientError::InvalidUrl(url)) if !url.contains("secret")));
     }
 }
 
