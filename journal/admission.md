@@ -74,7 +74,7 @@ With a limit the round stays near its length, and takes what fits.
 **Admission cannot fix the p99 after a total outage.** About 4% of the phones handed their last byte to the HTTP stack
 just before or during the outage. They wait for its end and then send everything again, which is the whole tail. With
 `net.ipv4.tcp_notsent_lowat` at one write on the generator they were 2.2%. Durable staging would save the
-second upload, but not the 10 s.
+second upload, but not the 10 s. That proved to be [only half of the cause](total-outage.md).
 
 ## The refused phone
 

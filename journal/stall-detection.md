@@ -6,6 +6,8 @@ A 12.8 MB upload takes 205 s at 0.5 Mbit/s, so no total timeout works. A paused 
 The client sees only when the HTTP stack takes the next chunk. hyper buffers about 400 KB and Linux up to 4 MiB more, so a
 healthy slow upload is silent for long stretches, above all after its last chunk.
 
+The transport has since [shortened that queue](send-queue.md) on Linux. Other systems and proxies still have it.
+
 ## Options
 
 | Option | Verdict |
