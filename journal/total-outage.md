@@ -56,5 +56,8 @@ code gave 96.18% of on-time phones a receipt, and 61% of the slowest tenth.
 outage of everything, which is rare and delays the result anyway, and not for the loss of one node. So only a process that started
 and then found no living leader extends a round, and only if a device asks it for a lost upload.
 
-It can err both ways. One restart counts as that of all if no survivor can take uploads for 2.5 s. A round that has under 1,000 members at the restart,
+The first version let a round close before any device had asked. A check with phones that were silent for 3 to 9 s, as after a real
+power loss, found that five of five restarts just before the deadline got no extension. The round now stays open for 10 s.
+
+It can still err both ways. One restart counts as that of all if no survivor can take uploads for 2.5 s. A round that has under 1,000 members at the restart,
 or whose few interrupted devices all ask other nodes, gets no such extension. The extension under the floor still prevents an abort.

@@ -155,8 +155,12 @@ impl IntakeTimer {
             if !is_leader && clock_age < RESTART_LEASE_TIMEOUT {
                 return None;
             }
-            let duration_ms = compute_repeat_deadline_ms(restart_ms, round_duration);
-            if self.has_seen_missing_upload && duration_ms > clock.duration_ms {
+            let mut duration_ms = compute_repeat_deadline_ms(restart_ms, round_duration);
+            if !self.has_seen_missing_upload {
+                // A power loss resets no connection, so devices need time to notice it and ask.
+                duration_ms = duration_ms.min(restart_ms + RECOVERY_MS);
+            }
+            if duration_ms > clock.duration_ms {
                 return Some(ClockStep::Update(Clock {
                     duration_ms,
                     ..clock

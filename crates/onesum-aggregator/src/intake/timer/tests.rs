@@ -208,6 +208,21 @@ fn a_restart_that_lost_no_upload_does_not_move_the_deadline() {
 }
 
 #[test]
+fn a_restart_just_before_the_deadline_waits_for_devices_to_ask() {
+    for (has_missing_upload, close_seconds) in [(false, 99.8), (true, 157.3)] {
+        let mut simulation = Simulation::with_round_duration(9 * ROUND);
+        simulation.run(89.0, 0..3, 1_000);
+        simulation.restart(0..3, false);
+        simulation.run(9.0, 0..3, 1_000);
+        if has_missing_upload {
+            simulation.nodes[0].1.record_missing_upload();
+        }
+        simulation.run(70.0, 0..3, 1_000);
+        assert_eq!(simulation.list_close_seconds(), [close_seconds]);
+    }
+}
+
+#[test]
 fn a_restart_that_one_node_survives_does_not_move_the_deadline() {
     for restarted_nodes in [0..1, 1..2, 0..2, 1..3] {
         for restart_seconds in [50.0, 50.4, 89.0, 89.9] {
