@@ -16,7 +16,7 @@ use super::replica::Replica;
 use super::{BackendError, BlobError};
 use crate::blocking::unwrap_joined;
 
-/// How long [`FanOut::wait_for_remaining`] waits for a replica that is not known to be degraded.
+/// How long [`FanOut::wait_for_remaining`] waits for a replica that is not known to be slow.
 const REMAINING_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct FanOut<T, F> {
@@ -92,20 +92,20 @@ where
         }
         for call in &self.running {
             if call.start_time.elapsed() >= self.hedge_delay {
-                call.replica.mark_degraded();
+                call.replica.mark_slow();
             }
         }
         Ok(())
     }
 
-    /// Waits briefly for the running calls, unless only degraded replicas remain.
+    /// Waits briefly for the running calls, unless only slow replicas remain.
     pub async fn wait_for_remaining(&mut self) {
         let deadline = Instant::now() + REMAINING_TIMEOUT;
-        while self.running.iter().any(|call| !call.replica.is_degraded()) {
+        while self.running.iter().any(|call| !call.replica.is_slow()) {
             if timeout_at(deadline, self.join_next_call()).await.is_err() {
                 self.running
                     .iter()
-                    .for_each(|call| call.replica.mark_degraded());
+                    .for_each(|call| call.replica.mark_slow());
             }
         }
     }

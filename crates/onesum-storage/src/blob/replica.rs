@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
 use tokio::time::Instant;
 
+use super::hedge::MIN_HEDGE_DELAY;
 use super::name::compute_digest;
 use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE};
 
@@ -18,7 +19,8 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_TRANSFER_RATE: u64 = 4 << 20;
 /// Bounds a listing, which may take many pages.
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
-/// A replica that failed or was slow is tried last, and not waited for, during this time.
+/// For this time, a replica that failed or was slow is tried last, and a slow one is not waited for.
+/// One that fails promptly is waited for, since a full store must still list and delete.
 const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 /// Bounds the content that calls retain after their caller has returned, in MiB. A call counts as
 /// at least 1 MiB and at most the whole budget.
@@ -27,7 +29,8 @@ const BACKGROUND_BUDGET_MIB: u32 = 64;
 pub(super) struct Replica {
     pub name: String,
     backend: Arc<dyn Backend>,
-    degraded_until: Mutex<Instant>,
+    failing_until: Mutex<Instant>,
+    slow_until: Mutex<Instant>,
     background_budget: Arc<Semaphore>,
     /// Each write in flight holds its blob's lock for reading.
     write_locks: Mutex<HashMap<BlobName, Weak<RwLock<()>>>>,
@@ -38,7 +41,8 @@ impl Replica {
         Self {
             name: backend.get_name(),
             backend,
-            degraded_until: Mutex::new(Instant::now()),
+            failing_until: Mutex::new(Instant::now()),
+            slow_until: Mutex::new(Instant::now()),
             background_budget: Arc::new(Semaphore::new(BACKGROUND_BUDGET_MIB as usize)),
             write_locks: Mutex::default(),
         }
@@ -103,11 +107,15 @@ impl Replica {
     }
 
     pub fn is_degraded(&self) -> bool {
-        Instant::now() < *self.degraded_until.lock()
+        self.is_slow() || Instant::now() < *self.failing_until.lock()
     }
 
-    pub fn mark_degraded(&self) {
-        *self.degraded_until.lock() = Instant::now() + DEGRADED_DURATION;
+    pub fn is_slow(&self) -> bool {
+        Instant::now() < *self.slow_until.lock()
+    }
+
+    pub fn mark_slow(&self) {
+        *self.slow_until.lock() = Instant::now() + DEGRADED_DURATION;
     }
 
     /// Reserves the budget for a background call that retains `content_size` bytes.
@@ -133,6 +141,7 @@ impl Replica {
         timeout: Duration,
         call: impl Future<Output = Result<T, BackendError>>,
     ) -> Result<T, BackendError> {
+        let start_time = Instant::now();
         let result = tokio::time::timeout(timeout, call).await;
         let result = result.unwrap_or(Err(BackendError::Timeout(timeout)));
         if let Err(error) = &result
@@ -141,7 +150,10 @@ impl Replica {
             if !self.is_degraded() {
                 tracing::warn!(backend = self.name, %error, "blob backend failed");
             }
-            self.mark_degraded();
+            *self.failing_until.lock() = Instant::now() + DEGRADED_DURATION;
+            if start_time.elapsed() >= MIN_HEDGE_DELAY {
+                self.mark_slow();
+            }
         }
         result
     }

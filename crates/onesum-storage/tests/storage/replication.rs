@@ -249,6 +249,22 @@ async fn corrupt_content_is_never_returned_or_copied() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listing_waits_for_a_full_backend_that_answers_last() {
+    let fixture = Fixture::with_copies([Some("content"), None, None]).await;
+    let faults = &fixture.faults[0];
+    faults.inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
+    assert!(fixture.store.check_backends().await[0].error.is_some());
+
+    let delay = faults.inject_once(Fault::BlockBefore, |call| call.kind == CallKind::ListBlobs);
+    let answer_late = async {
+        sleep(Duration::from_millis(100)).await;
+        delay.release().await;
+    };
+    let (names, ()) = tokio::join!(fixture.store.list("results"), answer_late);
+    assert_eq!(names, Ok(vec![fixture.name]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn repair_of_a_complete_store_only_lists_once() {
     let fixture = Fixture::with_copies([Some("content"); 3]).await;
     assert_eq!(fixture.store.repair("").await, Ok(RepairReport::default()));
