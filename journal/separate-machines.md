@@ -133,7 +133,7 @@ Admission was seen to work: in most rounds some machine's commits took 0.5 to 0.
 
 The last row's on-time share got worse, and its slowest tenth fell from 95.3% to 90.2%. The likely cause is that refusals delay the
 restart of slow uploads, but the generators also lagged by 7 s at the p99, and the two were not separated. A power loss with an
-immediate restart would probably meet the 5 s. I kept the 10 s outage, since that is the test that had failed.
+immediate restart would probably meet the 5 s. I kept the 10 s outage, since that is the test that had failed. [Later changes](total-outage.md) met it.
 
 Not repeated: every member downloading (6.1 s and 99.80% before), and replacing the destroyed machine.
 etcd's CPU per update doubled, from 4.8 to 10.2 ms, with more readers, more commits that fit in a second, and claims.

@@ -110,3 +110,9 @@ server for the responses that MinIO does not give on demand.
 - A listing is not a snapshot. A watermark that is superseded during one can be missed together with its
   successor. Its writer then has a running view of the ledger, and exits if that goes back.
 - etcd counts a partly filled page as used. A file of sparse pages at its quota needs `etcdctl defrag` or a higher quota.
+
+## A full store was left out of listings
+
+A test of cleaning up full stores timed out once, and then failed 36 of 96 runs under load. A listing did not wait for a backend whose last call had failed,
+and every write to a full store fails. Its obsolete blobs were therefore invisible whenever it answered last, which the longest listing usually does.
+A listing now skips only a backend that was slow. The same test then passed 96 of 96.

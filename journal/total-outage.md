@@ -61,3 +61,20 @@ power loss, found that five of five restarts just before the deadline got no ext
 
 It can still err both ways. One restart counts as that of all if no survivor can take uploads for 2.5 s. A round that has under 1,000 members at the restart,
 or whose few interrupted devices all ask other nodes, gets no such extension. The extension under the floor still prevents an abort.
+
+## On separate machines
+
+One round at a30aa76, with the same fault and measure as before. For lack of machine time it had 14 generators in place of 16, no choice of the
+faster machines, and a script for the downloads of an earlier, smaller round's result.
+
+| | Before | After |
+|---|---|---|
+| p99 of a receipt | 39 s | 4.75 s |
+| Receipts over 5 s | 4.2% | 0.97% |
+| On time with a receipt; slowest tenth | 99.16%; 90.2% | 99.57%; 95.5% |
+| Length of the round | 193 s | 240 s |
+| `overloaded` replies | 6,077 | 87,831 |
+
+The test network had predicted 0.5%, and the margin here is seven phones, so another run could miss. Receipts took longer on these machines, some of
+which lost up to 21% of their CPU time to their hosts, and that puts more phones between their last byte and their receipt when the power fails.
+I did not separate that from stalls after the restart.
