@@ -116,3 +116,5 @@ server for the responses that MinIO does not give on demand.
 A test of cleaning up full stores timed out once, and then failed 36 of 96 runs under load. A listing did not wait for a backend whose last call had failed,
 and every write to a full store fails. Its obsolete blobs were therefore invisible whenever it answered last, which the longest listing usually does.
 A listing now skips only a backend that was slow. The same test then passed 96 of 96.
+The fix does not reach an S3 backend that answers 507, whose retries make every failure slow: a mock kept 20 of 20 obsolete blobs. Counting only
+timeouts as slow would make listings wait for a dead host every 5 s, during finalization too, so I left it.
