@@ -35,3 +35,8 @@ In the [total outage](total-outage.md), the phones whose last byte was taken dur
 The resent bytes fell from 9.2 to 10.0 GB to 7.2 to 7.5 GB, mostly for the same reason.
 
 The mobile binding leaves HTTP to the platform, so none of this applies to it.
+
+## Cost to the server
+
+A full-size run after this change and the wider receive window cost 21.6 ms of server CPU per update, where an earlier one had cost 16.7. Alternating runs of
+40 s rounds without downloads gave 25.8, 22.8, 22.7 ms before and 22.9, 22.9, 23.6 ms after, so I put the difference down to the host.
