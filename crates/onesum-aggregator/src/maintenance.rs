@@ -61,13 +61,14 @@ pub(crate) async fn run_replica_probe(node: Arc<Node>) -> Result<()> {
         }
         *node.health.replicas.lock() = replicas;
         let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
-        let _ = timeout(
-            PROBE_INTERVAL,
-            node.view
-                .wait_for(|later| later.pending_round() > pending_round),
-        )
-        .await;
+        wait_for_outcome(&node, pending_round, PROBE_INTERVAL).await;
     }
+}
+
+/// Waits until the ledger shows the outcome of `round`, or for `max_delay`.
+async fn wait_for_outcome(node: &Node, round: RoundNumber, max_delay: Duration) {
+    let outcome = node.view.wait_for(|head| head.pending_round() > round);
+    let _ = timeout(max_delay, outcome).await;
 }
 
 /// Logs a probe's error, and returns text for the public status that names no address or path.
@@ -128,12 +129,7 @@ async fn repeat_step<F: Future<Output = Result<()>>>(
         if let Err(error) = step(head, pass_index).await {
             node.back_off("maintain", error).await?;
         }
-        let _ = timeout(
-            MAINTENANCE_INTERVAL,
-            node.view
-                .wait_for(|later| later.pending_round() > pending_round),
-        )
-        .await;
+        wait_for_outcome(node, pending_round, MAINTENANCE_INTERVAL).await;
     }
     Ok(())
 }
