@@ -155,11 +155,7 @@ impl IntakeTimer {
             if !is_leader && clock_age < RESTART_LEASE_TIMEOUT {
                 return None;
             }
-            let mut duration_ms = compute_repeat_deadline_ms(restart_ms, round_duration);
-            if !self.has_seen_missing_upload {
-                // A power loss resets no connection, so devices need time to notice it and ask.
-                duration_ms = duration_ms.min(restart_ms + RECOVERY_MS);
-            }
+            let duration_ms = self.compute_restart_deadline_ms(restart_ms, round_duration);
             if duration_ms > clock.duration_ms {
                 return Some(ClockStep::Update(Clock {
                     duration_ms,
@@ -208,8 +204,9 @@ impl IntakeTimer {
     /// Notes that the chosen step was applied. Time since the last observation is still to be counted.
     pub fn record_write(&mut self, step: ClockStep) {
         let (ClockStep::Update(clock) | ClockStep::Close(clock)) = step;
-        self.restart_ms
-            .take_if(|_| matches!(step, ClockStep::Close(_)));
+        if matches!(step, ClockStep::Close(_)) {
+            self.restart_ms = None;
+        }
         self.restart_from(clock);
     }
 
@@ -245,6 +242,22 @@ impl IntakeTimer {
         Duration::from_millis(clock.duration_ms.saturating_sub(elapsed_ms))
     }
 
+    /// Returns the elapsed time by which devices can have repeated the uploads lost at `restart_ms`
+    /// or, while none has asked for one, by which they would have asked.
+    fn compute_restart_deadline_ms(&self, restart_ms: u64, round_duration: Duration) -> u64 {
+        // A power loss resets no connection, so devices need time to notice it and ask.
+        let max_delay = if self.has_seen_missing_upload {
+            MAX_REPEAT_DURATION
+        } else {
+            Duration::from_millis(RECOVERY_MS)
+        };
+        let delay = round_duration.mul_f64(REPEAT_DURATION_SHARE).min(max_delay);
+        let deadline = Duration::from_millis(restart_ms) + delay;
+        deadline
+            .min(round_duration * MAX_DURATION_FACTOR)
+            .as_millis() as u64
+    }
+
     fn estimate_elapsed_ms(&self) -> u64 {
         self.clock.elapsed_ms + self.unrecorded.as_millis() as u64
     }
@@ -254,15 +267,6 @@ impl IntakeTimer {
         self.changed_at = self.observed_at;
         self.unrecorded = Duration::ZERO;
     }
-}
-
-/// Returns the elapsed time by which devices can have repeated the uploads lost at `restart_ms`.
-fn compute_repeat_deadline_ms(restart_ms: u64, round_duration: Duration) -> u64 {
-    let repeat_duration = (round_duration.mul_f64(REPEAT_DURATION_SHARE)).min(MAX_REPEAT_DURATION);
-    let deadline = Duration::from_millis(restart_ms) + repeat_duration;
-    deadline
-        .min(round_duration * MAX_DURATION_FACTOR)
-        .as_millis() as u64
 }
 
 #[cfg(test)]
