@@ -1,6 +1,5 @@
 //! The asynchronous client. `submit.rs` and `fetch.rs` hold its operations.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use onesum_protocol::Trust;
@@ -56,17 +55,5 @@ impl Client {
     /// The aggregators.
     pub fn aggregators(&self) -> &Aggregators {
         &self.aggregators
-    }
-}
-
-/// Runs `work` off the runtime's worker threads.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(output) => output,
-        Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-        // Only a runtime that is shutting down cancels the work, and it drops this future too.
-        Err(_) => std::future::pending().await,
     }
 }

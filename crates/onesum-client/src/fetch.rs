@@ -11,9 +11,9 @@ use onesum_protocol::{
     Document, MemberList, Receipt, ReceiptStatement, RoundNumber, Verdict, VerificationError,
     VerifiedOutcome, VerifiedSum,
 };
+use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep_until};
 
-use crate::client::run_blocking;
 use crate::network::Aggregators;
 use crate::reply::check_status;
 use crate::result::{

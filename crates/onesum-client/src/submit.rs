@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{DeviceId, Hashable, Receipt, Round, RoundNumber, SubmissionError};
+use onesum_runtime::run_blocking;
 use tokio::time::sleep;
 
-use crate::client::run_blocking;
 use crate::reply::{check_status, parse_receipt};
 use crate::ticket::{check_update, prepare_checked_upload};
 use crate::{Client, ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, SubmitOptions};

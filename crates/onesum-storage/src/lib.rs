@@ -5,7 +5,6 @@
 //! tokio worker thread. `docs/storage.md` describes the backends and their operation.
 
 mod blob;
-mod blocking;
 mod ledger;
 #[cfg(feature = "testing")]
 pub mod testing;

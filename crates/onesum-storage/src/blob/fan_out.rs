@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
+use onesum_runtime::unwrap_joined;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::hedge::MIN_HEDGE_DELAY;
 use super::replica::Replica;
 use super::{BackendError, BlobError};
-use crate::blocking::unwrap_joined;
 
 /// How long [`FanOut::wait_for_remaining`] waits for a replica that is not known to be slow.
 const REMAINING_TIMEOUT: Duration = Duration::from_millis(500);

@@ -4,9 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
+use onesum_runtime::run_blocking;
 
 use super::BlobError;
-use crate::blocking::run_blocking;
 
 const MAX_SEGMENT_COUNT: usize = 8;
 /// Shorter than a digest in hexadecimal, so that no directory can collide with a blob.

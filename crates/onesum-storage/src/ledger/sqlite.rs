@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use onesum_fs::create_durable_directory;
+use onesum_runtime::run_blocking;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::{
     CommitStatus, Ledger, LedgerError, Operation, Record, Transaction, Version, get_prefix_end,
 };
-use crate::blocking::run_blocking;
 
 /// Stored in `PRAGMA user_version`.
 const SCHEMA_VERSION: i32 = 1;

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use onesum_runtime::run_blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::direct_io::{read_content, write_content};
 use self::files::BlobFiles;
 use super::Backend;
 use crate::blob::{BackendError, BlobName};
-use crate::blocking::run_blocking;
 
 /// Bounds the threads, and the content, that a hung disk can retain.
 const MAX_CONCURRENT_CALLS: usize = 8;

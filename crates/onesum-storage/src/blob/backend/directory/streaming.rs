@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::Stream;
+use onesum_runtime::unwrap_joined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -15,7 +16,6 @@ use super::DirectoryBackend;
 use super::direct_io::{read_content, write_content};
 use crate::blob::buffer::{BlobBuffer, HUGE_PAGE_SIZE};
 use crate::blob::{BackendError, BlobName};
-use crate::blocking::unwrap_joined;
 
 const CHUNK_SIZE: usize = HUGE_PAGE_SIZE;
 /// One buffer fills while the other is written.
