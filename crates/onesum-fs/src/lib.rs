@@ -3,11 +3,15 @@
 //! A new name survives a power loss only once its directory is synchronized too. Every function
 //! here that creates a name has done so when it returns `Ok`. All of them block.
 
+mod binding;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use tempfile::NamedTempFile;
+
+pub use binding::{Binding, BoundFile, read_bound_file, replace_bound_file};
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
@@ -58,6 +62,14 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent()
         .filter(|parent| !parent.as_os_str().is_empty())
         .unwrap_or(Path::new("."))
+}
+
+/// Turns [`ErrorKind::NotFound`] into `None`.
+pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// The file is in the directory of `path`, because a rename cannot cross file systems.
