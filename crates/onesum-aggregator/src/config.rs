@@ -112,6 +112,7 @@ impl AggregatorConfig {
             ledger: open_ledger(&self.ledger, Some(tls)).await?,
             blobs: BlobStore::open(&self.stores, Some(tls))?,
             quorum: Quorum::connect(trust.clone(), &self.enclave_urls, tls)?,
+            rng: rand::make_rng(),
         })
     }
 }

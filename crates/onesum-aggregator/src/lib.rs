@@ -40,5 +40,5 @@ pub use config::{
 };
 pub use error::AggregatorError;
 pub use node::{Dependencies, Settings};
-pub use service::{run_aggregator, serve_aggregator};
+pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{BackupReport, RepairMode, StorageAdmin};

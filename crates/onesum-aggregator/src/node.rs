@@ -39,7 +39,6 @@ pub struct Settings {
 }
 
 /// Everything outside the process. Tests substitute versions that fail on demand.
-#[derive(Clone)]
 pub struct Dependencies {
     /// The ledger.
     pub ledger: Arc<dyn Ledger>,
@@ -47,6 +46,8 @@ pub struct Dependencies {
     pub blobs: BlobStore,
     /// The enclave replicas.
     pub quorum: Quorum,
+    /// The source of the process id and of all jitter.
+    pub rng: rand::rngs::StdRng,
 }
 
 pub(crate) struct Node {
@@ -73,6 +74,7 @@ impl Node {
             ledger,
             blobs,
             quorum,
+            ..
         } = dependencies;
         let task = &settings.trust.task;
         Ok(Self {

@@ -58,18 +58,7 @@ pub(crate) async fn serve_node(
 ) -> Result<(), AggregatorError> {
     tracing::info!(address = %server.local_address(), process = %node.id, slot_count = node.staging.slot_count(), "aggregator started");
 
-    let mut tasks = JoinSet::new();
-    tasks.spawn(run_scheduler(Arc::clone(&node)));
-    tasks.spawn(run_loss_detector(Arc::clone(&node)));
-    tasks.spawn(run_announcer(Arc::clone(&node)));
-    tasks.spawn(run_committer(Arc::clone(&node)));
-    tasks.spawn(run_finalizer(Arc::clone(&node)));
-    tasks.spawn(run_staging_sweeper(Arc::clone(&node)));
-    tasks.spawn(run_storage_maintenance(Arc::clone(&node)));
-    tasks.spawn(run_scrubber(Arc::clone(&node)));
-    tasks.spawn(run_store_probe(Arc::clone(&node)));
-    tasks.spawn(run_replica_probe(Arc::clone(&node)));
-
+    let mut tasks: JoinSet<_> = Aggregator::from_node(&node).tasks.into_iter().collect();
     let drain = async {
         shutdown.cancelled().await;
         node.health.draining.cancel();
@@ -86,5 +75,44 @@ pub(crate) async fn serve_node(
         result = serving => Ok(result?),
         () = drain => Ok(()),
         Some(result) = tasks.join_next() => result?,
+    }
+}
+
+/// An aggregator without a listener or a runtime.
+pub struct Aggregator {
+    /// The public API.
+    pub router: axum::Router,
+    /// The background tasks. An error from one means that the process must exit.
+    pub tasks: Vec<futures::future::BoxFuture<'static, Result<(), AggregatorError>>>,
+    /// Cancel it to stop taking uploads.
+    pub draining: CancellationToken,
+}
+
+impl Aggregator {
+    /// Connects the parts. Nothing runs until the tasks are polled.
+    pub fn new(settings: Settings, dependencies: Dependencies) -> Result<Self, AggregatorError> {
+        Ok(Self::from_node(&Arc::new(Node::new(
+            settings,
+            dependencies,
+        )?)))
+    }
+
+    fn from_node(node: &Arc<Node>) -> Self {
+        Self {
+            router: build_router(Arc::clone(node)),
+            draining: node.health.draining.clone(),
+            tasks: vec![
+                Box::pin(run_scheduler(Arc::clone(node))),
+                Box::pin(run_loss_detector(Arc::clone(node))),
+                Box::pin(run_announcer(Arc::clone(node))),
+                Box::pin(run_committer(Arc::clone(node))),
+                Box::pin(run_finalizer(Arc::clone(node))),
+                Box::pin(run_staging_sweeper(Arc::clone(node))),
+                Box::pin(run_storage_maintenance(Arc::clone(node))),
+                Box::pin(run_scrubber(Arc::clone(node))),
+                Box::pin(run_store_probe(Arc::clone(node))),
+                Box::pin(run_replica_probe(Arc::clone(node))),
+            ],
+        }
     }
 }

@@ -102,6 +102,7 @@ impl Cluster {
             ledger: faults.wrap_ledger(Arc::new(self.ledger.clone())),
             blobs: BlobStore::from_backends(backends.collect()).unwrap(),
             quorum: self.enclave.connect(),
+            rng: rand::make_rng(),
         }
     }
 
