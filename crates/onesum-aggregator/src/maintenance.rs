@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::RoundNumber;
-use onesum_protocol::api::StoreStatus;
+use onesum_protocol::api::{ReplicaStatus, StoreStatus};
 use tokio::time::{sleep, timeout};
 
 use crate::blobs::{
@@ -52,14 +52,24 @@ pub(crate) async fn run_replica_probe(node: Arc<Node>) -> Result<()> {
         if let Some(certificate) = head.as_deref().and_then(Head::last_certificate) {
             node.quorum.observe_outcome(certificate);
         }
-        let mut replicas = node.quorum.probe_replicas().await;
-        for (index, replica) in replicas.iter_mut().enumerate() {
-            replica.error = replica
-                .error
-                .take()
-                .map(|error| redact_error(&node, "replica probe", &index.to_string(), &error));
-        }
-        *node.health.replicas.lock() = replicas;
+        let replicas = node.quorum.probe_replicas().await.into_iter().enumerate();
+        let replicas = replicas.map(|(index, result)| match result {
+            Ok(state) => ReplicaStatus {
+                error: None,
+                next_round: Some(state.next_round),
+                peak_memory_bytes: state.peak_memory_bytes,
+            },
+            Err(error) => ReplicaStatus {
+                error: Some(redact_error(
+                    &node,
+                    "replica probe",
+                    &index.to_string(),
+                    &error.to_string(),
+                )),
+                ..ReplicaStatus::default()
+            },
+        });
+        *node.health.replicas.lock() = replicas.collect();
         let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
         wait_for_outcome(&node, pending_round, PROBE_INTERVAL).await;
     }

@@ -16,6 +16,7 @@ mod process;
 mod ratchet;
 mod replica;
 mod sandbox;
+mod sealing;
 mod state;
 mod transfer;
 
@@ -24,4 +25,5 @@ pub use keys::Secret;
 pub use process::run;
 pub use replica::Replica;
 pub use sandbox::{SandboxError, SandboxReport, enter_sandbox};
-pub use state::{DurableState, Sealer, UnsealError};
+pub use sealing::{Sealer, UnsealError};
+pub use state::DurableState;

@@ -76,6 +76,13 @@ pub enum Request {
     },
     /// Ends a round and all earlier ones, and erases their secrets.
     AdoptOutcome(Certificate<Outcome>),
+    /// Stores `new` if its round's watermark is exactly `expected`. Returns [`Reply::Watermark`].
+    SwapWatermark {
+        /// The statement that the caller last saw at this replica.
+        expected: Option<Watermark>,
+        /// A watermark of a round whose descriptor the replica would give.
+        new: Signed<Watermark>,
+    },
 }
 
 impl Document for Request {
@@ -116,6 +123,8 @@ pub enum Reply {
         /// An encoded [`onesum_crypto::Blinding`].
         blinding_sum: [u8; 32],
     },
+    /// The round's watermark, whether or not the request changed it.
+    Watermark(Option<Signed<Watermark>>),
 }
 
 impl Document for Reply {
@@ -151,6 +160,8 @@ pub struct Status {
     pub releases: Vec<Certificate<Release>>,
     /// The outcome for which the replica voted in the next round.
     pub voted_outcome: Option<Outcome>,
+    /// The watermarks of unfinished rounds, by ascending round.
+    pub watermarks: Vec<Signed<Watermark>>,
     /// The next round's ratchet link, if the request named a recipient.
     pub encrypted_ratchet: Option<EncryptedRatchet>,
 }
@@ -183,6 +194,25 @@ impl Status {
         (self.last_outcome.as_ref())
             .map_or(RoundNumber::FIRST, |last| last.statement.round().next())
     }
+}
+
+/// A prefix of a round's member list for which receipts may exist. A ledger without it has lost data.
+///
+/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    /// The task.
+    pub task_digest: Digest,
+    /// The round.
+    pub round: RoundNumber,
+    /// The committed prefix.
+    pub members: MemberSet,
+    /// Whether `members` is the closed round's whole list.
+    pub is_final: bool,
+}
+
+impl Hashable for Watermark {
+    const CONTEXT: &'static str = "onesum v1 replica watermark";
 }
 
 /// A ratchet link, encrypted with HPKE to one start of one replica.

@@ -120,8 +120,12 @@ fn read_process_number(cluster: &Cluster, file_name: &str, label: &str) -> u64 {
 
 async fn read_peak_bytes(quorum: &Quorum) -> f64 {
     let statuses = quorum.probe_replicas().await;
-    let peaks = statuses
-        .iter()
-        .map(|status| status.peak_memory_bytes.expect("the replica is up"));
+    let peaks = statuses.iter().map(|status| {
+        status
+            .as_ref()
+            .expect("the replica is up")
+            .peak_memory_bytes
+            .unwrap()
+    });
     peaks.max().unwrap() as f64
 }

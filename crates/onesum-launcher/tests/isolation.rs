@@ -52,7 +52,8 @@ async fn enclave_runs_capped_and_confined_and_ends_with_its_launcher() {
     ] {
         assert!(status.contains(field), "{field} is not in {status}");
     }
-    let peak_bytes = cluster.connect().probe_replicas().await[0].peak_memory_bytes;
+    let state = cluster.connect().probe_replicas().await.swap_remove(0);
+    let peak_bytes = state.unwrap().peak_memory_bytes;
     assert!(peak_bytes.is_some_and(|bytes| (1..ENCLAVE_MEMORY_CAP_BYTES).contains(&bytes)));
 
     cluster.signal_enclave(0, Signal::STOP);

@@ -18,22 +18,37 @@ impl Quorum {
         }
     }
 
+    /// Returns the latest verified outcome that this client has seen.
+    pub fn get_last_outcome(&self) -> Option<Certificate<Outcome>> {
+        self.0.last_outcome.lock().clone()
+    }
+
     /// Sends `request`. If the replica is not up to date, updates it and sends `request` again.
     pub(crate) async fn call_caught_up(
         &self,
         replica_index: u8,
         request: &Request,
     ) -> Result<Reply, ReplicaError> {
-        let mut result = self.call_replica(replica_index, request).await;
-        if let Err(ReplicaError::Refused(Refusal::NotCaughtUp | Refusal::Behind { .. })) = result {
-            self.catch_up(replica_index).await?;
-            result = self.call_replica(replica_index, request).await;
+        match self.call_with_last_outcome(replica_index, request).await {
+            Err(ReplicaError::Refused(Refusal::NotCaughtUp | Refusal::Behind { .. })) => {
+                self.catch_up(replica_index).await?;
+                self.call_with_last_outcome(replica_index, request).await
+            }
+            result => result,
         }
-        // The two peers may have missed an outcome that this client has seen.
+    }
+
+    /// Sends `request`, and again after the latest known outcome if the replica lacks that.
+    async fn call_with_last_outcome(
+        &self,
+        replica_index: u8,
+        request: &Request,
+    ) -> Result<Reply, ReplicaError> {
+        let result = self.call_replica(replica_index, request).await;
         if let Err(ReplicaError::Refused(Refusal::Behind { next_round })) = result
             && self.send_last_outcome(replica_index, next_round).await?
         {
-            result = self.call_replica(replica_index, request).await;
+            return self.call_replica(replica_index, request).await;
         }
         result
     }
@@ -44,7 +59,7 @@ impl Quorum {
         replica_index: u8,
         next_round: RoundNumber,
     ) -> Result<bool, ReplicaError> {
-        let last_outcome = self.0.last_outcome.lock().clone();
+        let last_outcome = self.get_last_outcome();
         let Some(outcome) = last_outcome.filter(|last| last.statement.round() >= next_round) else {
             return Ok(false);
         };
@@ -71,7 +86,10 @@ impl Quorum {
             .map(|peer_index| self.fetch_status(peer_index, own.boot_nonce, recipient))
             .collect();
         let mut statuses: Vec<Signed<Status>> = Vec::new();
-        let mut last_error = Refusal::NotCaughtUp.into();
+        let mut last_error = match recipient {
+            Some(_) => ReplicaError::Empty,
+            None => Refusal::NotCaughtUp.into(),
+        };
         while let Some(reply) = pending.next().await {
             let status = match reply.map(|reply| reply.status) {
                 Ok(Some(status)) => status,

@@ -43,6 +43,8 @@ pub enum ReplicaError {
     Link(#[from] LinkError),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("the replica has no state, and fewer than two other replicas with state answered")]
+    Empty,
     #[error("the reply is invalid: {0}")]
     InvalidReply(String),
     #[error("the member list does not contain the requested set")]

@@ -14,11 +14,12 @@ mod quorum;
 mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod watermark;
 
 pub use decisions::ReleasedKey;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
-pub use onesum_enclave::message::Refusal;
+pub use onesum_enclave::message::{Refusal, Watermark};
 pub use quorum::Quorum;
-pub use survey::Survey;
+pub use survey::{ReplicaState, Survey};

@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures::future::join_all;
-use onesum_enclave::message::{Refusal, Status};
-use onesum_protocol::api::ReplicaStatus;
-use onesum_protocol::{Certificate, Digest, Outcome, Release, RoundNumber, generate_secret};
+use onesum_enclave::message::{Refusal, Status, Watermark};
+use onesum_protocol::{
+    Certificate, Digest, Outcome, Release, RoundNumber, Signed, generate_secret,
+};
 use tokio::time::timeout;
 
 use crate::gather::gather_quorum;
@@ -26,6 +27,17 @@ pub struct Survey {
     pub voted_outcomes: Vec<Outcome>,
     /// The next round's release, if any of them holds it.
     pub release: Option<Certificate<Release>>,
+}
+
+/// What a replica that has caught up reports about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaState {
+    /// The first round whose outcome it does not hold.
+    pub next_round: RoundNumber,
+    /// Its watermarks of unfinished rounds, whose signatures the caller must verify.
+    pub watermarks: Vec<Signed<Watermark>>,
+    /// The enclave process's peak resident memory, if its host reports it.
+    pub peak_memory_bytes: Option<u64>,
 }
 
 impl Quorum {
@@ -55,37 +67,30 @@ impl Quorum {
 
     /// Reports on all four replicas, within two seconds. It also catches up those that restarted or
     /// fell behind, and resumes feeding them, so call it periodically.
-    pub async fn probe_replicas(&self) -> Vec<ReplicaStatus> {
+    pub async fn probe_replicas(&self) -> Vec<Result<ReplicaState, ReplicaError>> {
         join_all(list_replicas().map(|index| self.probe_replica(index))).await
     }
 
-    async fn probe_replica(&self, replica_index: u8) -> ReplicaStatus {
+    async fn probe_replica(&self, replica_index: u8) -> Result<ReplicaState, ReplicaError> {
         let probe = timeout(PROBE_TIMEOUT, self.update_replica(replica_index)).await;
-        let timeout_error = |_| LinkError(format!("not ready within {PROBE_TIMEOUT:?}")).into();
-        match probe.map_err(timeout_error).flatten() {
-            Ok(next_round) => {
-                self.resume_feeding(replica_index);
-                let connection = &self.0.connections[usize::from(replica_index)];
-                ReplicaStatus {
-                    error: None,
-                    next_round: Some(next_round),
-                    peak_memory_bytes: *connection.peak_memory_bytes.lock(),
-                }
-            }
-            Err(error) => ReplicaStatus {
-                error: Some(error.to_string()),
-                ..ReplicaStatus::default()
-            },
-        }
+        let status =
+            probe.map_err(|_| LinkError(format!("not ready within {PROBE_TIMEOUT:?}")))??;
+        self.resume_feeding(replica_index);
+        let connection = &self.0.connections[usize::from(replica_index)];
+        Ok(ReplicaState {
+            next_round: status.next_round(),
+            watermarks: status.watermarks,
+            peak_memory_bytes: *connection.peak_memory_bytes.lock(),
+        })
     }
 
-    /// Brings a replica up to the latest known outcome, and returns its next round.
-    async fn update_replica(&self, replica_index: u8) -> Result<RoundNumber, ReplicaError> {
-        let next_round = self.fetch_current_status(replica_index).await?.next_round();
-        if !self.send_last_outcome(replica_index, next_round).await? {
-            return Ok(next_round);
+    /// Brings a replica up to the latest known outcome, and returns its status.
+    async fn update_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+        let status = self.fetch_current_status(replica_index).await?;
+        if !(self.send_last_outcome(replica_index, status.next_round())).await? {
+            return Ok(status);
         }
-        Ok(self.fetch_current_status(replica_index).await?.next_round())
+        self.fetch_current_status(replica_index).await
     }
 
     /// Fetches the status of a replica that has caught up, catching it up first if necessary.

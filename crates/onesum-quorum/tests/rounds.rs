@@ -12,12 +12,15 @@ use onesum_crypto::{add_masked, unmask_sum};
 use onesum_enclave::message::{Reply, Request};
 use onesum_protocol::{
     Certificate, Digest, Document, Entry, Hashable, MemberList, MemberSet, Outcome, Round,
-    RoundNumber,
+    RoundNumber, Signed, SigningKey,
 };
 use onesum_quorum::testing::{
     TestReplica, TestReplicas, build_entries, build_outcome, share_members,
 };
-use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink, SharedMembers};
+use onesum_quorum::{
+    LinkError, LinkReply, Quorum, QuorumError, Refusal, ReplicaError, ReplicaLink, SharedMembers,
+    Watermark,
+};
 use tokio::time::{Instant, sleep};
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -71,14 +74,11 @@ async fn paused_or_dead_replica_adds_no_delay_and_catches_up() {
         let outcome = finalize_round(&quorum, number, &members, previous_digest).await;
         previous_digest = outcome.statement.digest();
         assert_eq!(start.elapsed(), Duration::ZERO);
-        assert!(quorum.probe_replicas().await[0].error.is_some());
+        assert!(quorum.probe_replicas().await[0].is_err());
     }
     enclave.replicas[0].restart();
     for status in quorum.probe_replicas().await {
-        assert_eq!(
-            (status.error, status.next_round),
-            (None, Some(RoundNumber(3)))
-        );
+        assert_eq!(status.unwrap().next_round, RoundNumber(3));
     }
 }
 
@@ -228,7 +228,7 @@ async fn stray_vote_does_not_spread_to_a_restarted_or_wiped_replica() {
     enclave.replicas[0].stop();
     for lose_memory in [TestReplica::restart, TestReplica::wipe] {
         lose_memory(&enclave.replicas[2]);
-        assert_eq!(quorum.probe_replicas().await[2].error, None);
+        assert!(quorum.probe_replicas().await[2].is_ok());
         quorum.certify_release(ROUND, &members).await.unwrap_err();
     }
     enclave.replicas[0].restart();
@@ -254,10 +254,7 @@ async fn clones_of_a_quorum_learn_the_release_and_refuse_a_second_set() {
         let replacement = enclave.replicas[index].start_clone();
         replacement.roll_back(&old_disks[index]);
         links[index] = replacement;
-        assert_eq!(
-            connect(links.clone()).probe_replicas().await[index].error,
-            None
-        );
+        assert!(connect(links.clone()).probe_replicas().await[index].is_ok());
     }
     let result = connect(links)
         .certify_release(ROUND, &share_members(&entries[1..]))
@@ -285,6 +282,7 @@ async fn two_empty_replicas_recover_but_three_never_invent_a_ratchet() {
         .for_each(|replica| replica.wipe());
     quorum.fetch_announcement(ROUND).await.unwrap_err();
     assert!(enclave.replicas[0].take_snapshot().0.is_none());
+    assert_eq!(quorum.probe_replicas().await[0], Err(ReplicaError::Empty));
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,6 +334,66 @@ async fn corrupted_replies_of_one_replica_are_outvoted() {
     let expected = honest_quorum.fetch_key(&release, &members).await.unwrap();
     let key = quorum.fetch_key(&release, &members).await.unwrap();
     assert!(key.key_sum.to_bytes() == expected.key_sum.to_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
+    let (enclave, quorum, _) = start_round().await;
+    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    for (index, expected, new, held) in [
+        (0, Some(low.statement), &high, None),
+        (0, None, &low, Some(&low)),
+        (0, None, &high, Some(&low)),
+        (1, None, &low, Some(&low)),
+        (1, Some(low.statement), &high, Some(&high)),
+    ] {
+        let result = quorum.swap_watermark(index, expected, new.clone()).await;
+        assert_eq!(result.unwrap().as_ref(), held);
+    }
+    enclave.replicas[3].stop();
+    enclave.replicas[2].wipe();
+    quorum.probe_replicas().await;
+    enclave.replicas[0].restart();
+    let states = quorum.probe_replicas().await;
+    for (state, expected) in states.into_iter().zip([low, high.clone(), high]) {
+        assert_eq!(state.unwrap().watermarks, [expected]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
+    let (enclave, quorum, round) = start_round().await;
+    quorum.probe_replicas().await;
+    enclave.replicas[2].stop();
+    enclave.replicas[3].stop();
+    let [first, second, ninth] = [1, 2, 9].map(|round| sign_watermark(RoundNumber(round), 1));
+    let swap_watermark = |new: &Signed<Watermark>| quorum.swap_watermark(0, None, new.clone());
+    swap_watermark(&first).await.unwrap();
+    swap_watermark(&second).await.unwrap();
+    swap_watermark(&ninth).await.unwrap_err();
+
+    let fixture = &enclave.fixture;
+    let abort = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+    quorum.observe_outcome(&fixture.certify(abort));
+    swap_watermark(&ninth).await.unwrap();
+    let next_round = ROUND.next();
+    let refusal = Refusal::RoundFinished { next_round };
+    assert_eq!(swap_watermark(&first).await, Err(refusal.into()));
+    let state = quorum.probe_replicas().await.swap_remove(0);
+    assert_eq!(state.unwrap().watermarks, [second, ninth]);
+}
+
+fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
+    let watermark = Watermark {
+        task_digest: Digest::default(),
+        round,
+        members: MemberSet {
+            count,
+            ..MemberSet::default()
+        },
+        is_final: false,
+    };
+    Signed::sign(watermark, &SigningKey::from_seed(&[1; 32]))
 }
 
 async fn start_round() -> (TestReplicas, Quorum, Round) {

@@ -4,7 +4,7 @@
 //! does not matter which two the aggregator picks. Only certificates are adopted. Adopting single
 //! votes could spread a stray vote to a second replica, and then no three could ever agree.
 
-use onesum_protocol::{Digest, EnclaveIdentity, Signed};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, EnclaveIdentity, Signed};
 
 use super::Replica;
 use crate::DurableState;
@@ -29,6 +29,7 @@ impl Replica {
                 last_outcome: state.last_outcome.clone(),
                 releases: state.releases.clone(),
                 voted_outcome: state.voted_outcome,
+                watermarks: state.watermarks.values().cloned().collect(),
                 encrypted_ratchet: recipient.map(export_ratchet).transpose()?,
             };
             Ok(Signed::sign(status, &self.boot.voting_key))
@@ -61,6 +62,7 @@ impl Replica {
         for release in peers.iter().flat_map(|peer| &peer.releases) {
             state.record_release(release);
         }
+        adopt_watermarks(&mut state, peers);
         self.replace_state(state);
         self.is_caught_up = true;
         Ok(Reply::Done)
@@ -93,5 +95,17 @@ impl Replica {
     fn derive_boot_nonce(&self) -> Digest {
         let nonce = self.boot.secret.derive_secret(BOOT_NONCE_CONTEXT, &[]);
         Digest(*nonce.as_bytes())
+    }
+}
+
+/// Takes the peers' highest watermark of each round that has none. Only a swap replaces one.
+fn adopt_watermarks(state: &mut DurableState, peers: [&Status; 2]) {
+    let rounds = state.next_round()..state.next_round().advance_by(DESCRIPTOR_LOOKAHEAD);
+    let mut watermarks: Vec<_> = (peers.iter().flat_map(|peer| &peer.watermarks))
+        .filter(|watermark| rounds.contains(&watermark.statement.round))
+        .collect();
+    watermarks.sort_by_key(|signed| (signed.statement.members.count, signed.statement.is_final));
+    for watermark in watermarks.into_iter().rev() {
+        (state.watermarks.entry(watermark.statement.round)).or_insert_with(|| watermark.clone());
     }
 }

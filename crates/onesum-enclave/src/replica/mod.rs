@@ -7,6 +7,7 @@ mod catch_up;
 mod entries;
 mod outcome;
 mod release;
+mod watermark;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -85,6 +86,7 @@ impl Replica {
                 self.vote_outcome(outcome, release.as_ref())
             }
             Request::AdoptOutcome(outcome) => self.adopt_outcome(outcome),
+            Request::SwapWatermark { expected, new } => self.swap_watermark(*expected, new),
         };
         reply.unwrap_or_else(Reply::Refused)
     }
@@ -144,7 +146,12 @@ impl Hash for Replica {
         // The identity determines the keys, and a member set determines its accumulator.
         let public_state = (self.state.as_ref()).map(|state| {
             let votes = (state.voted_release, state.voted_outcome);
-            (&state.last_outcome, &state.releases, votes)
+            (
+                &state.last_outcome,
+                &state.releases,
+                votes,
+                &state.watermarks,
+            )
         });
         let fields = (&self.boot.identity, self.is_caught_up, public_state);
         borsh::to_vec(&fields).ok().hash(hasher);

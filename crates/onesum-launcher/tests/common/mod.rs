@@ -155,7 +155,7 @@ impl Cluster {
         let quorum = self.connect();
         wait_until_async("the replicas are ready", async || {
             let statuses = quorum.probe_replicas().await;
-            statuses.iter().all(|status| status.error.is_none())
+            statuses.iter().all(Result::is_ok)
         })
         .await;
     }

@@ -101,7 +101,7 @@ async fn replicas_with_an_old_and_an_empty_disk_catch_up_and_vote() {
         wait_until_async("every replica is current", async || {
             let quorum = service.connect_quorum(service.workspace.read_trust());
             quorum.probe_replicas().await.iter().all(|replica| {
-                replica.error.is_none() && replica.next_round == Some(RoundNumber(next_round))
+                matches!(replica, Ok(state) if state.next_round == RoundNumber(next_round))
             })
         })
         .await;

@@ -1,0 +1,26 @@
+//! Reads and advances one replica's watermark of a round.
+
+use onesum_enclave::message::{Reply, Request, Watermark};
+use onesum_protocol::Signed;
+
+use crate::{Quorum, ReplicaError};
+
+impl Quorum {
+    /// Stores `new` durably at one replica if the replica holds `expected` for that round. Returns
+    /// what the replica holds afterwards, whose signature the caller must verify.
+    pub async fn swap_watermark(
+        &self,
+        replica_index: u8,
+        expected: Option<Watermark>,
+        new: Signed<Watermark>,
+    ) -> Result<Option<Signed<Watermark>>, ReplicaError> {
+        let round = new.statement.round;
+        let request = Request::SwapWatermark { expected, new };
+        match self.call_caught_up(replica_index, &request).await? {
+            Reply::Watermark(held) if held.iter().all(|held| held.statement.round == round) => {
+                Ok(held)
+            }
+            _ => Err(ReplicaError::from_unexpected_reply()),
+        }
+    }
+}
