@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use onesum_protocol::Trust;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -86,7 +86,7 @@ impl Deployment {
                 "{name:?} is not a DNS name or IP address"
             )));
         }
-        let issued = self.tls_authority.issue(names, Usage::Server)?;
+        let issued = self.tls_authority.issue(names, CertificateUsage::Server)?;
         let contents =
             Zeroizing::new([issued.certificate_pem.as_str(), &issued.private_key_pem].concat());
         files::write_new_file(output, &contents, files::Mode::Secret)

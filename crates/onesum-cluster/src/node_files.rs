@@ -10,7 +10,7 @@ use onesum_aggregator::{AggregatorConfig, StagingConfig};
 use onesum_launcher::{Ceremony, LauncherConfig};
 use onesum_protocol::{SigningKey, Trust};
 use onesum_storage::{BackendConfig, LedgerConfig, StoreConfig};
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, ServerConfig, ServerTls};
 use url::Url;
 
@@ -58,13 +58,13 @@ impl NodeWriter<'_> {
         let settings = &self.spec.aggregator;
         let public_tls = settings
             .tls
-            .then(|| self.write_identity(node, Usage::Server))
+            .then(|| self.write_identity(node, CertificateUsage::Server))
             .transpose()?;
         let ServerTls {
             certificate,
             private_key,
             ..
-        } = self.write_identity(node, Usage::Client)?;
+        } = self.write_identity(node, CertificateUsage::Client)?;
         let (ledger, stores) = self.configure_storage(node)?;
         let enclave_urls =
             self.route_links(node, Role::Enclave)?
@@ -161,7 +161,7 @@ impl NodeWriter<'_> {
             peer_url: &peer_urls[node.index].1,
             peer_urls,
             cluster_token: self.trust.task.digest(),
-            tls: &self.write_identity(node, Usage::Peer)?,
+            tls: &self.write_identity(node, CertificateUsage::Peer)?,
         };
         files::write_file(
             &directory.join(layout::ETCD_CONFIG_FILE),
@@ -220,7 +220,7 @@ impl NodeWriter<'_> {
     fn configure_internal_server(&self, node: &Placement) -> Result<ServerConfig, ClusterError> {
         Ok(ServerConfig::new(
             node.get_listen_address(),
-            Some(self.write_identity(node, Usage::Server)?),
+            Some(self.write_identity(node, CertificateUsage::Server)?),
         ))
     }
 
@@ -270,11 +270,15 @@ impl NodeWriter<'_> {
     }
 
     /// Issues a certificate to `node`, and returns its files' names.
-    fn write_identity(&self, node: &Placement, usage: Usage) -> Result<ServerTls, ClusterError> {
+    fn write_identity(
+        &self,
+        node: &Placement,
+        usage: CertificateUsage,
+    ) -> Result<ServerTls, ClusterError> {
         let stem = Path::new(match usage {
-            Usage::Server => "server",
-            Usage::Client => "client",
-            Usage::Peer => "peer",
+            CertificateUsage::Server => "server",
+            CertificateUsage::Client => "client",
+            CertificateUsage::Peer => "peer",
         });
         let tls = ServerTls {
             certificate: stem.with_extension("pem"),

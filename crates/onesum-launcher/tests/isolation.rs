@@ -12,7 +12,7 @@ use futures::future::join_all;
 use onesum_enclave::message::{CALL_PATH, MAX_REQUEST_BYTES, Refusal, Reply, Request};
 use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
 use onesum_protocol::{Digest, Document, ENCLAVE_MEMORY_CAP_BYTES};
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, build_client};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use rustix::process::Signal;
@@ -129,7 +129,11 @@ async fn unauthenticated_caller_is_refused() {
         .no_proxy()
         .tls_certs_only(authority_certificate);
     let stem = cluster.directory.path().join("foreign");
-    let foreign = issue_certificate(&Authority::generate().unwrap(), Usage::Client, &stem);
+    let foreign = issue_certificate(
+        &Authority::generate().unwrap(),
+        CertificateUsage::Client,
+        &stem,
+    );
     let server = cluster.configs[0].server.tls.clone().unwrap();
     let build_tls_client = |certificate, private_key| {
         let tls = ClientTls {

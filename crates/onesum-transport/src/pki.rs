@@ -5,7 +5,7 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use zeroize::Zeroizing;
 
@@ -19,7 +19,7 @@ pub struct Authority {
 
 /// The side of a connection on which a certificate is accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Usage {
+pub enum CertificateUsage {
     /// Servers only: its holder cannot call another node.
     Server,
     /// Clients only.
@@ -29,7 +29,7 @@ pub enum Usage {
 }
 
 /// A certificate and its private key.
-pub struct Issued {
+pub struct CertifiedKey {
     /// The certificate.
     pub certificate_pem: String,
     /// The private key, in PKCS #8.
@@ -39,7 +39,7 @@ pub struct Issued {
 impl Authority {
     /// Generates an authority with a fresh key.
     pub fn generate() -> Result<Self, TransportError> {
-        let key = KeyPair::generate().map_err(TransportError::Certificate)?;
+        let key = generate_key()?;
         let parameters = build_authority_parameters();
         let certificate = parameters
             .self_signed(&key)
@@ -71,7 +71,11 @@ impl Authority {
     }
 
     /// Issues a certificate with a fresh key for `hosts`, which are DNS names or IP addresses.
-    pub fn issue(&self, hosts: &[String], usage: Usage) -> Result<Issued, TransportError> {
+    pub fn issue(
+        &self,
+        hosts: &[String],
+        usage: CertificateUsage,
+    ) -> Result<CertifiedKey, TransportError> {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
         let mut parameters = CertificateParams::new(hosts).map_err(TransportError::Certificate)?;
@@ -81,19 +85,23 @@ impl Authority {
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = match usage {
-            Usage::Server => vec![ServerAuth],
-            Usage::Client => vec![ClientAuth],
-            Usage::Peer => vec![ServerAuth, ClientAuth],
+            CertificateUsage::Server => vec![ServerAuth],
+            CertificateUsage::Client => vec![ClientAuth],
+            CertificateUsage::Peer => vec![ServerAuth, ClientAuth],
         };
-        let key = Zeroizing::new(KeyPair::generate().map_err(TransportError::Certificate)?);
+        let key = Zeroizing::new(generate_key()?);
         let certificate = parameters
             .signed_by(&*key, &self.issuer)
             .map_err(TransportError::Certificate)?;
-        Ok(Issued {
+        Ok(CertifiedKey {
             certificate_pem: certificate.pem(),
             private_key_pem: Zeroizing::new(key.serialize_pem()),
         })
     }
+}
+
+fn generate_key() -> Result<KeyPair, TransportError> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(TransportError::Certificate)
 }
 
 fn build_authority_parameters() -> CertificateParams {

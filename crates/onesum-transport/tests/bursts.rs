@@ -9,7 +9,7 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::put;
 use bytes::Bytes;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, Server, ServerConfig, ServerTls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -51,7 +51,7 @@ async fn no_plain_body_waits_for_the_burst_timeout() {
 async fn no_tls_body_waits_for_the_burst_timeout() {
     let directory = tempfile::tempdir().unwrap();
     let authority = Authority::generate().unwrap();
-    let issued = (authority.issue(&["127.0.0.1".to_owned()], Usage::Server)).unwrap();
+    let issued = (authority.issue(&["127.0.0.1".to_owned()], CertificateUsage::Server)).unwrap();
     let write_file = |name: &str, content: &str| {
         let path = directory.path().join(name);
         fs::write(&path, content).unwrap();

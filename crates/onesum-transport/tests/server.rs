@@ -10,7 +10,7 @@ use axum::Router;
 use axum::routing::{get, put};
 use bytes::Bytes;
 use http::StatusCode;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, Server, ServerConfig, ServerTls, build_client};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -87,7 +87,12 @@ async fn fetch_text(tls: Option<&ClientTls>, url: &str) -> reqwest::Result<Strin
         .await
 }
 
-fn write_identity(directory: &Path, name: &str, authority: &Authority, usage: Usage) -> ClientTls {
+fn write_identity(
+    directory: &Path,
+    name: &str,
+    authority: &Authority,
+    usage: CertificateUsage,
+) -> ClientTls {
     let issued = authority.issue(&["127.0.0.1".to_owned()], usage).unwrap();
     let identity = ClientTls {
         authority: directory.join("authority.pem"),
@@ -105,7 +110,7 @@ async fn mutual_tls_accepts_only_client_certificates_of_its_authority() {
     let directory = directory.path();
     let authority = Authority::generate().unwrap();
     fs::write(directory.join("authority.pem"), authority.certificate_pem()).unwrap();
-    let server_identity = write_identity(directory, "server", &authority, Usage::Server);
+    let server_identity = write_identity(directory, "server", &authority, CertificateUsage::Server);
     let tls = ServerTls {
         certificate: server_identity.certificate.clone(),
         private_key: server_identity.private_key.clone(),
@@ -116,14 +121,14 @@ async fn mutual_tls_accepts_only_client_certificates_of_its_authority() {
 
     let restored =
         Authority::from_pem(authority.certificate_pem(), &authority.private_key_pem()).unwrap();
-    let client = write_identity(directory, "client", &restored, Usage::Client);
+    let client = write_identity(directory, "client", &restored, CertificateUsage::Client);
     assert_eq!(fetch_text(Some(&client), &url).await.unwrap(), "ok");
 
     let foreign = write_identity(
         directory,
         "other",
         &Authority::generate().unwrap(),
-        Usage::Client,
+        CertificateUsage::Client,
     );
     assert!(fetch_text(Some(&foreign), &url).await.is_err());
     assert!(fetch_text(Some(&server_identity), &url).await.is_err());

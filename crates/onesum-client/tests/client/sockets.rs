@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use http::StatusCode;
 use onesum_client::{Client, ClientError, RequestError, SubmitOptions};
 use onesum_protocol::Trust;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{Server, ServerConfig, ServerTls};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, copy};
@@ -86,7 +86,7 @@ async fn tls_trusts_only_the_trust_file_s_authority() {
     let (mock, directory) = (Mock::new(DIMENSION as u32), TempDir::new().unwrap());
     let authority = Authority::generate().unwrap();
     let issued = authority
-        .issue(&["127.0.0.1".into()], Usage::Server)
+        .issue(&["127.0.0.1".into()], CertificateUsage::Server)
         .unwrap();
     let tls = ServerTls {
         certificate: directory.path().join("certificate.pem"),

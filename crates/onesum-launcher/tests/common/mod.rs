@@ -13,7 +13,7 @@ use onesum_protocol::testing::Fixture;
 use onesum_protocol::{REPLICA_COUNT, Round, RoundNumber};
 use onesum_quorum::Quorum;
 use onesum_testing::wait_until_async;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, ServerConfig, ServerTls};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -48,8 +48,9 @@ impl Cluster {
         fixture.trust.measurements = vec![measure_binary(Path::new(ENCLAVE_BINARY)).unwrap()];
 
         let authority = Authority::generate().unwrap();
-        let client_tls = issue_certificate(&authority, Usage::Client, &root.join("client"));
-        let server = issue_certificate(&authority, Usage::Server, &root.join("server"));
+        let client_tls =
+            issue_certificate(&authority, CertificateUsage::Client, &root.join("client"));
+        let server = issue_certificate(&authority, CertificateUsage::Server, &root.join("server"));
         let server_tls = ServerTls {
             certificate: server.certificate,
             private_key: server.private_key,
@@ -162,7 +163,7 @@ impl Cluster {
 }
 
 /// Writes the authority's certificate and a new certificate for the loopback addresses.
-pub fn issue_certificate(authority: &Authority, usage: Usage, stem: &Path) -> ClientTls {
+pub fn issue_certificate(authority: &Authority, usage: CertificateUsage, stem: &Path) -> ClientTls {
     let issued = authority
         .issue(&[get_loopback_address().to_string()], usage)
         .unwrap();

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Context;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{BurstSocket, ExpectedBytes, ServerTls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -31,7 +31,7 @@ pub struct BareServer {
 impl BareServer {
     pub fn start(dimension: u32) -> anyhow::Result<Self> {
         let (directory, authority) = (tempfile::tempdir()?, Authority::generate()?);
-        let issued = authority.issue(&["127.0.0.1".into()], Usage::Server)?;
+        let issued = authority.issue(&["127.0.0.1".into()], CertificateUsage::Server)?;
         let tls = locate_tls_files(directory.path());
         std::fs::write(tls.certificate, &issued.certificate_pem)?;
         std::fs::write(tls.private_key, &issued.private_key_pem)?;

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use onesum_cluster::Backend;
 use onesum_storage::{BackendConfig, S3Config};
 use onesum_testing::find_program;
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options};
 use crate::support::{ChildGuard, Workspace};
@@ -17,7 +17,7 @@ const SECRET_ACCESS_KEY: &str = "test-secret-key";
 fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
     let authority = Authority::generate().unwrap();
     let issued = authority
-        .issue(&["127.0.0.1".into()], Usage::Server)
+        .issue(&["127.0.0.1".into()], CertificateUsage::Server)
         .unwrap();
     // MinIO adopts a directory in its data directory as a bucket.
     fs::create_dir_all(workspace.resolve("minio/data/blobs")).unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use onesum_transport::pki::{Authority, Usage};
+use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, ServerTls};
 use tempfile::TempDir;
 
@@ -23,8 +23,8 @@ impl Certificates {
         };
         let authority = Authority::generate().unwrap();
         let hosts = ["127.0.0.1".to_owned()];
-        let client = authority.issue(&hosts, Usage::Client).unwrap();
-        let server = authority.issue(&hosts, Usage::Peer).unwrap();
+        let client = authority.issue(&hosts, CertificateUsage::Client).unwrap();
+        let server = authority.issue(&hosts, CertificateUsage::Peer).unwrap();
         let authority_path = write_file("authority.pem", authority.certificate_pem());
         Self {
             client: ClientTls {
