@@ -52,23 +52,13 @@ pub struct BoundFile {
 
 /// Reads the file at `path` and checks its binding. Fails with [`ErrorKind::FileTooLarge`] if the
 /// file is longer than a header and `max_bytes`.
-///
-/// The caller must exclude a concurrent [`replace_bound_file`], which erases the open version.
 pub fn read_bound_file(path: &Path, max_bytes: u64) -> io::Result<BoundFile> {
-    let mut file = File::open(path)?;
-    let metadata = file.metadata()?;
-    let length = metadata.len();
-    if length.saturating_sub(MAX_HEADER_BYTES) > max_bytes {
-        let message = format!("the file has {length} bytes; the limit is {max_bytes}");
-        return Err(io::Error::new(ErrorKind::FileTooLarge, message));
-    }
-    let mut contents = Zeroizing::new(vec![0; length as usize]);
-    file.read_exact(&mut contents)?;
+    let (mut contents, actual_identity) = read_current_version(path, max_bytes)?;
     let mut remainder = contents.as_slice();
     let binding = match <([u8; 5], FileIdentity)>::deserialize(&mut remainder) {
         Ok((HEADER_PREFIX, identity)) => {
             contents = Zeroizing::new(remainder.to_vec());
-            if identity.is_same_file(&FileIdentity::from(&metadata)) {
+            if identity.is_same_file(&actual_identity) {
                 Binding::Original
             } else {
                 Binding::Copied
@@ -122,6 +112,27 @@ impl From<&Metadata> for FileIdentity {
         Self {
             inode: metadata.ino(),
             birth_time_nanoseconds: birth_time.map(|time| time.as_nanos()),
+        }
+    }
+}
+
+fn read_current_version(
+    path: &Path,
+    max_bytes: u64,
+) -> io::Result<(Zeroizing<Vec<u8>>, FileIdentity)> {
+    loop {
+        let mut file = File::open(path)?;
+        let metadata = file.metadata()?;
+        let length = metadata.len();
+        if length.saturating_sub(MAX_HEADER_BYTES) > max_bytes {
+            let message = format!("the file has {length} bytes; the limit is {max_bytes}");
+            return Err(io::Error::new(ErrorKind::FileTooLarge, message));
+        }
+        let mut contents = Zeroizing::new(vec![0; length as usize]);
+        file.read_exact(&mut contents)?;
+        // A version that was replaced during the read may have been erased too.
+        if path.metadata()?.ino() == metadata.ino() {
+            return Ok((contents, FileIdentity::from(&metadata)));
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use onesum_enclave::{DurableState, Sealer, Secret};
-use onesum_fs::sync_parent_directory;
 use onesum_protocol::{Document, PublicKey, REPLICA_COUNT, Task};
 use zeroize::Zeroizing;
 
@@ -57,7 +56,5 @@ impl Ceremony {
 }
 
 fn install_file(path: &Path, content: &[u8]) -> Result<(), LauncherError> {
-    create_private_file(path, content)
-        .and_then(|()| sync_parent_directory(path))
-        .map_err(map_file_error("create", path))
+    create_private_file(path, content).map_err(map_file_error("create", path))
 }

@@ -11,11 +11,10 @@ use onesum_enclave::host::{
 };
 use onesum_enclave::{Provision, SandboxReport, StartReport};
 use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Signed, SigningKey};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::process::{Pipes, read_peak_memory_bytes};
-use crate::state_file::{StateFile, erase_file};
+use crate::state_file::StateFile;
 
 /// An aggregator's request, waiting for the enclave.
 pub(crate) struct Call {
@@ -40,7 +39,6 @@ pub(crate) struct Host {
     pub pipes: Pipes,
     pub process_id: u32,
     pub state_file: StateFile,
-    pub runtime: Handle,
 }
 
 impl Host {
@@ -100,22 +98,11 @@ impl Host {
     }
 
     fn store_state(&self, sealed_state: &[u8]) -> HostFrame {
-        let error = match self.state_file.store_state(sealed_state) {
-            Ok(replaced_file) => {
-                // Erasing takes another sync, for which the vote need not wait.
-                self.runtime.spawn_blocking(|| {
-                    if let Some(Err(error)) = replaced_file.map(erase_file) {
-                        tracing::warn!(%error, "cannot overwrite the replaced sealed state");
-                    }
-                });
-                None
-            }
-            Err(error) => {
-                let path = self.state_file.path.display();
-                tracing::error!(%path, %error, "cannot store the sealed state; the replica refuses requests until it can");
-                Some(error.to_string())
-            }
-        };
+        let error = self.state_file.store_state(sealed_state).err().map(|error| {
+            let path = self.state_file.path.display();
+            tracing::error!(%path, %error, "cannot store the sealed state; the replica refuses requests until it can");
+            error.to_string()
+        });
         HostFrame::Stored { error }
     }
 
@@ -125,15 +112,9 @@ impl Host {
     }
 
     fn log_start(&self, sandbox: SandboxReport, start: &StartReport) {
-        let path = self.state_file.path.display();
-        match start {
-            StartReport::Restored => {}
-            StartReport::Empty => {
-                tracing::warn!(%path, "there is no sealed state; the replica starts empty and recovers from two others");
-            }
-            StartReport::Discarded(reason) => {
-                tracing::warn!(%path, reason, "the sealed state does not open; the replica starts empty and recovers from two others");
-            }
+        if let StartReport::Discarded(reason) = start {
+            let path = self.state_file.path.display();
+            tracing::warn!(%path, reason, "the sealed state does not open; the replica starts empty and recovers from two others");
         }
         if !sandbox.is_memory_locked {
             tracing::warn!(

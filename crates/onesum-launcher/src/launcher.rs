@@ -19,7 +19,7 @@ use crate::error::map_file_error;
 use crate::host::{Attestor, Call, Host};
 use crate::platform::{PlatformLock, PlatformSecret};
 use crate::process::spawn_enclave;
-use crate::state_file::StateFile;
+use crate::state_file::{StateFile, StoredState};
 use crate::{LauncherError, find_enclave_binary, proxy};
 
 const PID_FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -105,8 +105,7 @@ impl Launch {
         let binary_path = (config.binary.clone()).map_or_else(find_enclave_binary, Ok)?;
         let binary = MeasuredBinary::load(&binary_path, &trust)?;
         let state_file = StateFile::new(&config.state_directory);
-        let sealed_state =
-            (state_file.load_state()).map_err(map_file_error("read", &state_file.path))?;
+        let sealed_state = load_sealed_state(&state_file)?;
         let launch = Self {
             provision: Provision::new(&trust, secret.derive_root_secret(), sealed_state),
             attestor: Attestor {
@@ -139,7 +138,6 @@ impl Launch {
                 pipes,
                 process_id: child.id().unwrap_or_default(),
                 state_file: self.state_file,
-                runtime: runtime.clone(),
             };
             drop(child_sender.send(Ok(child)));
             let result = (host.start_enclave(self.provision, self.attestor))
@@ -152,6 +150,22 @@ impl Launch {
         let child = child_receiver.await.map_err(io::Error::other)??;
         Ok((child, result_receiver))
     }
+}
+
+/// Returns the state that the replica starts from, or logs why there is none.
+fn load_sealed_state(state_file: &StateFile) -> Result<Option<Vec<u8>>, LauncherError> {
+    let stored_state =
+        (state_file.load_state()).map_err(map_file_error("read", &state_file.path))?;
+    let cause = match stored_state {
+        StoredState::Current(sealed_state) => return Ok(Some(sealed_state)),
+        StoredState::Missing => "there is no sealed state",
+        StoredState::Foreign => {
+            "the sealed state was copied, restored or overwritten, so it may lack later votes"
+        }
+    };
+    let path = state_file.path.display();
+    tracing::warn!(%path, "{cause}; the replica starts empty and recovers from two others");
+    Ok(None)
 }
 
 /// A closed pipe means that the process has ended, and its exit status says more.

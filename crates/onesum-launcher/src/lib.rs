@@ -18,4 +18,4 @@ pub use binary::{find_enclave_binary, measure_binary};
 pub use ceremony::Ceremony;
 pub use error::LauncherError;
 pub use launcher::{LauncherConfig, run_launcher};
-pub use state_file::STATE_FILE_NAME;
+pub use state_file::{STATE_FILE_NAME, StateFile, StoredState};

@@ -1,74 +1,99 @@
 //! The file that holds a replica's sealed state. It always holds one whole state, old or new.
+//!
+//! A copy of the file may lack later votes, so it is never given to the enclave.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::fs::DirBuilder;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use onesum_fs::{get_parent_directory, sync_parent_directory};
+use onesum_enclave::host::MAX_FRAME_BYTES;
+use onesum_fs::{
+    Binding, get_parent_directory, read_bound_file, replace_bound_file, sync_parent_directory,
+};
 
 /// The name of the sealed state in a replica's state directory.
 pub const STATE_FILE_NAME: &str = "state.sealed";
 
-/// Far more than a valid state holds. A longer file is cut off here, and then fails to unseal.
-const MAX_STATE_BYTES: u64 = 16 << 10;
+/// An empty file that exists once a state has been bound. After that, an unbound state is a
+/// restored one.
+const MARKER_FILE_NAME: &str = "state.bound";
 
-pub(crate) struct StateFile {
-    pub path: PathBuf,
+/// Far more than a valid state holds. The rest of the frame is for the replica's config.
+const MAX_STATE_BYTES: usize = MAX_FRAME_BYTES / 2;
+
+/// What a state directory holds.
+#[derive(Debug, PartialEq, Eq)]
+pub enum StoredState {
+    /// No state file.
+    Missing,
+    /// A file that the launcher did not write there: it was copied, restored or overwritten.
+    Foreign,
+    /// The last stored state, or one that has not been bound to a file yet.
+    Current(Vec<u8>),
+}
+
+impl StoredState {
+    /// Returns the sealed state, if the replica may start from it.
+    pub fn into_current(self) -> Option<Vec<u8>> {
+        match self {
+            Self::Current(sealed_state) => Some(sealed_state),
+            Self::Missing | Self::Foreign => None,
+        }
+    }
+}
+
+/// The sealed state in one state directory.
+pub struct StateFile {
+    pub(crate) path: PathBuf,
+    marker_path: PathBuf,
 }
 
 impl StateFile {
+    /// Does not access the disk.
     pub fn new(state_directory: &Path) -> Self {
-        let path = state_directory.join(STATE_FILE_NAME);
-        Self { path }
+        Self {
+            path: state_directory.join(STATE_FILE_NAME),
+            marker_path: state_directory.join(MARKER_FILE_NAME),
+        }
     }
 
-    /// Returns `None` if there is no file.
-    pub fn load_state(&self) -> io::Result<Option<Vec<u8>>> {
-        let Some(file) = ignore_not_found(File::open(&self.path))? else {
-            return Ok(None);
-        };
-        let mut sealed_state = Vec::new();
-        file.take(MAX_STATE_BYTES).read_to_end(&mut sealed_state)?;
-        Ok(Some(sealed_state))
+    /// Reads the state and checks its binding. It changes nothing on disk.
+    pub fn load_state(&self) -> io::Result<StoredState> {
+        let was_bound = self.marker_path.try_exists()?;
+        match read_bound_file(&self.path, MAX_STATE_BYTES as u64) {
+            Ok(file) => Ok(match (file.binding, was_bound) {
+                (Binding::Copied, _) | (Binding::Unbound, true) => StoredState::Foreign,
+                _ => StoredState::Current(file.contents.to_vec()),
+            }),
+            Err(error) => match error.kind() {
+                ErrorKind::NotFound => Ok(StoredState::Missing),
+                ErrorKind::FileTooLarge => Ok(StoredState::Foreign),
+                _ => Err(error),
+            },
+        }
     }
 
-    /// Replaces the state and syncs the file and its directory. Returns the replaced file, for
-    /// [`erase_file`].
-    pub fn store_state(&self, sealed_state: &[u8]) -> io::Result<Option<File>> {
-        let temporary_path = self.path.with_extension("new");
-        ignore_not_found(fs::remove_file(&temporary_path))?;
-        create_private_file(&temporary_path, sealed_state)?;
-        let replaced_file = OpenOptions::new().write(true).open(&self.path).ok();
-        fs::rename(&temporary_path, &self.path)?;
-        sync_parent_directory(&self.path)?;
-        Ok(replaced_file)
+    /// Durably replaces the state, and erases the replaced one.
+    pub fn store_state(&self, sealed_state: &[u8]) -> io::Result<()> {
+        let length = sealed_state.len();
+        if length > MAX_STATE_BYTES {
+            let message = format!("the state has {length} bytes; the limit is {MAX_STATE_BYTES}");
+            return Err(io::Error::new(ErrorKind::FileTooLarge, message));
+        }
+        create_parent_directory(&self.path)?;
+        replace_bound_file(&self.path, sealed_state)?;
+        if !self.marker_path.try_exists()? {
+            create_private_file(&self.marker_path, &[])?;
+        }
+        Ok(())
     }
 }
 
-/// Overwrites a replaced state, so that an erased ratchet link does not stay in free blocks.
-/// Copy-on-write file systems and flash translation layers may keep the old blocks anyway.
-pub(crate) fn erase_file(mut file: File) -> io::Result<()> {
-    let metadata = file.metadata()?;
-    // A remaining link is somebody's backup.
-    if metadata.nlink() == 0 {
-        file.write_all(&vec![0; metadata.len().min(MAX_STATE_BYTES) as usize])?;
-        file.sync_data()?;
-    }
-    Ok(())
-}
-
-/// Creates and syncs a file that only its owner can read, and any missing directories.
+/// Durably creates a file that only its owner can read, and any missing directories.
 pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     create_parent_directory(path)?;
-    let mut options = OpenOptions::new();
-    let mut file = options
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)?;
-    file.write_all(content)?;
-    file.sync_all()
+    onesum_fs::create_new_file(path, content)
 }
 
 fn create_parent_directory(path: &Path) -> io::Result<()> {
@@ -83,11 +108,4 @@ fn create_parent_directory(path: &Path) -> io::Result<()> {
         sync_parent_directory(directory)?;
     }
     Ok(())
-}
-
-fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }

@@ -7,14 +7,16 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::Duration;
 
-use common::{Cluster, SANDBOX_BINARY, issue_certificate};
+use common::{
+    Cluster, SANDBOX_BINARY, build_call, encode_status_request, issue_certificate, send_call,
+};
 use futures::future::join_all;
-use onesum_enclave::message::{CALL_PATH, MAX_REQUEST_BYTES, Refusal, Reply, Request};
+use onesum_enclave::message::{MAX_REQUEST_BYTES, Refusal, Reply};
 use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
-use onesum_protocol::{Digest, Document, ENCLAVE_MEMORY_CAP_BYTES};
+use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES};
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, build_client};
-use reqwest::{Client, RequestBuilder, StatusCode};
+use reqwest::{Client, StatusCode};
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
 
@@ -200,21 +202,4 @@ async fn bad_and_cancelled_requests_do_not_desynchronize_frames() {
 async fn launch_expecting_error(config: &LauncherConfig) -> LauncherError {
     let result = run_launcher(config.clone(), CancellationToken::new()).await;
     result.unwrap_err()
-}
-
-fn encode_status_request(challenge: u8) -> Vec<u8> {
-    let request = Request::GetStatus {
-        challenge: Digest([challenge; 32]),
-        recipient: None,
-    };
-    request.to_bytes()
-}
-
-fn build_call(cluster: &Cluster, client: &Client, body: &[u8]) -> RequestBuilder {
-    let url = cluster.list_urls()[0].join(CALL_PATH).unwrap();
-    client.post(url).body(body.to_vec())
-}
-
-async fn send_call(call: RequestBuilder) -> Reply {
-    Reply::from_bytes(&call.send().await.unwrap().bytes().await.unwrap()).unwrap()
 }

@@ -6,7 +6,7 @@ use std::fs;
 use std::io::Write;
 
 use common::{Cluster, ENCLAVE_BINARY};
-use onesum_launcher::{LauncherError, STATE_FILE_NAME, measure_binary, run_launcher};
+use onesum_launcher::{LauncherError, STATE_FILE_NAME, StateFile, measure_binary, run_launcher};
 use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
 use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 use onesum_quorum::{QuorumError, Refusal, ReplicaError};
@@ -42,8 +42,9 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
     for (index, path) in state_paths.iter().enumerate() {
         cluster.kill_replica(index).await;
         match index {
-            0 => fs::write(path, &genesis),
-            1 => fs::write(path, b"corrupt"),
+            // As after a block-level rollback, the old state has a valid binding.
+            0 => StateFile::new(path.parent().unwrap()).store_state(&genesis),
+            1 => StateFile::new(path.parent().unwrap()).store_state(b"corrupt"),
             2 => fs::remove_file(path),
             _ => fs::remove_dir_all(path.parent().unwrap()),
         }
@@ -98,7 +99,7 @@ async fn replica_that_cannot_store_its_state_does_not_vote() {
         (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
     cluster.stop_replica(3).await;
     // A directory at the temporary file's path fails every store, for root too.
-    let conflicting_path = cluster.configs[0].state_directory.join("state.new");
+    let conflicting_path = cluster.configs[0].state_directory.join("state.sealed.new");
     fs::create_dir(&conflicting_path).unwrap();
     let quorum = cluster.connect();
     let error = quorum.certify_outcome(&outcome, None).await.unwrap_err();

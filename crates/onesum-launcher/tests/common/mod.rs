@@ -8,13 +8,15 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use onesum_enclave::message::{CALL_PATH, Reply, Request};
 use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{REPLICA_COUNT, Round, RoundNumber};
+use onesum_protocol::{Digest, Document, REPLICA_COUNT, Round, RoundNumber};
 use onesum_quorum::Quorum;
 use onesum_testing::wait_until_async;
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, ServerConfig, ServerTls};
+use reqwest::{Client, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -160,6 +162,23 @@ impl Cluster {
         })
         .await;
     }
+}
+
+pub fn encode_status_request(challenge: u8) -> Vec<u8> {
+    let request = Request::GetStatus {
+        challenge: Digest([challenge; 32]),
+        recipient: None,
+    };
+    request.to_bytes()
+}
+
+pub fn build_call(cluster: &Cluster, client: &Client, body: &[u8]) -> RequestBuilder {
+    let url = cluster.list_urls()[0].join(CALL_PATH).unwrap();
+    client.post(url).body(body.to_vec())
+}
+
+pub async fn send_call(call: RequestBuilder) -> Reply {
+    Reply::from_bytes(&call.send().await.unwrap().bytes().await.unwrap()).unwrap()
 }
 
 /// Writes the authority's certificate and a new certificate for the loopback addresses.

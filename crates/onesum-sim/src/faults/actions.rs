@@ -42,9 +42,11 @@ impl Injector {
                 }
                 match fault.kind {
                     FaultKind::Wipe => disk::empty_directory(&self.get_disk(target))?,
-                    _ => {
-                        disk::replace_contents(&self.get_disk(target), &self.get_disk_copy(target))?
-                    }
+                    _ => disk::replace_contents(
+                        target.role,
+                        &self.get_disk(target),
+                        &self.get_disk_copy(target),
+                    )?,
                 }
             }
         }
@@ -120,7 +122,7 @@ impl Injector {
 
     pub(super) fn copy_disk(&self, component: &Component) -> Result<(), FaultError> {
         let (copy, disk) = (self.get_disk_copy(component), self.get_disk(component));
-        Ok(disk::replace_contents(&copy, &disk)?)
+        Ok(disk::replace_contents(component.role, &copy, &disk)?)
     }
 
     pub(super) fn get_disk(&self, component: &Component) -> PathBuf {

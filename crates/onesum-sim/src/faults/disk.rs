@@ -6,6 +6,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use onesum_cluster::Role;
+use onesum_launcher::StateFile;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use walkdir::WalkDir;
 
@@ -34,10 +36,27 @@ pub(super) fn empty_directory(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces the contents of `destination` with those of `source`, which may be in use. Blobs and
-/// sealed states are replaced but never modified, so hard links are consistent copies.
-pub(super) fn replace_contents(destination: &Path, source: &Path) -> io::Result<()> {
+/// Replaces the contents of `destination` with those of `source`, which may be in use by a node of
+/// `role`.
+pub(super) fn replace_contents(role: Role, destination: &Path, source: &Path) -> io::Result<()> {
     empty_directory(destination)?;
+    match role {
+        Role::Enclave => snapshot_sealed_state(destination, source),
+        _ => link_files(destination, source),
+    }
+}
+
+/// A launcher ignores a copied state, which would make a rollback a wipe. Binding the state to the
+/// new file gives what a block-level snapshot does: an old state that the launcher accepts.
+fn snapshot_sealed_state(destination: &Path, source: &Path) -> io::Result<()> {
+    let sealed_state = StateFile::new(source).load_state()?.into_current();
+    sealed_state.map_or(Ok(()), |state| {
+        StateFile::new(destination).store_state(&state)
+    })
+}
+
+/// Blobs are replaced but never modified, so hard links are consistent copies.
+fn link_files(destination: &Path, source: &Path) -> io::Result<()> {
     for (path, _) in list_files(source) {
         let copy = destination.join(&path);
         ignore_race(fs::create_dir_all(copy.with_file_name("")))?;

@@ -3,10 +3,9 @@
 mod proxy;
 mod support;
 
-use std::fs;
 
 use onesum_enclave::message::Reply;
-use onesum_launcher::STATE_FILE_NAME;
+use onesum_launcher::StateFile;
 use onesum_protocol::RoundNumber;
 use onesum_sim::checker::Promise;
 use onesum_sim::history::Event;
@@ -129,8 +128,12 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
     let cluster = &mut deployment.cluster;
     cluster.kill("enclave-3").unwrap();
     let backups = ["enclave-0", "enclave-1"].map(|name| {
-        let path = cluster.get_data_directory(name).join(STATE_FILE_NAME);
-        (name, fs::read(&path).unwrap(), path)
+        let file = StateFile::new(&cluster.get_data_directory(name));
+        (
+            name,
+            file.load_state().unwrap().into_current().unwrap(),
+            file,
+        )
     });
     let list_exchanges = || {
         workspace
@@ -156,8 +159,9 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
     {
         cluster.kill(name).unwrap();
     }
-    for (name, state, path) in backups {
-        fs::write(path, state).unwrap();
+    for (name, state, file) in backups {
+        // As after a block-level rollback, the old state has a valid binding.
+        file.store_state(&state).unwrap();
         cluster.start(name).unwrap();
     }
     cluster.start("enclave-3").unwrap();

@@ -4,6 +4,7 @@ use std::fs;
 
 use onesum_client::Wait;
 use onesum_cluster::Backend;
+use onesum_launcher::StateFile;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_testing::{wait_until, wait_until_async};
@@ -95,8 +96,8 @@ async fn etcd_member_is_replaced_during_a_round() {
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_with_an_old_and_an_empty_disk_catch_up_and_vote() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    let state_path = (service.cluster.get_data_directory(ENCLAVES[0])).join("state.sealed");
-    let old_state = fs::read(&state_path).unwrap();
+    let state_file = StateFile::new(&service.cluster.get_data_directory(ENCLAVES[0]));
+    let old_state = state_file.load_state().unwrap().into_current().unwrap();
     let wait_for_replicas = async |service: &Service, next_round| {
         wait_until_async("every replica is current", async || {
             let quorum = service.connect_quorum(service.workspace.read_trust());
@@ -110,7 +111,7 @@ async fn replicas_with_an_old_and_an_empty_disk_catch_up_and_vote() {
     wait_for_replicas(&service, 2).await;
 
     service.kill_nodes(&[ENCLAVES[0]]);
-    fs::write(&state_path, old_state).unwrap();
+    state_file.store_state(&old_state).unwrap();
     service.start_nodes().await;
     service.run_operator_command("close 2");
     wait_for_replicas(&service, 3).await;

@@ -1,0 +1,117 @@
+//! A state that was copied or restored counts as empty, whichever tool restored it.
+
+mod common;
+
+use std::fs;
+use std::process::Command;
+
+use common::{Cluster, build_call, encode_status_request, send_call};
+use onesum_enclave::message::Reply;
+use onesum_launcher::STATE_FILE_NAME;
+use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
+use onesum_testing::wait_until_async;
+use onesum_transport::build_client;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copied_directory_counts_as_empty() {
+    check_restore("cp -a 0 backup", "rm -r 0 && cp -a backup 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn extracted_archive_counts_as_empty() {
+    check_restore("tar -cf backup.tar 0", "tar -xf backup.tar").await;
+}
+
+/// This is how `rsync` replaces a file.
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_renamed_over_the_state_counts_as_empty() {
+    check_restore("cp -a 0 backup", "mv backup/* 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_overwritten_in_place_counts_as_empty() {
+    check_restore("cp -a 0 backup", "cp -a backup/. 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hard_link_backup_counts_as_empty() {
+    check_restore("cp -al 0 backup", "rm -r 0 && mv backup 0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unused_state_can_be_copied_but_not_over_a_used_one() {
+    let mut cluster = Cluster::install(1_000);
+    run_shell(&cluster, "mv 0 unused && cp -a unused 0");
+    assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(1)));
+    run_shell(&cluster, "cp -a unused/. 0");
+    assert_eq!(read_next_round(&mut cluster).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renamed_directory_keeps_its_state() {
+    let mut cluster = Cluster::start(1_000).await;
+    abort_round_and_stop(&mut cluster).await;
+    run_shell(&cluster, "mv 0 renamed");
+    cluster.configs[0].state_directory.set_file_name("renamed");
+    assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
+}
+
+/// Backs replica 0 up during round 1, and restores it after that round.
+async fn check_restore(backup_command: &str, restore_command: &str) {
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    run_shell(&cluster, backup_command);
+    abort_round_and_stop(&mut cluster).await;
+    run_shell(&cluster, restore_command);
+
+    let state_path = cluster.configs[0].state_directory.join(STATE_FILE_NAME);
+    let restored_bytes = fs::read(&state_path).unwrap();
+    assert_eq!(read_next_round(&mut cluster).await, None);
+    assert_eq!(fs::read(&state_path).unwrap(), restored_bytes);
+
+    for index in 0..REPLICA_COUNT {
+        cluster.start_replica(index).await;
+    }
+    cluster.wait_until_ready().await;
+    stop_replicas(&mut cluster).await;
+    assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
+}
+
+async fn abort_round_and_stop(cluster: &mut Cluster) {
+    let round = cluster.fetch_round(1).await;
+    let outcome =
+        (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
+    let quorum = cluster.connect();
+    let certificate = quorum.certify_outcome(&outcome, None).await.unwrap();
+    quorum.relay_outcome(&certificate).await.unwrap();
+    wait_until_async("replica 0 has adopted the outcome", async || {
+        matches!(&quorum.probe_replicas().await[0], Ok(state) if state.next_round == RoundNumber(2))
+    })
+    .await;
+    stop_replicas(cluster).await;
+}
+
+async fn stop_replicas(cluster: &mut Cluster) {
+    for index in 0..REPLICA_COUNT {
+        cluster.stop_replica(index).await;
+    }
+}
+
+/// Runs replica 0 without peers. Returns `None` if it is empty.
+async fn read_next_round(cluster: &mut Cluster) -> Option<RoundNumber> {
+    cluster.start_replica(0).await;
+    let client = build_client(Some(&cluster.client_tls)).unwrap();
+    let call = build_call(cluster, &client, &encode_status_request(0));
+    let Reply::Status(reply) = send_call(call).await else {
+        panic!("expected a status");
+    };
+    cluster.stop_replica(0).await;
+    reply.status.map(|status| status.statement.next_round())
+}
+
+/// Runs `command` in the parent of the state directories, which are named by replica index.
+fn run_shell(cluster: &Cluster, command: &str) {
+    let mut shell = Command::new("sh");
+    shell.current_dir(cluster.directory.path().join("state"));
+    assert!(shell.args(["-c", command]).status().unwrap().success());
+}
