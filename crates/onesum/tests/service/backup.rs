@@ -8,12 +8,12 @@ use onesum_cluster::Backend;
 use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD};
 
 use crate::harness::{
-    AGGREGATORS, FLOOR, Service, build_options, empty_directory, read_etcd_setting, run_etcdctl,
+    AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
+    restore_etcd_snapshot, run_etcdctl,
 };
 use crate::support::{Workspace, list_files};
 
 const DEVICE_ID: &str = "00112233445566778899aabbccddeeff";
-const ETCD_MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
@@ -127,17 +127,8 @@ async fn aggregators_recover_from_an_old_etcd_snapshot() {
         service.kill_nodes(&ETCD_MEMBERS);
         for name in ETCD_MEMBERS {
             fs::remove_dir_all(service.cluster.get_data_directory(name)).unwrap();
-            let keys = [
-                "name",
-                "data-dir",
-                "initial-cluster",
-                "initial-advertise-peer-urls",
-            ];
-            let options = keys
-                .map(|key| format!("--{key} {}", read_etcd_setting(&service.cluster, name, key)));
-            let arguments = format!("snapshot restore ../saved.db {}", options.join(" "));
-            run_etcdctl(&service.cluster, name, &arguments).unwrap();
         }
+        restore_etcd_snapshot(&service.cluster);
     };
     check_ledger_recovery(Backend::Cluster, save, restore).await;
 }

@@ -23,6 +23,7 @@ use crate::support::{PROGRAM, TIMEOUT, Workspace, build_http_client};
 pub const FLOOR: usize = MIN_MEMBER_COUNT as usize;
 pub const AGGREGATORS: [&str; 3] = ["aggregator-0", "aggregator-1", "aggregator-2"];
 pub const ENCLAVES: [&str; 4] = ["enclave-0", "enclave-1", "enclave-2", "enclave-3"];
+pub const ETCD_MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
 
 /// The argument with which an operator's command finds the ledger and the stores.
 pub const CONFIG_ARGUMENT: &str = "--config task/aggregator-0/config.toml";
@@ -45,13 +46,18 @@ pub struct Service {
 impl Service {
     /// Creates the deployment `task`, without starting a node.
     pub fn create(options: InitOptions) -> Self {
+        let workspace = Workspace::new();
+        let cluster = Cluster::create(&workspace.resolve("task"), Path::new(PROGRAM), options);
+        Self::new(workspace, cluster.unwrap())
+    }
+
+    /// `cluster` must be the workspace's deployment `task`.
+    pub fn new(workspace: Workspace, cluster: Cluster) -> Self {
         // Concurrent tests together pass the usual soft limit of 1,024 file descriptors.
         raise_open_file_limit();
-        let workspace = Workspace::new();
-        let directory = workspace.resolve("task");
         Self {
-            cluster: Cluster::create(&directory, Path::new(PROGRAM), options).unwrap(),
-            enroller: Enroller::open(&directory).unwrap(),
+            enroller: Enroller::open(cluster.get_directory()).unwrap(),
+            cluster,
             workspace,
         }
     }
@@ -221,6 +227,12 @@ impl Service {
         cohort.assert_published(&self.build_client()).await;
     }
 
+    pub async fn wait_for_outcome(&self, number: u64) {
+        let client = self.build_client();
+        let outcome = client.fetch_outcome(RoundNumber(number), Wait::UntilFinal);
+        apply_timeout(outcome).await.unwrap();
+    }
+
     /// Audits round `number`, which must be aborted for `reason`, and returns its member count.
     pub async fn expect_abort(&self, number: u64, reason: AbortReason) -> usize {
         let client = self.build_client();
@@ -272,6 +284,21 @@ pub fn run_etcdctl(cluster: &Cluster, name: &str, arguments: &str) -> Result<Str
     match output.status.success() {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+/// Creates each etcd member's data directory from the snapshot `saved.db` of the host's directory.
+pub fn restore_etcd_snapshot(cluster: &Cluster) {
+    for name in ETCD_MEMBERS {
+        let keys = [
+            "name",
+            "data-dir",
+            "initial-cluster",
+            "initial-advertise-peer-urls",
+        ];
+        let options = keys.map(|key| format!("--{key} {}", read_etcd_setting(cluster, name, key)));
+        let arguments = format!("snapshot restore ../saved.db {}", options.join(" "));
+        run_etcdctl(cluster, name, &arguments).unwrap();
     }
 }
 

@@ -16,3 +16,4 @@ mod s3;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
+mod upgrade;
