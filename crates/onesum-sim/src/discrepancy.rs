@@ -3,7 +3,7 @@
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{AbortReason, DeviceId, Digest, Hashable, Outcome, Verdict};
 
-use crate::history::{Ending, Exchange, PhoneRecord, Reply, Request};
+use crate::history::{AttemptResult, Exchange, PhoneRecord, Reply, Request};
 
 /// A disagreement between the service and what the phones did.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,7 +77,7 @@ pub fn check_phone(
             return Err(Discrepancy::IncompleteMember(device_id));
         }
     }
-    if let Ending::Failed(error) = &record.ending {
+    if let AttemptResult::Failed(error) = &record.attempt_result {
         return Err(Discrepancy::FailedSubmission(device_id, error.clone()));
     }
     match record

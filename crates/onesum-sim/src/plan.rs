@@ -35,11 +35,14 @@ const BREAK_ALLOWANCE: Duration = Duration::from_secs(1);
 pub enum Behavior {
     Reliable,
     Unmodified,
-    VanishesBefore,
-    VanishesDuring,
+    #[serde(rename = "vanishes_before")]
+    DropsOutBeforeUpload,
+    #[serde(rename = "vanishes_during")]
+    DropsOutDuringUpload,
     GoesSilent,
     StopsOneByteShort,
-    VanishesAfter,
+    #[serde(rename = "vanishes_after")]
+    DropsOutAfterUpload,
     BreaksConnection,
     LosesReply,
     SendsDuplicate,
@@ -47,15 +50,15 @@ pub enum Behavior {
 }
 
 impl Behavior {
-    /// Whether the phone vanishes without a receipt.
+    /// Whether the phone drops out without a receipt.
     pub fn is_dropout(self) -> bool {
         matches!(
             self,
-            Self::VanishesBefore
-                | Self::VanishesDuring
+            Self::DropsOutBeforeUpload
+                | Self::DropsOutDuringUpload
                 | Self::GoesSilent
                 | Self::StopsOneByteShort
-                | Self::VanishesAfter
+                | Self::DropsOutAfterUpload
         )
     }
 }
@@ -86,7 +89,7 @@ pub(crate) enum FaultKind {
     /// The reply arrives, but the client sees an error.
     LoseReply,
     /// The connection closes, and the phone is gone.
-    Vanish,
+    DropOut,
     /// The connection stays open, and the phone is gone.
     GoSilent,
 }
@@ -226,7 +229,7 @@ pub(crate) fn estimate_peak_bodies(
     const OVERHEAD: Duration = Duration::from_secs(1);
     count_peak_overlap(plans.iter().filter_map(|plan| {
         let byte_count = match plan.behavior {
-            Behavior::VanishesBefore => return None,
+            Behavior::DropsOutBeforeUpload => return None,
             behavior if behavior.is_dropout() => plan.faults[0].offset,
             _ => upload_size,
         };
@@ -242,8 +245,8 @@ fn draw_faults(behavior: Behavior, upload_size: usize, rng: &mut impl Rng) -> Ve
             .collect()
     };
     let (kind, mut offsets): (_, Vec<usize>) = match behavior {
-        Behavior::VanishesDuring => (FaultKind::Vanish, draw_offsets(1)),
-        Behavior::VanishesAfter => (FaultKind::Vanish, vec![upload_size]),
+        Behavior::DropsOutDuringUpload => (FaultKind::DropOut, draw_offsets(1)),
+        Behavior::DropsOutAfterUpload => (FaultKind::DropOut, vec![upload_size]),
         Behavior::GoesSilent => (FaultKind::GoSilent, draw_offsets(1)),
         Behavior::StopsOneByteShort => (FaultKind::GoSilent, vec![upload_size - 1]),
         Behavior::BreaksConnection => (FaultKind::Break, draw_offsets(1)),
@@ -251,7 +254,7 @@ fn draw_faults(behavior: Behavior, upload_size: usize, rng: &mut impl Rng) -> Ve
         Behavior::LosesReply => (FaultKind::LoseReply, vec![upload_size]),
         Behavior::Reliable
         | Behavior::Unmodified
-        | Behavior::VanishesBefore
+        | Behavior::DropsOutBeforeUpload
         | Behavior::SendsDuplicate => return Vec::new(),
     };
     offsets.sort_unstable();
@@ -270,11 +273,11 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
     } = scenario;
     let mut sample: f64 = rng.random();
     for (behavior, share) in [
-        (Behavior::VanishesBefore, dropouts.before_upload_share),
-        (Behavior::VanishesDuring, dropouts.during_upload_share),
+        (Behavior::DropsOutBeforeUpload, dropouts.before_upload_share),
+        (Behavior::DropsOutDuringUpload, dropouts.during_upload_share),
         (Behavior::GoesSilent, dropouts.silent_share),
         (Behavior::StopsOneByteShort, dropouts.one_byte_short_share),
-        (Behavior::VanishesAfter, dropouts.after_upload_share),
+        (Behavior::DropsOutAfterUpload, dropouts.after_upload_share),
         (Behavior::BreaksConnection, retries.broken_connection_share),
         (Behavior::LosesReply, retries.lost_reply_share),
         (Behavior::SendsDuplicate, retries.duplicate_share),
@@ -332,7 +335,9 @@ mod tests {
             "dropouts = { silent_share = 0.1, after_upload_share = 0.2 }\nretries.heavy_share = 0.01",
         );
         assert_share(&plans, 0.3, |plan| plan.behavior.is_dropout());
-        assert_share(&plans, 0.2, |plan| plan.behavior == Behavior::VanishesAfter);
+        assert_share(&plans, 0.2, |plan| {
+            plan.behavior == Behavior::DropsOutAfterUpload
+        });
         assert_share(&plans, 0.01, |plan| plan.faults.len() == HEAVY_BREAK_COUNT);
     }
 

@@ -5,8 +5,8 @@ use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, Hashable, MemberList, Outcome, RoundNumber, Verdict};
 use onesum_sim::discrepancy::{Discrepancy, check_phone, compare_sums};
 use onesum_sim::history::{
-    Ending, Event, Exchange, HistoryWriter, PhoneRecord, Reply, Request, Timestamp, UploadProgress,
-    read_history,
+    AttemptResult, Event, Exchange, HistoryWriter, PhoneRecord, Reply, Request, Timestamp,
+    UploadProgress, read_history,
 };
 use onesum_sim::report::Traffic;
 use onesum_sim::{Behavior, Scenario};
@@ -49,7 +49,7 @@ impl Case {
             due: Timestamp(1_000),
             entry_digest: Some(entry.digest()),
             prepare_cpu_us: None,
-            ending: Ending::Receipted(Timestamp(1_100)),
+            attempt_result: AttemptResult::Receipted(Timestamp(1_100)),
             download: None,
             exchanges: vec![
                 build_exchange(build_upload(0, 60, None), None),
@@ -143,7 +143,7 @@ fn each_wrong_reply_is_a_discrepancy() {
 fn a_lost_receipt_still_binds_the_service() {
     let mut case = Case::new();
     case.record.exchanges[2].is_reply_lost = true;
-    case.record.ending = Ending::Vanished;
+    case.record.attempt_result = AttemptResult::DroppedOut;
     case.members = MemberList::default();
     assert_eq!(
         case.check(),

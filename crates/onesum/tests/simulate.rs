@@ -10,7 +10,7 @@ use std::time::Duration;
 use onesum_cluster::{Cluster, InitOptions};
 use onesum_protocol::AbortReason;
 use onesum_sim::Behavior;
-use onesum_sim::history::{Ending, Event, PhoneRecord, read_history};
+use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
 use onesum_sim::report::{Component, Report};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_onesum");
@@ -128,7 +128,7 @@ fn phones_of_every_behavior_give_an_exact_sum() {
         record.list_receipts().count() >= 2
     });
     assert_some_phone(Behavior::StopsOneByteShort, |record| {
-        record.ending == Ending::Vanished
+        record.attempt_result == AttemptResult::DroppedOut
     });
 }
 

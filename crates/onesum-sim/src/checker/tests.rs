@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use super::*;
 use crate::Behavior;
 use crate::history::{
-    DiskScan, DocumentKind, Ending, Exchange, PhoneRecord, Request, RunEnd, ServedDocument,
+    AttemptResult, DiskScan, DocumentKind, Exchange, PhoneRecord, Request, RunEnd, ServedDocument,
     Timestamp, UploadProgress,
 };
 use crate::plan::PhonePlan;
@@ -127,7 +127,7 @@ fn build_phone(index: usize) -> Event {
         due: Timestamp(10),
         entry_digest: Some(entry.digest()),
         prepare_cpu_us: None,
-        ending: Ending::Receipted(Timestamp(20)),
+        attempt_result: AttemptResult::Receipted(Timestamp(20)),
         download: None,
         exchanges: vec![build_exchange(10, upload, Reply::Receipt(entry.digest()))],
     })

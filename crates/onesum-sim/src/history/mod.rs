@@ -73,7 +73,8 @@ pub struct PhoneRecord {
     /// The CPU time to commit, mask and sign, if the unmodified client did so.
     pub prepare_cpu_us: Option<u64>,
     /// How the phone's attempt ended.
-    pub ending: Ending,
+    #[serde(rename = "ending")]
+    pub attempt_result: AttemptResult,
     /// The phone's download of the result, if it made one.
     pub download: Option<DownloadRecord>,
     /// Every request, in the order of completion.
@@ -83,11 +84,12 @@ pub struct PhoneRecord {
 /// How a phone's attempt to join a round ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ending {
+pub enum AttemptResult {
     /// The client returned a verified receipt at this time.
     Receipted(Timestamp),
     /// The phone dropped out, as scripted.
-    Vanished,
+    #[serde(rename = "vanished")]
+    DroppedOut,
     /// The service gave a final refusal: the round closed or filled up without the phone.
     Refused,
     /// The round was over before the phone had an upload for it.

@@ -42,7 +42,7 @@ pub(super) struct Link {
     shape: Shape,
     /// The faults still to come, by ascending offset.
     faults: Mutex<VecDeque<Fault>>,
-    vanished: CancellationToken,
+    dropped_out: CancellationToken,
     /// The request of a phone that went silent. Its connection stays open while this exists.
     silent_request: Mutex<Option<BoxFuture<'static, SendResult>>>,
 }
@@ -59,14 +59,14 @@ impl Link {
             recorder,
             shape,
             faults: Mutex::new(faults.iter().copied().collect()),
-            vanished: CancellationToken::new(),
+            dropped_out: CancellationToken::new(),
             silent_request: Mutex::default(),
         }
     }
 
-    /// Returns once a fault has made the phone vanish. The caller must then drop its client.
-    pub async fn wait_until_vanished(&self) {
-        self.vanished.cancelled().await;
+    /// Returns once a fault has made the phone drop out. The caller must then drop its client.
+    pub async fn wait_for_dropout(&self) {
+        self.dropped_out.cancelled().await;
     }
 
     /// Keeps a silent phone's connection open until the server gives up on it.
@@ -112,7 +112,7 @@ impl Link {
                 drop(exchange.await);
                 self.recorder.mark_reply_lost();
             }
-            FaultKind::Break | FaultKind::Vanish => {
+            FaultKind::Break | FaultKind::DropOut => {
                 sleep(FLUSH_DELAY).await;
                 drop(exchange);
             }
@@ -122,7 +122,7 @@ impl Link {
                 "the simulated connection broke".to_owned(),
             ));
         }
-        self.vanished.cancel();
+        self.dropped_out.cancel();
         pending().await
     }
 }

@@ -101,7 +101,7 @@ pub(crate) async fn run_phone(
         ),
         entry_digest: attempt.entry_digest,
         prepare_cpu_us: attempt.prepare_cpu_time.map(|time| time.as_micros() as u64),
-        ending: attempt.ending,
+        attempt_result: attempt.result,
         download,
         exchanges,
     }

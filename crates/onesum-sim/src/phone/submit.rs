@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Phone;
 use crate::Behavior;
-use crate::history::Ending;
+use crate::history::AttemptResult;
 use crate::workers::measure_cpu_time;
 
 /// The pause between a heavy retrier's repeated uploads.
@@ -24,7 +24,7 @@ pub(super) struct Attempt {
     pub entry_digest: Option<Digest>,
     pub prepare_cpu_time: Option<Duration>,
     pub receipt: Option<Receipt>,
-    pub ending: Ending,
+    pub result: AttemptResult,
 }
 
 impl Phone {
@@ -36,7 +36,7 @@ impl Phone {
             entry_digest: None,
             prepare_cpu_time: None,
             receipt: None,
-            ending: Ending::MissedRound,
+            result: AttemptResult::MissedRound,
         };
         let timeout = fleet.scenario.generator.get_timeout()
             + self
@@ -49,16 +49,19 @@ impl Phone {
         };
         let result = tokio::select! {
             result = self.follow_script(&mut attempt) => result,
-            () = expiry => Ok(Ending::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
+            () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
-        attempt.ending = result.unwrap_or_else(|error| match error.code() {
-            Some(ErrorCode::RoundClosed | ErrorCode::RoundFull) => Ending::Refused,
-            _ => Ending::Failed(error.to_string()),
+        attempt.result = result.unwrap_or_else(|error| match error.code() {
+            Some(ErrorCode::RoundClosed | ErrorCode::RoundFull) => AttemptResult::Refused,
+            _ => AttemptResult::Failed(error.to_string()),
         });
         attempt
     }
 
-    async fn follow_script(&self, attempt: &mut Attempt) -> Result<Ending, Box<ClientError>> {
+    async fn follow_script(
+        &self,
+        attempt: &mut Attempt,
+    ) -> Result<AttemptResult, Box<ClientError>> {
         let (client, link) = self.create_client(0, &self.plan.faults)?;
         let mut round = client.fetch_open_round().await?.round;
         // An aggregator may still offer the previous round, with no time remaining.
@@ -67,22 +70,22 @@ impl Phone {
             round = client.fetch_open_round().await?.round;
         }
         if round.number() != self.cohort.round {
-            return Ok(Ending::MissedRound);
+            return Ok(AttemptResult::MissedRound);
         }
         if !round.is_selected(self.recorder.device_id) {
-            return Ok(Ending::NotSelected);
+            return Ok(AttemptResult::NotSelected);
         }
-        if self.plan.behavior == Behavior::VanishesBefore {
-            return Ok(Ending::Vanished);
+        if self.plan.behavior == Behavior::DropsOutBeforeUpload {
+            return Ok(AttemptResult::DroppedOut);
         }
         let upload = match self.prepare_upload(round, attempt).await {
             Ok(upload) => upload,
-            Err(ending) => return Ok(ending),
+            Err(attempt_result) => return Ok(attempt_result),
         };
 
         let receipt = tokio::select! {
             result = self.upload_once(&client, &upload) => Some(result?),
-            () = link.wait_until_vanished() => None,
+            () = link.wait_for_dropout() => None,
         };
         let Some(receipt) = receipt else {
             drop(upload);
@@ -90,9 +93,9 @@ impl Phone {
                 () = link.hold_silent_connection() => {}
                 _ = self.cohort.published_at.wait() => {}
             }
-            return Ok(Ending::Vanished);
+            return Ok(AttemptResult::DroppedOut);
         };
-        let ending = Ending::Receipted(self.cohort.fleet.clock.read());
+        let attempt_result = AttemptResult::Receipted(self.cohort.fleet.clock.read());
         attempt.receipt = Some(receipt);
 
         if self.plan.behavior == Behavior::HeavyRetrier {
@@ -104,7 +107,7 @@ impl Phone {
                     .await?;
             }
         }
-        Ok(ending)
+        Ok(attempt_result)
     }
 
     /// Waits for memory and a core, unless the round closes first. All time that is not the phone's
@@ -113,14 +116,13 @@ impl Phone {
         &self,
         round: Round,
         attempt: &mut Attempt,
-    ) -> Result<PreparedUpload, Ending> {
+    ) -> Result<PreparedUpload, AttemptResult> {
         let start = Instant::now();
         let fleet = &self.cohort.fleet;
         let preparing = async {
-            let buffer =
-                fleet.buffers.acquire().await.map_err(|error| {
-                    Ending::Failed(format!("cannot allocate its buffer: {error}"))
-                })?;
+            let buffer = fleet.buffers.acquire().await.map_err(|error| {
+                AttemptResult::Failed(format!("cannot allocate its buffer: {error}"))
+            })?;
             let (shared, phone_index, behavior, id) = (
                 fleet.clone(),
                 self.plan.phone_index,
@@ -138,7 +140,7 @@ impl Phone {
             };
             let (prepared, cpu_time) = fleet.workers.run(|| measure_cpu_time(prepare)).await;
             Ok((
-                prepared.map_err(|error| Ending::Failed(error.to_string()))?,
+                prepared.map_err(|error| AttemptResult::Failed(error.to_string()))?,
                 cpu_time,
             ))
         };
@@ -147,7 +149,7 @@ impl Phone {
             .closed
             .run_until_cancelled(preparing)
             .await
-            .unwrap_or(Err(Ending::MissedRound));
+            .unwrap_or(Err(AttemptResult::MissedRound));
         let cpu_time = result
             .as_ref()
             .map_or(Duration::ZERO, |(_, cpu_time)| *cpu_time);

@@ -18,7 +18,7 @@ pub use self::cost::{Component, ProcessUsage, ServerCost};
 pub use self::distribution::Distribution;
 pub use self::merge::{MergeError, merge_reports};
 pub(crate) use self::traffic::count_peak_uploads;
-pub use self::traffic::{Counts, EndingKind, ReceiptShare, Traffic};
+pub use self::traffic::{AttemptResultKind, Counts, ReceiptShare, Traffic};
 use crate::checker::CheckReport;
 use crate::soak::SoakReport;
 use crate::workers::count_cores;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{
-    Component, Distribution, EndingKind, Measures, ReceiptShare, Report, RoundReport, ServerCost,
+    AttemptResultKind, Component, Distribution, Measures, ReceiptShare, Report, RoundReport,
+    ServerCost,
 };
 
 /// The JSON report has the rounds and failures beyond this many.
@@ -100,14 +101,14 @@ fn write_measures(output: &mut Formatter<'_>, measures: &Measures) -> fmt::Resul
     let count = |kind| traffic.endings.get_count(kind);
     let mut phones = format!(
         "{} receipted, {} vanished ({} of them members), {} too late",
-        count(EndingKind::Receipted),
-        count(EndingKind::Vanished),
+        count(AttemptResultKind::Receipted),
+        count(AttemptResultKind::DroppedOut),
         traffic.vanished_member_count,
-        count(EndingKind::Refused) + count(EndingKind::MissedRound)
+        count(AttemptResultKind::Refused) + count(AttemptResultKind::MissedRound)
     );
     for (kind, label) in [
-        (EndingKind::NotSelected, "not selected"),
-        (EndingKind::Failed, "FAILED"),
+        (AttemptResultKind::NotSelected, "not selected"),
+        (AttemptResultKind::Failed, "FAILED"),
     ] {
         if count(kind) > 0 {
             phones += &format!(", {} {label}", count(kind));

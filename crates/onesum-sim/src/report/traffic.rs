@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Distribution;
 use super::cost::compute_ratio;
 use crate::Behavior;
-use crate::history::{Ending, PhoneRecord, Reply, Request, Timestamp};
+use crate::history::{AttemptResult, PhoneRecord, Reply, Request, Timestamp};
 
 /// Counts and distributions over phones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, AddAssign)]
@@ -19,7 +19,7 @@ pub struct Traffic {
     /// The scheduled phones, by script.
     pub behaviors: Counts<Behavior>,
     /// The scheduled phones, by how their attempt ended.
-    pub endings: Counts<EndingKind>,
+    pub endings: Counts<AttemptResultKind>,
     /// The phones in the member list.
     pub member_count: u64,
     /// The members that vanished without seeing a receipt.
@@ -58,13 +58,14 @@ pub struct Traffic {
     pub download_lag: Distribution,
 }
 
-/// An [`Ending`] without its details.
+/// An [`AttemptResult`] without its details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "see `Ending`")]
-pub enum EndingKind {
+#[allow(missing_docs, reason = "see `AttemptResult`")]
+pub enum AttemptResultKind {
     Receipted,
-    Vanished,
+    #[serde(rename = "vanished")]
+    DroppedOut,
     Refused,
     MissedRound,
     NotSelected,
@@ -123,16 +124,17 @@ impl Traffic {
     /// Adds one phone of a round that took uploads until `deadline`.
     pub fn add_phone(&mut self, record: &PhoneRecord, is_member: bool, deadline: Timestamp) {
         self.behaviors.increment(record.behavior);
-        self.endings.increment(match record.ending {
-            Ending::Receipted(_) => EndingKind::Receipted,
-            Ending::Vanished => EndingKind::Vanished,
-            Ending::Refused => EndingKind::Refused,
-            Ending::MissedRound => EndingKind::MissedRound,
-            Ending::NotSelected => EndingKind::NotSelected,
-            Ending::Failed(_) => EndingKind::Failed,
+        self.endings.increment(match record.attempt_result {
+            AttemptResult::Receipted(_) => AttemptResultKind::Receipted,
+            AttemptResult::DroppedOut => AttemptResultKind::DroppedOut,
+            AttemptResult::Refused => AttemptResultKind::Refused,
+            AttemptResult::MissedRound => AttemptResultKind::MissedRound,
+            AttemptResult::NotSelected => AttemptResultKind::NotSelected,
+            AttemptResult::Failed(_) => AttemptResultKind::Failed,
         });
         self.member_count += u64::from(is_member);
-        self.vanished_member_count += u64::from(is_member && record.ending == Ending::Vanished);
+        self.vanished_member_count +=
+            u64::from(is_member && record.attempt_result == AttemptResult::DroppedOut);
         self.add_submission(record, deadline);
         self.add_exchanges(record);
         if let Some(download) = &record.download {
@@ -150,11 +152,11 @@ impl Traffic {
         if let Some(cpu_us) = record.prepare_cpu_us {
             self.prepare_cpu.record(Duration::from_micros(cpu_us));
         }
-        if record.behavior.is_dropout() || record.ending == Ending::NotSelected {
+        if record.behavior.is_dropout() || record.attempt_result == AttemptResult::NotSelected {
             return;
         }
         if record.due <= deadline {
-            let is_receipted = matches!(record.ending, Ending::Receipted(_));
+            let is_receipted = matches!(record.attempt_result, AttemptResult::Receipted(_));
             let phone = ReceiptShare {
                 phone_count: 1,
                 receipted_count: is_receipted.into(),
