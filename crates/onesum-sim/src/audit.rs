@@ -71,6 +71,19 @@ impl PlainSums {
     }
 }
 
+/// Returns the update that the checker expects of the phone with `phone_index` in `round`.
+pub fn derive_update(
+    scenario: &Scenario,
+    layout: Layout,
+    round: RoundNumber,
+    phone_index: u32,
+) -> Vec<i32> {
+    let plan = PhonePlan::draw(scenario, layout.upload_size(), round, phone_index);
+    let (seed, mut values) = (scenario.seed, vec![0; layout.dimension()]);
+    UpdateSource { layout, seed }.fill_update(plan.update_id, &mut values);
+    values
+}
+
 pub(crate) async fn audit_round(
     fleet: &Arc<Fleet>,
     client: &Client,

@@ -36,12 +36,17 @@ mod target;
 mod update;
 mod workers;
 
+pub use audit::derive_update;
 pub use error::SimulationError;
 pub use faults::{FaultKind, FaultSettings};
+pub use observer::{EventLog, FetchStatus, PublicReader};
+pub use phone::Recorder;
 pub use plan::Behavior;
+pub use population::Population;
 pub use run::{RunOptions, run_scenario};
 pub use scenario::{
     Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, GeneratorSettings, Links,
     OutcomeKind, Retries, Scenario, ScenarioError,
 };
+pub use seed::derive_rng;
 pub use shard::{ParseShardError, Shard};

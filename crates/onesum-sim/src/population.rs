@@ -6,12 +6,13 @@ use onesum_protocol::{Device, DeviceId, Digest, SigningKey};
 ///
 /// Device keys depend on the enrolment authority's private key as well as the scenario's seed:
 /// credentials are published in member lists, so a key from the seed alone would let anyone use them.
-pub(crate) struct Population {
+pub struct Population {
     enrolment_key: SigningKey,
     seed: u64,
 }
 
 impl Population {
+    /// `seed` is the scenario's.
     pub fn new(enrolment_key: SigningKey, seed: u64) -> Self {
         Self {
             enrolment_key,
@@ -19,10 +20,12 @@ impl Population {
         }
     }
 
+    /// Returns the id of the device with `phone_index`.
     pub fn derive_device_id(&self, phone_index: u32) -> DeviceId {
         derive_device_id(self.seed, phone_index)
     }
 
+    /// Enrols the device with `phone_index`.
     pub fn derive_device(&self, phone_index: u32) -> Device {
         let device_id = self.derive_device_id(phone_index);
         let key_seed = Digest::hash_in_context(

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 /// Returns the generator for one `purpose` and list of `indexes`. It is not for secrets.
-pub(crate) fn derive_rng(seed: u64, purpose: &str, indexes: &[u64]) -> Xoshiro256PlusPlus {
+pub fn derive_rng(seed: u64, purpose: &str, indexes: &[u64]) -> Xoshiro256PlusPlus {
     let digest = Digest::hash_in_context("onesum simulator choice", &(seed, purpose, indexes));
     Xoshiro256PlusPlus::from_seed(digest.0)
 }

@@ -50,6 +50,7 @@ pub fn check_history_files(paths: &[PathBuf]) -> Result<CheckReport, HistoryErro
             }
             checker.add_event(event);
         }
+        checker.finish_shard();
         shards.push(shard.ok_or_else(|| HistoryError::Truncated(path.clone()))?);
     }
     shards.sort_unstable();

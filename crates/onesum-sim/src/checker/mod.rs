@@ -5,6 +5,7 @@
 //! `docs/fault-testing.md` lists the checks.
 
 mod files;
+mod finality;
 mod report;
 mod round;
 #[cfg(test)]
@@ -20,11 +21,12 @@ use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, Task, Verdict};
 
 pub use self::files::{HistoryError, check_history_files};
+use self::finality::FinalityEvidence;
 pub use self::report::{CheckReport, Coverage};
 use self::round::RoundEvidence;
 pub use self::violation::{Promise, Violation};
 use crate::audit::PlainSums;
-use crate::history::{Event, Observation, ReplicaExchange, Reply};
+use crate::history::{Event, Observation, ReplicaExchange, Reply, StorageLoss};
 use crate::{OutcomeKind, Scenario, Shard};
 
 /// Accumulates the events of one run.
@@ -39,6 +41,8 @@ pub struct Checker {
     finished_shards: Vec<Shard>,
     last_open_round: RoundNumber,
     last_expired_round: Option<RoundNumber>,
+    finality: FinalityEvidence,
+    storage_losses: Vec<StorageLoss>,
     report: CheckReport,
 }
 
@@ -55,6 +59,8 @@ impl Checker {
             finished_shards: Vec::new(),
             last_open_round: RoundNumber::FIRST,
             last_expired_round: None,
+            finality: FinalityEvidence::default(),
+            storage_losses: Vec::new(),
             report: CheckReport::default(),
         }
     }
@@ -63,14 +69,22 @@ impl Checker {
     pub fn add_event(&mut self, event: Event) {
         self.report.coverage.count_event(&event);
         let round = match &event {
-            Event::Phone(record) => record.round,
+            Event::Phone(record) => {
+                for exchange in &record.exchanges {
+                    self.finality.add_exchange(record.round, exchange);
+                }
+                record.round
+            }
             Event::Document(document) => document.round,
             Event::Observation(observation) => {
                 self.track_retention(observation);
+                self.finality
+                    .add_exchange(observation.round, &observation.exchange);
                 observation.round
             }
             Event::Replica(exchange) => return self.add_replica_exchange(exchange),
             Event::Fault(_) => return,
+            Event::StorageLoss(loss) => return self.storage_losses.push(loss.clone()),
             Event::DiskScan(scan) => {
                 for path in &scan.exposing_paths {
                     let detail = format!("{} holds a plain update", path.display());
@@ -88,8 +102,16 @@ impl Checker {
         self.report.add_violations(evidence.take_violations());
     }
 
+    /// Runs the checks that compare times across devices. Call it between the events of two
+    /// shards, whose clocks differ.
+    pub fn finish_shard(&mut self) {
+        let finality = std::mem::take(&mut self.finality);
+        self.report.add_violations(finality.list_violations());
+    }
+
     /// Runs the checks that need the whole history.
     pub fn finish(mut self) -> CheckReport {
+        self.finish_shard();
         match self.finished_rounds.clone() {
             Some(rounds) => self.check_finished_rounds(rounds),
             None => self.report_violation(Promise::History, None, "the history has no end record"),
@@ -111,7 +133,13 @@ impl Checker {
         let mut previous = None;
         for round in (rounds.start().0..=rounds.end().0).map(RoundNumber) {
             let evidence = get_evidence(&mut self.rounds, round);
-            evidence.check_completeness(self.expected_outcome, |device_id| {
+            let mut losses =
+                (self.storage_losses.iter()).filter(|loss| loss.rounds.contains(&round));
+            evidence.check_verdict(self.expected_outcome, losses.clone().next().is_some());
+            if !losses.any(|loss| loss.includes_blobs) {
+                evidence.check_completeness();
+            }
+            evidence.check_members_have_records(|device_id| {
                 let phone_index = self.sums.find_phone_index(device_id);
                 phone_index.is_none_or(|index| {
                     (self.finished_shards.iter()).any(|shard| shard.contains(index))
@@ -165,7 +193,15 @@ impl Checker {
                 }
             }
             (request, reply) => {
-                get_evidence(rounds, exchange.round).add_replica_reply(request, reply, task)
+                let round = match request {
+                    ReplicaRequest::VoteRelease { round, .. } => *round,
+                    ReplicaRequest::VoteOutcome { outcome, .. } => outcome.round(),
+                    ReplicaRequest::ReleaseKey(confirmation) => {
+                        confirmation.statement.release.descriptor.round
+                    }
+                    _ => return,
+                };
+                get_evidence(rounds, round).add_replica_reply(request, reply, task)
             }
         }
     }

@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
-    Certificate, DeviceId, Digest, Document, Hashable, MIN_MEMBER_COUNT, MemberSet, Outcome,
-    Release, RoundNumber, Task, Verdict, VerifiedOutcome, Vote,
+    AbortReason, Certificate, DeviceId, Digest, Document, Hashable, MIN_MEMBER_COUNT, MemberSet,
+    Outcome, Release, RoundNumber, Task, Verdict, VerifiedOutcome, Vote,
 };
 
 use super::votes::VoteTally;
@@ -142,10 +142,11 @@ impl RoundEvidence {
         for conflict in self.outcomes.describe_conflicts("outcomes") {
             self.report(Promise::P6, conflict);
         }
-        let listed_set = self
-            .outcome
-            .as_ref()
-            .map(|outcome| outcome.outcome().members);
+        // A round can lose its storage after its release, and then lists other members.
+        let listed_set = (self.outcome.as_ref().map(VerifiedOutcome::outcome))
+            .filter(|outcome| outcome.verdict != Verdict::Aborted(AbortReason::StorageLost))
+            .map(|outcome| outcome.members)
+            .or(self.unmasked_sets.first().copied());
         for set in std::mem::take(&mut self.unmasked_sets) {
             if Some(set) != listed_set {
                 let detail = format!(
@@ -168,29 +169,37 @@ impl RoundEvidence {
         }
     }
 
-    /// Checks that a round that the phones took part in has ended as expected. `is_recorded` says
-    /// whether the history should hold a device's record.
-    pub fn check_completeness(
-        &mut self,
-        expected: OutcomeKind,
-        is_recorded: impl Fn(DeviceId) -> bool,
-    ) {
+    /// Checks that the round was aborted only for a reason that the run gave it.
+    pub fn check_verdict(&mut self, expected: OutcomeKind, has_lost_storage: bool) {
+        let Some(outcome) = self.outcome.as_ref().map(|outcome| *outcome.outcome()) else {
+            return;
+        };
+        match outcome.verdict {
+            Verdict::Published { .. } => {}
+            Verdict::Aborted(AbortReason::TooFewMembers) if expected == OutcomeKind::Aborted => {}
+            Verdict::Aborted(AbortReason::StorageLost) if has_lost_storage => {}
+            Verdict::Aborted(reason) => self.report(
+                Promise::P2,
+                format!("aborted with {} members: {reason}", outcome.members.count),
+            ),
+        }
+    }
+
+    /// Checks that every part of the round's result was served.
+    pub fn check_completeness(&mut self) {
         let Some(outcome) = self.outcome.as_ref().map(|outcome| *outcome.outcome()) else {
             return self.report(Promise::P1, "no certified outcome was served");
         };
         if self.members.is_none() {
             self.report(Promise::P5, "the certified member list was never served");
         }
-        match outcome.verdict {
-            Verdict::Published { .. } if !self.is_sum_exact => {
-                self.report(Promise::P5, "no correct sum was served")
-            }
-            Verdict::Aborted(reason) if expected == OutcomeKind::Published => self.report(
-                Promise::P2,
-                format!("aborted with {} members: {reason}", outcome.members.count),
-            ),
-            _ => {}
+        if matches!(outcome.verdict, Verdict::Published { .. }) && !self.is_sum_exact {
+            self.report(Promise::P5, "no correct sum was served");
         }
+    }
+
+    /// `is_recorded` says whether the history should hold a device's record.
+    pub fn check_members_have_records(&mut self, is_recorded: impl Fn(DeviceId) -> bool) {
         let unknown_members = self.list_devices(|device_id, device| {
             device.listed_digest.is_some() && !device.has_record && is_recorded(device_id)
         });

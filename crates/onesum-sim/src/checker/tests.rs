@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Certificate, Digest, Document, Entry, Hashable, MemberList, Outcome, Vote, encode_sum,
-    prepare_submission,
+    AbortReason, Certificate, Digest, Document, Entry, Hashable, MemberList, Outcome, Vote,
+    encode_sum, prepare_submission,
 };
 use rayon::prelude::*;
 
@@ -302,6 +302,53 @@ fn an_abort_fails() {
         fixture.certify(outcome).to_bytes(),
     ));
     assert_violation(events, Promise::P2, "aborted");
+}
+
+#[test]
+fn a_storage_lost_abort_needs_a_storage_loss_in_its_round() {
+    let outcome = Outcome {
+        verdict: Verdict::Aborted(AbortReason::StorageLost),
+        ..CORRECT.build_result().0
+    };
+    let mut events = CORRECT.build_history();
+    events[PHONE_COUNT] = build_document(
+        DocumentKind::Outcome,
+        COHORT.fixture.certify(outcome).to_bytes(),
+    );
+    let mut replace_sum_with_loss = |round| {
+        events[PHONE_COUNT + 2] = Event::StorageLoss(StorageLoss {
+            rounds: round..=round,
+            includes_blobs: false,
+        });
+        events.clone()
+    };
+    assert_violation(
+        replace_sum_with_loss(ROUND.next()),
+        Promise::P2,
+        "storage was lost",
+    );
+    assert_eq!(check_events(replace_sum_with_loss(ROUND)).violations, []);
+}
+
+#[test]
+fn a_pending_outcome_after_a_final_one_fails() {
+    let build_history = |pending_start_us| {
+        let replies = [
+            (30, Reply::Outcome(CORRECT.build_result().0.digest())),
+            (pending_start_us, Reply::Problem(ErrorCode::OutcomePending)),
+        ];
+        let observations = replies.map(|(start_us, reply)| {
+            Event::Observation(Observation {
+                round: ROUND,
+                device_id: COHORT.submissions[0].0.device_id(),
+                exchange: build_exchange(start_us, Request::Outcome, reply),
+            })
+        });
+        [CORRECT.build_history(), observations.to_vec()].concat()
+    };
+    // The two requests overlap.
+    assert_eq!(check_events(build_history(39)).violations, []);
+    assert_violation(build_history(41), Promise::P6, "outcome_pending");
 }
 
 #[test]

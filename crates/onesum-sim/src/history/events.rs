@@ -1,5 +1,6 @@
 //! The lines of a history: the phones' records, and what the observers and the fault schedule saw.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use onesum_cluster::Role;
@@ -20,6 +21,7 @@ pub enum Event {
     Document(ServedDocument),
     Replica(Box<ReplicaExchange>),
     Fault(FaultRecord),
+    StorageLoss(StorageLoss),
     DiskScan(DiskScan),
     /// Something did not return to service in time after a fault, or a node exited by itself.
     RecoveryFailure(String),
@@ -63,7 +65,7 @@ pub struct ServedDocument {
     pub bytes: Vec<u8>,
 }
 
-/// A request of the hostile observer to a replica, with the reply. Keys are erased.
+/// A request of the hostile observer or an aggregator to a replica, with the reply. Keys are erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaExchange {
     /// The replica.
@@ -106,6 +108,15 @@ impl FaultRecord {
             None => self.kind.to_string(),
         }
     }
+}
+
+/// A rollback or loss of the ledger or of all stores. Nothing else justifies a `storage_lost` abort.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageLoss {
+    /// The rounds whose data may be lost.
+    pub rounds: RangeInclusive<RoundNumber>,
+    /// Whether the stores lost data, so that the results of those rounds may be unavailable.
+    pub includes_blobs: bool,
 }
 
 /// One search of the cluster's files for plain updates.

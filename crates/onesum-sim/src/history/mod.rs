@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 pub use self::events::{
     DiskScan, DocumentKind, Event, FaultRecord, Observation, ReplicaExchange, RunEnd,
-    ServedDocument,
+    ServedDocument, StorageLoss,
 };
 pub use self::file::{HISTORY_VERSION, HistoryHeader, HistoryWriter, read_history};
 use crate::Behavior;

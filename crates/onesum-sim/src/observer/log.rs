@@ -16,9 +16,9 @@ use crate::{Scenario, SimulationError};
 /// The events that share one flush of the file.
 const MAX_BATCH_SIZE: usize = 4_096;
 
-/// The sending side. Recording never waits, so that it cannot alter what it records.
+/// The sending side of a history. Recording never waits, so that it cannot alter what it records.
 #[derive(Clone)]
-pub(crate) struct EventLog(mpsc::UnboundedSender<Event>);
+pub struct EventLog(mpsc::UnboundedSender<Event>);
 
 /// The receiving side. It ends at [`Event::End`], or with the last [`EventLog`].
 pub(crate) struct PendingCheck(JoinHandle<Result<CheckReport, SimulationError>>);
@@ -29,7 +29,13 @@ struct HistoryFile {
 }
 
 impl EventLog {
-    pub fn start(
+    /// Returns a log with the receiver of its events.
+    pub fn create_channel() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    pub(crate) fn start(
         task: &Task,
         scenario: &Scenario,
         history_path: Option<&Path>,
@@ -45,16 +51,18 @@ impl EventLog {
         };
         let file = history_path.map(create_file).transpose()?;
         let checker = Checker::new(task.clone(), scenario);
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (log, receiver) = Self::create_channel();
         let task = spawn_blocking(move || consume_events(receiver, file, checker));
-        Ok((Self(sender), PendingCheck(task)))
+        Ok((log, PendingCheck(task)))
     }
 
+    /// Appends `event`.
     pub fn record(&self, event: Event) {
         // A receiver that failed reports its error through `PendingCheck`.
         let _ = self.0.send(event);
     }
 
+    /// Appends an [`Event::RecoveryFailure`].
     pub fn record_failure(&self, detail: impl ToString) {
         self.record(Event::RecoveryFailure(detail.to_string()));
     }

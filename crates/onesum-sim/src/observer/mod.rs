@@ -4,8 +4,11 @@ mod disks;
 mod hostile;
 mod log;
 mod public;
+mod reader;
 
 pub(crate) use self::disks::{list_cluster_files, scan_files};
 pub(crate) use self::hostile::{HostileObserver, resolve_tls};
-pub(crate) use self::log::{EventLog, PendingCheck};
+pub use self::log::EventLog;
+pub(crate) use self::log::PendingCheck;
 pub(crate) use self::public::PublicObserver;
+pub use self::reader::{FetchStatus, PublicReader};

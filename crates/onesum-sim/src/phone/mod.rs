@@ -25,7 +25,8 @@ use url::Url;
 pub(crate) use self::buffer::BufferPool;
 use self::link::{Link, Shape};
 pub(crate) use self::prepare::Preparer;
-pub(crate) use self::recorder::{Recorder, collect_body};
+pub use self::recorder::Recorder;
+pub(crate) use self::recorder::collect_body;
 use crate::Scenario;
 use crate::audit::PlainSums;
 use crate::history::{Clock, PhoneRecord};
@@ -71,7 +72,13 @@ pub(crate) async fn run_phone(
 ) -> PhoneRecord {
     let fleet = &cohort.fleet;
     let device_id = fleet.population.derive_device_id(plan.phone_index);
-    let recorder = Recorder::new(fleet, cohort.round, device_id);
+    let recorder = Recorder::new(
+        fleet.trust.clone(),
+        fleet.urls.clone(),
+        fleet.clock,
+        cohort.round,
+        device_id,
+    );
     let phone = Phone {
         cohort: cohort.clone(),
         plan,

@@ -15,28 +15,35 @@ use onesum_protocol::{
 use parking_lot::Mutex;
 use url::Url;
 
-use super::Fleet;
 use crate::history::{Clock, Exchange, Reply, Request, UploadProgress};
 
 /// Bounds every reply other than a sum or a member list.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// The exchanges of one phone in one round.
-pub(crate) struct Recorder {
-    pub trust: Arc<Trust>,
-    pub urls: Arc<[Url]>,
-    pub clock: Clock,
-    pub round: RoundNumber,
-    pub device_id: DeviceId,
+pub struct Recorder {
+    pub(crate) trust: Arc<Trust>,
+    pub(crate) urls: Arc<[Url]>,
+    pub(crate) clock: Clock,
+    pub(crate) round: RoundNumber,
+    pub(crate) device_id: DeviceId,
+    /// The finished exchanges, in the order of completion.
     pub exchanges: Mutex<Vec<Exchange>>,
 }
 
 impl Recorder {
-    pub fn new(fleet: &Fleet, round: RoundNumber, device_id: DeviceId) -> Arc<Self> {
+    /// Starts with no exchanges. Every request must go to one of `urls`.
+    pub fn new(
+        trust: Arc<Trust>,
+        urls: Arc<[Url]>,
+        clock: Clock,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            trust: fleet.trust.clone(),
-            urls: fleet.urls.clone(),
-            clock: fleet.clock,
+            trust,
+            urls,
+            clock,
             round,
             device_id,
             exchanges: Mutex::default(),

@@ -55,13 +55,9 @@ impl Ledger for Faulty<dyn Ledger> {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
-        let operations = transaction.operations.iter();
-        let keys = operations
-            .map(|operation| operation.get_key().to_owned())
-            .collect();
         let call = Call {
             kind: CallKind::Commit,
-            keys,
+            keys: list_written_keys(&transaction),
         };
         let inner = self.inner.clone();
         let effect = async move { inner.commit(transaction).await };
@@ -121,6 +117,14 @@ impl Backend for Faulty<dyn Backend> {
             .run_call(call, BackendError::Failed, effect)
             .await
     }
+}
+
+/// Returns the key or prefix of each operation of `transaction`.
+pub fn list_written_keys(transaction: &Transaction) -> Vec<String> {
+    let operations = transaction.operations.iter();
+    operations
+        .map(|operation| operation.get_key().to_owned())
+        .collect()
 }
 
 fn describe_call(kind: CallKind, key: impl ToString) -> Call {

@@ -40,6 +40,13 @@ impl MemoryLedger {
     pub fn create_snapshot(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
+
+    /// Replaces the contents with those of `snapshot`. Later writes reuse versions, as they do in a
+    /// restored database.
+    pub fn restore_snapshot(&self, snapshot: &Self) {
+        let state = snapshot.0.lock().clone();
+        *self.0.lock() = state;
+    }
 }
 
 #[async_trait]
@@ -97,6 +104,19 @@ impl MemoryBackend {
     pub fn new(name: impl Into<String>) -> Self {
         let (name, blobs) = (name.into(), Arc::default());
         Self { name, blobs }
+    }
+
+    /// Returns an independent copy of the current contents, like a backup.
+    pub fn create_snapshot(&self) -> Self {
+        let snapshot = Self::new(&self.name);
+        snapshot.restore_snapshot(self);
+        snapshot
+    }
+
+    /// Replaces the contents with those of `snapshot`.
+    pub fn restore_snapshot(&self, snapshot: &Self) {
+        let blobs = snapshot.blobs.lock().clone();
+        *self.blobs.lock() = blobs;
     }
 
     /// Deletes every blob, like a replaced disk.

@@ -22,4 +22,5 @@ mod faulty;
 mod memory;
 
 pub use faults::{Call, CallKind, Fault, FaultHandle, FaultInjector};
+pub use faulty::list_written_keys;
 pub use memory::{MemoryBackend, MemoryLedger};
