@@ -1,5 +1,6 @@
 //! An operator's commands. Each is a ledger write that the running aggregators act on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,8 +8,9 @@ use bytes::Bytes;
 use onesum_protocol::{DeviceId, Digest, RoundNumber};
 use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, open_ledger};
 
-use crate::ledger::{Clock, Head, keys, read_revocations};
-use crate::{AggregatorConfig, AggregatorError};
+use crate::config::AggregatorConfig;
+use crate::error::AggregatorError;
+use crate::ledger::{Clock, Head, keys, read_revoked_devices};
 
 /// An operator's connection to the ledger. Every command can be repeated after an error.
 pub struct Admin {
@@ -86,7 +88,7 @@ impl Admin {
     /// Returns the revoked devices, in ascending order.
     pub async fn list_revoked_devices(&self) -> Result<Vec<DeviceId>, AggregatorError> {
         self.read_head().await?;
-        read_revocations(&*self.ledger).await
+        read_revoked_devices(&*self.ledger, "").await
     }
 
     /// Returns the round that takes uploads.
@@ -110,8 +112,16 @@ impl Admin {
         let mut device_ids = device_ids.to_vec();
         device_ids.sort_unstable();
         device_ids.dedup();
-        for group in device_ids.chunks(MAX_TRANSACTION_OPERATIONS - 1) {
-            let notification = Transaction::new().put(keys::REVOCATIONS, Bytes::new());
+        // Each device takes up to two operations: its own key and its shard's.
+        for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
+            let version_keys: BTreeSet<_> = (group.iter().copied())
+                .map(keys::build_revocation_shard_key)
+                .chain([keys::REVOCATIONS.into()])
+                .collect();
+            let notification = (version_keys.into_iter())
+                .fold(Transaction::new(), |transaction, key| {
+                    transaction.put(key, Bytes::new())
+                });
             let transaction = group
                 .iter()
                 .copied()

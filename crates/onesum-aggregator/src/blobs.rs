@@ -3,11 +3,11 @@
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_storage::{BlobName, BlobStore};
 
-use crate::ledger::ProcessId;
+use crate::ledger::{Checkpoint, ProcessId};
 
 /// Running sums of rounds without an outcome.
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
-/// Evidence of receipts, against which a restored ledger is checked.
+/// The watermarks of format version 1. They are read, and deleted with their round, but not written.
 pub(crate) const WATERMARKS: &str = "watermarks";
 /// Sums and member lists, kept for `retained_rounds`.
 pub(crate) const RESULTS: &str = "results";
@@ -35,6 +35,13 @@ pub(crate) fn build_checkpoint_directory(
         "{}/{process}-{attempt}",
         build_round_directory(CHECKPOINTS, round)
     )
+}
+
+pub(crate) fn build_checkpoint_name(round: RoundNumber, checkpoint: Checkpoint) -> BlobName {
+    BlobName {
+        directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),
+        digest: checkpoint.digest.0,
+    }
 }
 
 pub(crate) fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {

@@ -1,17 +1,19 @@
 //! An aggregator's configuration file, and the loading of everything that it names.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{REPLICA_COUNT, SigningKey, Trust};
 use onesum_quorum::Quorum;
-use onesum_storage::{BackendConfig, BlobStore, LedgerConfig, open_ledger};
+use onesum_storage::{BackendConfig, BlobStore, Ledger, LedgerConfig, open_ledger};
 use onesum_transport::{ClientTls, ServerConfig, deserialize_file_path};
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 use url::Url;
 use zeroize::Zeroizing;
 
-use crate::{AggregatorError, Dependencies, Settings};
+use crate::error::AggregatorError;
 
 /// The default of [`AggregatorConfig::commit_interval_ms`].
 pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 500;
@@ -63,6 +65,31 @@ pub struct StagingConfig {
     pub spill_bytes: u64,
     /// Where the spill file is created. The file has no name and vanishes with the process.
     pub spill_directory: PathBuf,
+}
+
+/// An aggregator's loaded settings. [`AggregatorConfig`] documents them.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields mirror AggregatorConfig")]
+pub struct Settings {
+    pub name: String,
+    pub trust: Trust,
+    pub receipt_key: SigningKey,
+    pub round_duration: Duration,
+    pub commit_interval: Duration,
+    pub retained_rounds: u64,
+    pub staging: StagingConfig,
+}
+
+/// Everything outside the process. Tests substitute versions that fail on demand.
+pub struct Dependencies {
+    /// The ledger.
+    pub ledger: Arc<dyn Ledger>,
+    /// The blob stores.
+    pub blobs: BlobStore,
+    /// The enclave replicas.
+    pub quorum: Quorum,
+    /// The source of the process id and of all jitter. No two processes may share its seed.
+    pub rng: StdRng,
 }
 
 impl AggregatorConfig {

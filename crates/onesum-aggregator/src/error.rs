@@ -29,8 +29,12 @@ pub enum AggregatorError {
     CorruptRecord { key: String, reason: String },
     #[error("this node has not read round {0} from the ledger")]
     RoundNotLoaded(RoundNumber),
-    #[error("the restored ledger may lack members of round {0}, which has no outcome in it yet")]
+    #[error(
+        "the ledger is behind the replicas' watermark of round {0}, and has no outcome for it yet"
+    )]
     RoundRecovering(RoundNumber),
+    #[error("fewer than three enclave replicas stored the final watermark of round {0}")]
+    WatermarkTimeout(RoundNumber),
     #[error("the blob stores hold no outcome certificate for round {0}")]
     OutcomeMissing(RoundNumber),
     #[error(

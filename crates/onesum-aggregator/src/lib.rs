@@ -4,41 +4,60 @@
 //! blob store. Any of them can take any upload, close any round and finalize it. A lease only
 //! saves duplicate work; safety rests on conditional ledger transactions alone.
 //!
+//! Each part owns its state, and holds only the parts that it uses. `parts` connects them. A
+//! module uses only those below it:
+//!
 //! | Module | Job |
 //! |---|---|
-//! | `http` | The public API. |
-//! | `admission` | Refuses new uploads while the link is saturated. |
-//! | `staging` | Holds bodies until they are complete, within a fixed budget. |
-//! | `intake` | The round clock, group commit and receipts. |
+//! | `http` | Parses a request, calls one of the next two modules or `results`, and replies. |
+//! | `status` | The status and the metrics. |
+//! | `submission` | A device's calls: the open round, its upload and its receipt. |
+//! | `round` | The lease, the intake time and the deadline. |
+//! | `readiness` | Whether an upload can expect a receipt. |
+//! | `finalize` | From a closed round to its certified outcome. |
+//! | `recovery` | Brings a restored ledger up to what the replicas hold. |
+//! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
+//! | `results` | Finished rounds, and the devices that wait for one. |
+//! | `ingest` | Admission, and staging within a fixed budget. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
-//! | `finalization` | From a closed round to its certified, stored outcome. |
 //!
-//! `docs/architecture.md` gives the argument for each promise.
+//! I/O and randomness come from [`Dependencies`], and time from Tokio's clock, so a simulation can
+//! run an [`Aggregator`] deterministically. `docs/architecture.md` gives the argument for each promise.
 
 mod admin;
-mod admission;
+mod announcements;
 mod blobs;
+mod commit;
 mod config;
 mod error;
-mod finalization;
-mod health;
+mod finalize;
 mod http;
-mod intake;
+mod ingest;
+mod jitter;
 mod ledger;
+mod lifecycle;
 mod maintenance;
 mod metrics;
-mod node;
+mod parts;
+mod probes;
+mod readiness;
+mod recovery;
+mod request_error;
+mod results;
+mod retry;
+mod round;
 mod service;
-mod staging;
+mod status;
 mod storage_admin;
+mod submission;
 #[cfg(test)]
 mod tests;
 
 pub use admin::Admin;
 pub use config::{
-    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, StagingConfig,
+    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies, Settings,
+    StagingConfig,
 };
 pub use error::AggregatorError;
-pub use node::{Dependencies, Settings};
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{BackupReport, RepairMode, StorageAdmin};

@@ -11,12 +11,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
 use onesum_storage::{BackendConfig, BlobError, BlobName, BlobStore, RepairReport};
 
+use crate::admin::Admin;
 use crate::blobs::{
-    CHECKPOINTS, OUTCOME_GROUP_SIZE, RESULTS, WATERMARKS, build_outcome_directory,
+    CHECKPOINTS, OUTCOME_GROUP_SIZE, RESULTS, build_outcome_directory,
     build_outcome_group_directory, parse_round,
 };
-use crate::error::Result;
-use crate::{Admin, AggregatorConfig, AggregatorError};
+use crate::config::AggregatorConfig;
+use crate::error::{AggregatorError, Result};
 
 const MANIFEST_FILE: &str = "backup.bin";
 const BLOB_DIRECTORY: &str = "blobs";
@@ -82,7 +83,7 @@ impl StorageAdmin {
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
         let head = self.admin.read_head().await?;
         let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
-        let directories = [CHECKPOINTS, WATERMARKS].map(String::from).into_iter();
+        let directories = std::iter::once(CHECKPOINTS.to_owned());
         let mut total = RepairReport::default();
         for directory in directories.chain(list_archive_directories(pending_round)) {
             let report = match mode {

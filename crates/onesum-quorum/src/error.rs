@@ -17,6 +17,8 @@ pub enum QuorumError {
     },
     #[error("the round already has an outcome; the enclave's next round is {next_round}")]
     RoundFinished { next_round: RoundNumber },
+    #[error("the round has another release")]
+    OtherRelease,
     #[error("the enclave URL {0} is not an https:// URL")]
     InvalidUrl(url::Url),
     #[error(transparent)]

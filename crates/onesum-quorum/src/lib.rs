@@ -11,6 +11,7 @@ mod feed;
 mod gather;
 mod link;
 mod quorum;
+mod steps;
 mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -1,66 +1,32 @@
 //! Turns documents and errors into replies, and malformed paths into errors.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, RoundNumber};
+use prometheus::IntCounterVec;
 
-use crate::AggregatorError;
-use crate::health::Unready;
-use crate::node::Node;
+use crate::jitter::Jitter;
+use crate::request_error::{RequestError, RequestResult};
+use crate::retry::FailureLog;
+
+pub(super) const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 
 /// The range of `Retry-After` under overload. It is random so that refused devices spread out.
 const OVERLOAD_RETRY_SECONDS: std::ops::RangeInclusive<u16> = 1..=4;
 
-pub(super) type ApiResult<T> = Result<T, ApiError>;
-
+/// What every error reply passes through.
 #[derive(Clone)]
-pub(super) struct ApiError {
-    problem: Problem,
-    /// Logged but not sent, since it names internal addresses and paths.
-    cause: Option<Arc<AggregatorError>>,
+pub(crate) struct ErrorReplies {
+    pub reply_counts: IntCounterVec,
+    pub jitter: Jitter,
+    pub failures: FailureLog,
 }
 
-impl ApiError {
-    pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
-        Problem::new(code, detail).into()
-    }
-}
-
-impl From<Problem> for ApiError {
-    fn from(problem: Problem) -> Self {
-        Self {
-            problem,
-            cause: None,
-        }
-    }
-}
-
-impl From<Unready> for ApiError {
-    fn from(reason: Unready) -> Self {
-        Self::new(ErrorCode::Unavailable, reason)
-    }
-}
-
-impl From<AggregatorError> for ApiError {
-    fn from(error: AggregatorError) -> Self {
-        let problem = Problem::new(
-            ErrorCode::Unavailable,
-            "the aggregator's storage is unreachable or busy; retry here or at another node",
-        );
-        Self {
-            problem,
-            cause: Some(Arc::new(error)),
-        }
-    }
-}
-
-impl IntoResponse for ApiError {
+impl IntoResponse for RequestError {
     fn into_response(self) -> Response {
         let status =
             StatusCode::from_u16(self.problem.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
@@ -69,36 +35,34 @@ impl IntoResponse for ApiError {
             (header::CACHE_CONTROL, "no-store"),
         ];
         let mut response = (status, headers, Json(&self.problem)).into_response();
-        if self.problem.retry {
-            let is_overload = self.problem.code == ErrorCode::Overloaded;
-            let seconds = if is_overload {
-                rand::random_range(OVERLOAD_RETRY_SECONDS)
-            } else {
-                1
-            };
-            response
-                .headers_mut()
-                .insert(header::RETRY_AFTER, HeaderValue::from(seconds));
-        }
         response.extensions_mut().insert(self);
         response
     }
 }
 
-/// Counts every error reply, records overload, and logs those that the node caused.
-pub(super) async fn record_error(State(node): State<Arc<Node>>, response: Response) -> Response {
-    if let Some(error) = response.extensions().get::<ApiError>() {
-        if error.problem.code == ErrorCode::Overloaded {
-            let open_round = node.view.head().map(|head| head.open_round());
-            *node.health.last_overloaded_round.lock() = open_round;
-        }
-        node.metrics
-            .error_replies
-            .with_label_values(&[<&str>::from(error.problem.code)])
-            .inc();
-        if let Some(cause) = &error.cause {
-            node.report_failure("request", cause);
-        }
+/// Counts an error reply, says when to retry, and logs the cause if it is in this node.
+pub(super) async fn finish_error_reply(
+    State(replies): State<ErrorReplies>,
+    mut response: Response,
+) -> Response {
+    let Some(RequestError { problem, cause }) = response.extensions_mut().remove() else {
+        return response;
+    };
+    replies
+        .reply_counts
+        .with_label_values(&[<&str>::from(problem.code)])
+        .inc();
+    if let Some(cause) = cause {
+        replies.failures.report_failure("request", &cause);
+    }
+    if problem.retry {
+        let seconds = match problem.code {
+            ErrorCode::Overloaded => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
+            _ => 1,
+        };
+        response
+            .headers_mut()
+            .insert(header::RETRY_AFTER, HeaderValue::from(seconds));
     }
     response
 }
@@ -110,9 +74,9 @@ pub(super) struct RoundPath(pub RoundNumber);
 pub(super) struct DevicePath(pub RoundNumber, pub DeviceId);
 
 impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
-    type Rejection = ApiError;
+    type Rejection = RequestError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
         let Path(round) = Path::<String>::from_request_parts(parts, state)
             .await
             .map_err(reject_request)?;
@@ -121,9 +85,9 @@ impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for DevicePath {
-    type Rejection = ApiError;
+    type Rejection = RequestError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
         let Path((round, device_id)) = Path::<(String, String)>::from_request_parts(parts, state)
             .await
             .map_err(reject_request)?;
@@ -134,18 +98,11 @@ impl<S: Send + Sync> FromRequestParts<S> for DevicePath {
     }
 }
 
-pub(super) fn reject_request(detail: impl ToString) -> ApiError {
-    ApiError::new(ErrorCode::BadRequest, detail)
+pub(super) fn reject_request(detail: impl ToString) -> RequestError {
+    RequestError::new(ErrorCode::BadRequest, detail)
 }
 
-pub(super) fn reject_expired(round: RoundNumber) -> ApiError {
-    let detail = format!(
-        "the sum and member list of round {round} have expired; its outcome certificate is still available"
-    );
-    ApiError::new(ErrorCode::ResultExpired, detail)
-}
-
-fn parse_round(text: &str) -> ApiResult<RoundNumber> {
+fn parse_round(text: &str) -> RequestResult<RoundNumber> {
     let round = text
         .parse()
         .ok()

@@ -4,161 +4,84 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::routing::get;
 use bytes::Bytes;
 use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, Range};
-use onesum_protocol::api::{ErrorCode, MAX_WAIT_MS};
-use onesum_protocol::{Digest, Document, RoundNumber, Verdict, VerifiedOutcome};
+use onesum_protocol::Document;
+use onesum_protocol::api::MAX_WAIT_MS;
 use serde::Deserialize;
-use tokio::time::timeout;
 
-use super::reply::{ApiError, ApiResult, DevicePath, RoundPath, reject_expired, reject_request};
-use crate::health::Unready;
-use crate::ledger::Head;
-use crate::node::Node;
+use super::reply::{DevicePath, RoundPath, reject_request};
+use crate::request_error::RequestResult;
+use crate::results::{Downloads, ResultFile};
 
 const IMMUTABLE: [(header::HeaderName, &str); 1] =
     [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
 
-/// How long a request waits for this node's view to reach an outcome that another node has served.
-const VIEW_LAG_TIMEOUT: Duration = Duration::from_millis(300);
-
 #[derive(Deserialize)]
-pub(super) struct OutcomeQuery {
+struct OutcomeQuery {
     #[serde(default)]
     wait_ms: u64,
 }
 
-/// A round's outcome, and a head in which the round is finished.
-struct FinishedRound {
-    head: Arc<Head>,
-    verified: Arc<VerifiedOutcome>,
+pub(super) fn build_routes(downloads: Downloads) -> Router {
+    Router::new()
+        .route("/v1/rounds/{round}/outcome", get(get_outcome))
+        .route("/v1/rounds/{round}/sum", get(get_sum))
+        .route("/v1/rounds/{round}/members", get(get_members))
+        .route(
+            "/v1/rounds/{round}/members/{device_id}",
+            get(get_inclusion_proof),
+        )
+        .with_state(Arc::new(downloads))
 }
 
-pub(super) async fn get_outcome(
-    State(node): State<Arc<Node>>,
+async fn get_outcome(
+    State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
     query: Result<Query<OutcomeQuery>, QueryRejection>,
-) -> ApiResult<impl IntoResponse> {
+) -> RequestResult<impl IntoResponse> {
     let wait = Duration::from_millis(query.map_err(reject_request)?.wait_ms.min(MAX_WAIT_MS));
-    Ok((
-        IMMUTABLE,
-        wait_for_outcome(&node, round, wait)
-            .await?
-            .verified
-            .certificate()
-            .to_bytes(),
-    ))
+    let verified = downloads.load_outcome(round, wait).await?;
+    Ok((IMMUTABLE, verified.certificate().to_bytes()))
 }
 
-pub(super) async fn get_sum(
-    State(node): State<Arc<Node>>,
+async fn get_sum(
+    State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
     headers: HeaderMap,
-) -> ApiResult<Response> {
-    let finished = load_retained_outcome(&node, round).await?;
-    match finished.verified.outcome().verdict {
-        Verdict::Published { sum_digest, .. } => {
-            serve_file(&node, &finished, sum_digest, &headers).await
-        }
-        Verdict::Aborted(reason) => Err(ApiError::new(
-            ErrorCode::RoundAborted,
-            format!("round {round} was aborted: {reason}"),
-        )),
-    }
+) -> RequestResult<Response> {
+    serve_file(&downloads, downloads.find_sum(round).await?, &headers).await
 }
 
-pub(super) async fn get_members(
-    State(node): State<Arc<Node>>,
+async fn get_members(
+    State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
     headers: HeaderMap,
-) -> ApiResult<Response> {
-    let finished = load_retained_outcome(&node, round).await?;
-    serve_file(
-        &node,
-        &finished,
-        finished.verified.outcome().list_digest,
-        &headers,
-    )
-    .await
+) -> RequestResult<Response> {
+    serve_file(&downloads, downloads.find_members(round).await?, &headers).await
 }
 
-pub(super) async fn get_inclusion_proof(
-    State(node): State<Arc<Node>>,
+async fn get_inclusion_proof(
+    State(downloads): State<Arc<Downloads>>,
     DevicePath(round, device_id): DevicePath,
-) -> ApiResult<impl IntoResponse> {
-    let finished = load_retained_outcome(&node, round).await?;
-    let members = node
-        .archive
-        .load_members(&finished.head, &finished.verified)
-        .await?;
-    let proof = members.prove_inclusion(device_id).ok_or_else(|| {
-        ApiError::new(
-            ErrorCode::NotMember,
-            format!("device {device_id} is not a member of round {round}"),
-        )
-    })?;
+) -> RequestResult<impl IntoResponse> {
+    let proof = downloads.prove_inclusion(round, device_id).await?;
     Ok((IMMUTABLE, proof.to_bytes()))
-}
-
-async fn wait_for_outcome(
-    node: &Node,
-    round: RoundNumber,
-    wait: Duration,
-) -> ApiResult<FinishedRound> {
-    let is_closed = node
-        .view
-        .head()
-        .is_some_and(|head| round < head.open_round());
-    let wait = if is_closed {
-        wait.max(VIEW_LAG_TIMEOUT)
-    } else {
-        wait
-    };
-    let waiting = timeout(
-        wait,
-        node.view.wait_for(|head| round < head.pending_round()),
-    );
-    let head = node
-        .health
-        .draining
-        .run_until_cancelled(waiting)
-        .await
-        .ok_or(Unready::Draining)?;
-    let head = head.map_err(|_| {
-        ApiError::new(
-            ErrorCode::OutcomePending,
-            format!("round {round} has no outcome yet"),
-        )
-    })?;
-    Ok(FinishedRound {
-        verified: node.archive.load_outcome(&head, round).await?,
-        head,
-    })
-}
-
-async fn load_retained_outcome(node: &Node, round: RoundNumber) -> ApiResult<FinishedRound> {
-    if node
-        .view
-        .head()
-        .is_some_and(|head| node.is_expired(&head, round))
-    {
-        return Err(reject_expired(round));
-    }
-    wait_for_outcome(node, round, Duration::ZERO).await
 }
 
 /// Serves a whole file, or its first satisfiable range. The bytes are shared, not copied.
 async fn serve_file(
-    node: &Node,
-    finished: &FinishedRound,
-    digest: Digest,
+    downloads: &Downloads,
+    file: ResultFile,
     headers: &HeaderMap,
-) -> ApiResult<Response> {
-    let etag: ETag = format!("\"{digest}\"")
+) -> RequestResult<Response> {
+    let etag: ETag = format!("\"{}\"", file.digest)
         .parse()
         .expect("quoted hexadecimal is an entity tag");
     let mut reply_headers = HeaderMap::new();
@@ -170,10 +93,7 @@ async fn serve_file(
     {
         return Ok((StatusCode::NOT_MODIFIED, reply_headers, IMMUTABLE).into_response());
     }
-    let bytes = node
-        .archive
-        .load_result_file(&finished.head, finished.verified.outcome().round(), digest)
-        .await?;
+    let bytes = downloads.load_file(&file).await?;
     let Some((content_range, part)) = headers
         .typed_get()
         .and_then(|range| select_range(&range, &bytes))

@@ -1,24 +1,29 @@
 //! One snapshot of the records under `head/`, and the transactions that are conditional on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use onesum_protocol::{Certificate, Digest, Document, Hashable, Outcome, RoundNumber};
+use onesum_protocol::{
+    Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, Outcome, RoundNumber,
+};
 use onesum_storage::{Ledger, Record, Transaction, Version};
 use tokio::time::Instant;
 
-use super::records::Schedule;
-use super::{Clock, DeadlineConfirmation, Versioned, keys};
-use crate::AggregatorError;
-use crate::error::Result;
+use super::keys;
+use super::migration::{ClockV1, NodeRecordV1, ScheduleV1, decode_migrated};
+use super::records::{Clock, FinalizerLease, NodeRecord, ProcessId, Schedule, Versioned};
+use crate::error::{AggregatorError, Result};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Head {
     pub schedule: Versioned<Schedule>,
     pub clock: Versioned<Clock>,
+    /// The nodes that have recently taken uploads, by name.
+    pub nodes: BTreeMap<String, NodeRecord>,
+    pub finalizer: Option<Versioned<FinalizerLease>>,
+    /// The rounds whose log a restore has left without members that a watermark covers.
+    pub lost_rounds: BTreeSet<RoundNumber>,
     pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
     pub revocations_version: Option<Version>,
-    /// The nodes that have recently taken uploads, by key.
-    pub confirmations: BTreeMap<String, DeadlineConfirmation>,
     /// When the read began. The snapshot holds every write that had finished by then.
     pub read_at: Instant,
 }
@@ -30,23 +35,34 @@ impl Head {
         let records = ledger.scan(keys::HEAD_PREFIX, "").await?;
         let find =
             |key: &str| -> Option<&Record> { records.iter().find(|record| record.key == key) };
+        let list_under = |prefix: &'static str| {
+            (records.iter())
+                .filter_map(move |record| Some((record.key.strip_prefix(prefix)?, record)))
+        };
         let Some((schedule, clock)) = find(keys::SCHEDULE).zip(find(keys::CLOCK)) else {
             return Ok(None);
         };
-        let schedule = Versioned::<Schedule>::decode(schedule)?;
+        let schedule = decode_migrated::<ScheduleV1, Schedule>(schedule)?;
         if schedule.value.task_digest != task_digest {
             return Err(AggregatorError::WrongTask {
                 ledger: schedule.value.task_digest,
                 trust: task_digest,
             });
         }
-        let confirmations = (records.iter())
-            .filter(|record| record.key.starts_with(keys::CONFIRMATION_PREFIX))
-            .map(|record| Ok((record.key.clone(), Versioned::decode(record)?.value)));
+        let nodes = list_under(keys::NODE_PREFIX).map(|(name, record)| {
+            Ok((
+                name.to_owned(),
+                decode_migrated::<NodeRecordV1, _>(record)?.value,
+            ))
+        });
         Ok(Some(Self {
-            confirmations: confirmations.collect::<Result<_>>()?,
             schedule,
-            clock: Versioned::decode(clock)?,
+            clock: decode_migrated::<ClockV1, _>(clock)?,
+            nodes: nodes.collect::<Result<_>>()?,
+            finalizer: find(keys::FINALIZER).map(Versioned::decode).transpose()?,
+            lost_rounds: list_under(keys::LOST_PREFIX)
+                .filter_map(|(round, _)| round.parse().ok())
+                .collect(),
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
             read_at,
@@ -58,13 +74,16 @@ impl Head {
         let schedule = Schedule {
             task_digest,
             open_round: RoundNumber::FIRST,
-            first_intact_round: RoundNumber::FIRST,
         };
         put_schedule(
             Transaction::new().require_absent(keys::SCHEDULE),
             schedule,
             clock,
         )
+    }
+
+    pub fn is_led_by(&self, process: ProcessId) -> bool {
+        self.clock.value.leader == Some(process)
     }
 
     /// Returns the member count of the latest outcome, or 0 before the first.
@@ -109,10 +128,12 @@ impl Head {
     /// Starts a transaction that applies only while the pending round has no outcome. A late write
     /// therefore never recreates a key of a finished round.
     pub fn require_pending_round(&self) -> Transaction {
-        match &self.last_outcome {
-            Some(outcome) => Transaction::new().require_version(keys::OUTCOME, outcome.version),
-            None => Transaction::new().require_absent(keys::OUTCOME),
-        }
+        self.require_same_outcome(Transaction::new())
+    }
+
+    /// Adds the condition of [`Self::require_pending_round`] to `transaction`.
+    pub fn require_same_outcome(&self, transaction: Transaction) -> Transaction {
+        require_unchanged(transaction, keys::OUTCOME, &self.last_outcome)
     }
 
     /// Builds the transaction that closes every round before `open_round`. This one write is the
@@ -128,14 +149,46 @@ impl Head {
         )
     }
 
-    /// Like [`Self::build_close`], for rounds whose records a restored ledger may have lost.
-    pub fn build_recovery(&self, open_round: RoundNumber, clock: Clock) -> Transaction {
-        let schedule = Schedule {
-            open_round,
-            first_intact_round: open_round,
-            ..self.schedule.value
-        };
-        put_schedule(self.require_open_round(), schedule, clock)
+    /// Builds the transaction that takes or renews the finalizer's lease, unless it has changed.
+    pub fn build_finalizer_lease(&self, holder: ProcessId) -> Transaction {
+        require_unchanged(
+            self.require_pending_round(),
+            keys::FINALIZER,
+            &self.finalizer,
+        )
+        .put(keys::FINALIZER, FinalizerLease { holder }.to_bytes())
+    }
+
+    /// Extends `transaction` to make `certificate` the latest outcome, and to delete the records of
+    /// the rounds that it ends. These are more than the pending round only after a restore.
+    pub fn record_outcome(
+        &self,
+        transaction: Transaction,
+        certificate: &Certificate<Outcome>,
+    ) -> Transaction {
+        let last_round = certificate.statement.round();
+        let mut transaction = self
+            .require_same_outcome(transaction)
+            .put(keys::OUTCOME, certificate.to_bytes())
+            .delete(keys::FINALIZER);
+        // No round past the lookahead has been announced, so none has records.
+        for round in (self.pending_round().0..=last_round.0).take(DESCRIPTOR_LOOKAHEAD as usize) {
+            transaction = transaction.delete_prefix(keys::build_round_prefix(RoundNumber(round)));
+        }
+        (self.lost_rounds.range(..=last_round))
+            .map(|&round| keys::build_lost_key(round))
+            .fold(transaction, Transaction::delete)
+    }
+}
+
+fn require_unchanged<T>(
+    transaction: Transaction,
+    key: &str,
+    record: &Option<Versioned<T>>,
+) -> Transaction {
+    match record {
+        Some(record) => transaction.require_version(key, record.version),
+        None => transaction.require_absent(key),
     }
 }
 

@@ -1,13 +1,17 @@
 //! The ledger's records, and this process's view of them.
 
 mod head;
+pub(crate) mod keys;
+mod migration;
 mod records;
+mod revocations;
 mod round_log;
 mod view;
 
 pub(crate) use head::Head;
-pub(crate) use records::{
-    Batch, Checkpoint, Claim, Clock, DeadlineConfirmation, ProcessId, Proposal, Versioned, keys,
-};
-pub(crate) use round_log::{BatchStatus, RoundLog};
-pub(crate) use view::{LedgerView, read_revocations};
+#[cfg(test)]
+pub(crate) use records::FinalizerLease;
+pub(crate) use records::{Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId, Versioned};
+pub(crate) use revocations::{Revocations, read_revoked_devices};
+pub(crate) use round_log::{BatchStatus, RoundLog, matches_watermark};
+pub(crate) use view::LedgerView;

@@ -1,96 +1,13 @@
-//! The keys and values of the ledger.
-//!
-//! | Key | Value | Written |
-//! |---|---|---|
-//! | `head/schedule` | [`Schedule`] | when a round closes; every batch requires its version |
-//! | `head/clock` | [`Clock`] | twice a second by the leader |
-//! | `head/outcome` | the latest outcome certificate | when a round ends |
-//! | `head/nodes/NAME` | [`DeadlineConfirmation`] | by each node, at each deadline |
-//! | `head/revocations` | empty | with every change under `revoked/` |
-//! | `rounds/N/announcement` | the round's announcement | ahead of the round |
-//! | `rounds/N/log/PROCESS/K` | [`Batch`] | once, by group commit |
-//! | `rounds/N/tips/PROCESS` | [`LogTip`] | with each of that process's batches |
-//! | `rounds/N/claims/PROCESS` | [`Claim`] | before each of its batches, once one of the round's was void |
-//! | `rounds/N/proposal` | [`Proposal`] | once, before any outcome vote |
-//! | `rounds/N/abort` | empty | by the operator |
-//! | `revoked/DEVICE` | empty | by the operator |
-//!
-//! The transaction that records a round's outcome deletes `rounds/N/`.
+//! The values of the ledger. The `keys` module says where each is stored.
 
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{
-    Certificate, DeviceId, Digest, Document, Entry, Outcome, Release, RoundNumber,
-};
-use onesum_storage::{BlobName, Record, Version};
+use onesum_protocol::{DeviceId, Digest, Document, Entry, RoundNumber};
+use onesum_storage::{Record, Version};
 
-use crate::AggregatorError;
-use crate::blobs::build_checkpoint_directory;
-use crate::error::Result;
-
-pub(crate) mod keys {
-    use onesum_protocol::{DeviceId, RoundNumber};
-
-    use super::ProcessId;
-
-    pub const HEAD_PREFIX: &str = "head/";
-    pub const SCHEDULE: &str = "head/schedule";
-    pub const CLOCK: &str = "head/clock";
-    pub const OUTCOME: &str = "head/outcome";
-    pub const REVOCATIONS: &str = "head/revocations";
-    pub const CONFIRMATION_PREFIX: &str = "head/nodes/";
-    pub const REVOKED_PREFIX: &str = "revoked/";
-
-    pub fn build_confirmation_key(node_name: &str) -> String {
-        format!("{CONFIRMATION_PREFIX}{node_name}")
-    }
-
-    pub fn build_round_prefix(round: RoundNumber) -> String {
-        format!("rounds/{round}/")
-    }
-
-    pub fn build_announcement_key(round: RoundNumber) -> String {
-        build_round_prefix(round) + "announcement"
-    }
-
-    pub fn build_log_prefix(round: RoundNumber, process: ProcessId) -> String {
-        format!("{}log/{process}/", build_round_prefix(round))
-    }
-
-    /// The padding makes key order equal index order.
-    pub fn build_batch_key(round: RoundNumber, process: ProcessId, batch_index: u32) -> String {
-        format!("{}{batch_index:010}", build_log_prefix(round, process))
-    }
-
-    pub fn build_tips_prefix(round: RoundNumber) -> String {
-        build_round_prefix(round) + "tips/"
-    }
-
-    pub fn build_tip_key(round: RoundNumber, process: ProcessId) -> String {
-        format!("{}{process}", build_tips_prefix(round))
-    }
-
-    pub fn build_claims_prefix(round: RoundNumber) -> String {
-        build_round_prefix(round) + "claims/"
-    }
-
-    pub fn build_claim_key(round: RoundNumber, process: ProcessId) -> String {
-        format!("{}{process}", build_claims_prefix(round))
-    }
-
-    pub fn build_proposal_key(round: RoundNumber) -> String {
-        build_round_prefix(round) + "proposal"
-    }
-
-    pub fn build_abort_key(round: RoundNumber) -> String {
-        build_round_prefix(round) + "abort"
-    }
-
-    pub fn build_revocation_key(device_id: DeviceId) -> String {
-        format!("{REVOKED_PREFIX}{device_id}")
-    }
-}
+use crate::error::{AggregatorError, Result};
 
 /// A decoded record with the version that a transaction can require.
 #[derive(Clone, Debug)]
@@ -114,14 +31,10 @@ impl<T: Document> Versioned<T> {
 }
 
 /// One start of one aggregator. A restarted process shares nothing with its predecessor.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ProcessId(u128);
-
-impl ProcessId {
-    pub fn generate() -> Self {
-        Self(rand::random())
-    }
-}
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct ProcessId(pub u128);
 
 impl fmt::Display for ProcessId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -134,33 +47,36 @@ impl fmt::Display for ProcessId {
 pub(crate) struct Schedule {
     pub task_digest: Digest,
     pub open_round: RoundNumber,
-    /// The log of an earlier round may lack members, because the ledger was restored.
-    pub first_intact_round: RoundNumber,
 }
 
 impl Document for Schedule {
     const NAME: &'static str = "schedule record";
     const MAGIC: [u8; 4] = *b"1SLS";
+    const VERSION: u8 = 2;
 }
 
-/// The open round's intake time, and the lease.
+/// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake
+/// time: time since the round opened during which some aggregator could take uploads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Clock {
-    /// Time during which some aggregator could take uploads.
-    pub elapsed_ms: u64,
+    /// The deadline without any extension.
     pub duration_ms: u64,
-    /// After a fault that may have cost it uploads, the round does not end under the floor at a
-    /// deadline before this elapsed time. Zero if it has had no such fault.
-    pub recovery_end_ms: u64,
-    /// The process that feeds the enclave and finalizes first. The default id names nobody.
-    pub leader: ProcessId,
+    pub elapsed_ms: u64,
+    /// The latest time at which the round had fewer than the minimum of members.
+    pub underfilled_ms: u64,
+    /// The latest time at which every aggregator restarted.
+    pub restart_ms: Option<u64>,
+    /// The latest time at which a node stopped responding, and so may have lost uploads.
+    pub loss_ms: Option<u64>,
+    /// The process that writes this record, feeds the enclave and finalizes first.
+    pub leader: Option<ProcessId>,
     /// Changes with every write, so that a paused round's leader still shows that it is alive.
     pub tick_count: u64,
 }
 
 impl Clock {
     /// Returns the clock of a round that is just opening, without a leader.
-    pub fn start(duration: std::time::Duration) -> Self {
+    pub fn start(duration: Duration) -> Self {
         Self {
             duration_ms: duration.as_millis() as u64,
             ..Self::default()
@@ -171,18 +87,34 @@ impl Clock {
 impl Document for Clock {
     const NAME: &'static str = "clock record";
     const MAGIC: [u8; 4] = *b"1SLC";
+    const VERSION: u8 = 2;
 }
 
-/// That a node takes uploads, and how far it has lost none.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct DeadlineConfirmation {
-    /// The next round whose deadline the node is expected to confirm.
-    pub next_round: RoundNumber,
+/// One node's facts about `round`, in the times of its [`Clock`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeRecord {
+    pub round: RoundNumber,
+    /// The latest time at which the node lost or refused uploads while the round was underfilled.
+    pub loss_ms: Option<u64>,
+    /// The latest deadline up to which the node has committed every complete upload.
+    pub flushed_ms: Option<u64>,
 }
 
-impl Document for DeadlineConfirmation {
-    const NAME: &'static str = "deadline confirmation";
+impl NodeRecord {
+    /// Returns a record without facts.
+    pub fn new(round: RoundNumber) -> Self {
+        Self {
+            round,
+            loss_ms: None,
+            flushed_ms: None,
+        }
+    }
+}
+
+impl Document for NodeRecord {
+    const NAME: &'static str = "node record";
     const MAGIC: [u8; 4] = *b"1SLA";
+    const VERSION: u8 = 2;
 }
 
 /// A stored running sum: every masked update that one process committed in one round, up to a batch.
@@ -191,15 +123,6 @@ pub(crate) struct Checkpoint {
     pub process: ProcessId,
     pub attempt: u64,
     pub digest: Digest,
-}
-
-impl Checkpoint {
-    pub fn to_blob_name(self, round: RoundNumber) -> BlobName {
-        BlobName {
-            directory: build_checkpoint_directory(round, self.process, self.attempt),
-            digest: self.digest.0,
-        }
-    }
 }
 
 /// New members, and the checkpoint that includes them and supersedes its process's previous one.
@@ -226,7 +149,7 @@ impl Document for LogTip {
     const MAGIC: [u8; 4] = *b"1SLT";
 }
 
-/// The devices that one process is committing. It is a hint, and binds nobody.
+/// The devices that one process is committing. Other processes may commit them nonetheless.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claim {
     pub device_ids: Vec<DeviceId>,
@@ -237,14 +160,13 @@ impl Document for Claim {
     const MAGIC: [u8; 4] = *b"1SLD";
 }
 
-/// The one outcome for which aggregators request votes, so that they never split the replicas.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Proposal {
-    pub outcome: Outcome,
-    pub release: Option<Certificate<Release>>,
+/// The process that is finalizing the pending round. Each write of it shows that this continues.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FinalizerLease {
+    pub holder: ProcessId,
 }
 
-impl Document for Proposal {
-    const NAME: &'static str = "proposal record";
-    const MAGIC: [u8; 4] = *b"1SLP";
+impl Document for FinalizerLease {
+    const NAME: &'static str = "finalizer lease";
+    const MAGIC: [u8; 4] = *b"1SLF";
 }

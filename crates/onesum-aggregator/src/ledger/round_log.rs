@@ -6,19 +6,18 @@
 //!
 //! Invariant: the copy is a prefix of the ledger's log, so all copies agree on which batches are void.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join_all;
-use onesum_protocol::{Document, RoundNumber};
-use onesum_quorum::SharedMembers;
+use onesum_protocol::{Document, MemberList, RoundNumber};
+use onesum_quorum::{SharedMembers, Watermark};
 use onesum_storage::{Ledger, Record, Transaction, Version};
 use parking_lot::Mutex;
 
-use super::records::LogTip;
-use super::{Batch, Checkpoint, ProcessId, Versioned, keys};
-use crate::AggregatorError;
-use crate::error::Result;
+use super::keys;
+use super::records::{Batch, Checkpoint, LogTip, ProcessId, Versioned};
+use crate::error::{AggregatorError, Result};
 
 pub(crate) struct RoundLog {
     round: RoundNumber,
@@ -41,7 +40,7 @@ pub(crate) enum BatchStatus {
 #[derive(Default)]
 struct LogState {
     last_record: Option<(String, Version)>,
-    writers: HashMap<ProcessId, WriterState>,
+    writers: BTreeMap<ProcessId, WriterState>,
     has_void_batch: bool,
 }
 
@@ -85,12 +84,18 @@ impl RoundLog {
         self.is_complete.store(true, Ordering::Release);
     }
 
+    /// Whether this copy holds everything that `watermark` says of its round, the close included.
+    pub fn covers_watermark(&self, watermark: &Watermark) -> bool {
+        (self.is_complete() || !watermark.is_final)
+            && matches_watermark(&self.members.read(), watermark)
+    }
+
     pub fn has_void_batch(&self) -> bool {
         self.state.lock().has_void_batch
     }
 
     /// Counts the batches, void ones included, of each process but `own_process`.
-    pub fn count_peer_batches(&self, own_process: ProcessId) -> HashMap<ProcessId, u32> {
+    pub fn count_peer_batches(&self, own_process: ProcessId) -> BTreeMap<ProcessId, u32> {
         let state = self.state.lock();
         (state.writers.iter())
             .filter(|(process, _)| **process != own_process)
@@ -227,4 +232,11 @@ impl RoundLog {
         let state = self.state.lock();
         state.writers.get(&process).copied().unwrap_or_default()
     }
+}
+
+/// Whether `members` begins with the members of `watermark` and, if that is final, has no others.
+pub(crate) fn matches_watermark(members: &MemberList, watermark: &Watermark) -> bool {
+    let count = watermark.members.count;
+    members.to_prefix_set(count) == Some(watermark.members)
+        && (members.count() == count || !watermark.is_final)
 }

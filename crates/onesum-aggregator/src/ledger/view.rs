@@ -1,21 +1,22 @@
-//! This process's view of the ledger: the head, the logs of unfinished rounds, and revocations.
+//! This process's view of the ledger: the head, and the logs of unfinished rounds.
 //!
 //! The view may be stale, but it never goes back. Whatever must be current is a condition of a
 //! transaction instead.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, RoundNumber, Task};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, RoundNumber, Task};
 use onesum_storage::Ledger;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::{Clock, Head, RoundLog, keys};
-use crate::AggregatorError;
-use crate::error::Result;
+use super::head::Head;
+use super::records::Clock;
+use super::round_log::RoundLog;
+use crate::error::{AggregatorError, Result};
 
 pub(crate) struct LedgerView {
     ledger: Arc<dyn Ledger>,
@@ -25,8 +26,10 @@ pub(crate) struct LedgerView {
     /// Serializes refreshes, so that each reads a later snapshot than the one before.
     refresh_lock: tokio::sync::Mutex<()>,
     head: watch::Sender<Option<Arc<Head>>>,
+    /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
+    /// by every read.
+    pending_round: watch::Sender<RoundNumber>,
     logs: Mutex<BTreeMap<RoundNumber, Arc<RoundLog>>>,
-    revoked_devices: RwLock<HashSet<DeviceId>>,
 }
 
 impl LedgerView {
@@ -38,8 +41,8 @@ impl LedgerView {
             round_duration,
             refresh_lock: Default::default(),
             head: Default::default(),
+            pending_round: watch::Sender::new(RoundNumber::FIRST),
             logs: Default::default(),
-            revoked_devices: Default::default(),
         }
     }
 
@@ -59,6 +62,17 @@ impl LedgerView {
             .expect("the sender is alive and the predicate saw a head")
     }
 
+    /// Waits until the latest head shows the outcome of `round`.
+    pub async fn wait_for_outcome(&self, round: RoundNumber) -> Arc<Head> {
+        let mut receiver = self.pending_round.subscribe();
+        drop(
+            receiver
+                .wait_for(|&pending_round| pending_round > round)
+                .await,
+        );
+        self.wait_for(|head| head.pending_round() > round).await
+    }
+
     /// Returns the log of a round that has opened and has no outcome.
     pub fn get_log(&self, round: RoundNumber) -> Result<Arc<RoundLog>> {
         self.logs
@@ -68,26 +82,27 @@ impl LedgerView {
             .ok_or(AggregatorError::RoundNotLoaded(round))
     }
 
-    pub fn is_revoked(&self, device_id: DeviceId) -> bool {
-        self.revoked_devices.read().contains(&device_id)
+    /// Brings the view up to every write that finished before this call.
+    pub async fn refresh(&self) -> Result<Arc<Head>> {
+        self.read_since(Instant::now()).await
     }
 
-    /// Brings the view up to every write that finished before this call. Concurrent callers share
-    /// one read, so requests cannot multiply the ledger's load.
-    pub async fn refresh(&self) -> Result<Arc<Head>> {
-        let requested_at = Instant::now();
+    /// Brings the view up to every write that finished before `time`. Concurrent callers share one
+    /// read, so requests cannot multiply the ledger's load.
+    pub async fn read_since(&self, time: Instant) -> Result<Arc<Head>> {
+        let find_current_head = || self.head().filter(|head| head.read_at > time);
+        if let Some(head) = find_current_head() {
+            return Ok(head);
+        }
         let _guard = self.refresh_lock.lock().await;
-        let previous = self.head();
-        if let Some(head) = previous.as_ref().filter(|head| head.read_at > requested_at) {
-            return Ok(Arc::clone(head));
+        if let Some(head) = find_current_head() {
+            return Ok(head);
         }
-        let head = self.read_head(previous.as_deref()).await?;
+        let head = self.read_head(self.head().as_deref()).await?;
         let head = Arc::new(self.catch_up_logs(head).await?);
-        if head.revocations_version != previous.and_then(|head| head.revocations_version) {
-            let revoked_devices = read_revocations(&*self.ledger).await?;
-            *self.revoked_devices.write() = revoked_devices;
-        }
         self.head.send_replace(Some(Arc::clone(&head)));
+        (self.pending_round)
+            .send_if_modified(|round| std::mem::replace(round, head.pending_round()) != *round);
         self.logs
             .lock()
             .retain(|&round, _| round >= head.pending_round());
@@ -153,13 +168,4 @@ impl LedgerView {
             .filter(|log| !log.is_complete())
             .collect()
     }
-}
-
-/// Reads the revoked devices, in ascending order.
-pub(crate) async fn read_revocations<C: FromIterator<DeviceId>>(ledger: &dyn Ledger) -> Result<C> {
-    let records = ledger.scan(keys::REVOKED_PREFIX, "").await?;
-    let device_ids = records
-        .iter()
-        .filter_map(|record| record.key.strip_prefix(keys::REVOKED_PREFIX)?.parse().ok());
-    Ok(device_ids.collect())
 }

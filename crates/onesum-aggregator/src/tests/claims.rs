@@ -12,11 +12,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
-use crate::intake::run_committer;
-use crate::node::Node;
+use crate::parts::Parts;
 
 struct TestCommitter {
-    node: Arc<Node>,
+    node: Arc<Parts>,
     faults: FaultInjector,
     round: Round,
     _task: AbortOnDropHandle<Result<(), AggregatorError>>,
@@ -26,10 +25,13 @@ impl TestCommitter {
     async fn start(cluster: &Cluster) -> Self {
         let faults = FaultInjector::new();
         let dependencies = cluster.open_dependencies(&faults);
-        let node = Arc::new(Node::new(cluster.settings.clone(), dependencies).unwrap());
+        let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
         node.view.refresh().await.unwrap();
+        let (committer, watermarks) = (node.build_committer(), node.watermarks.clone());
+        let run =
+            async move { tokio::try_join!(committer.run(), watermarks.run_writers()).map(drop) };
         Self {
-            _task: AbortOnDropHandle::new(tokio::spawn(run_committer(Arc::clone(&node)))),
+            _task: AbortOnDropHandle::new(tokio::spawn(run)),
             round: cluster.enclave.fixture.derive_round(RoundNumber::FIRST),
             node,
             faults,

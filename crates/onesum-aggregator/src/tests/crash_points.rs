@@ -15,22 +15,16 @@ use super::harness::{Cluster, Phone, TestNode, get_code};
 
 type Step = (CallKind, &'static str);
 
-const COMMIT_STEPS: [Step; 5] = [
+const COMMIT_STEPS: [Step; 3] = [
     (CallKind::PutBlob, "checkpoints/"),
     (CallKind::Commit, "/log/"),
     (CallKind::DeleteBlob, "checkpoints/"),
-    (CallKind::PutBlob, "watermarks/"),
-    (CallKind::DeleteBlob, "watermarks/"),
 ];
 
-const FINALIZATION_STEPS: [Step; 10] = [
+const FINALIZATION_STEPS: [Step; 6] = [
     (CallKind::Commit, "head/schedule"),
-    (CallKind::PutBlob, "watermarks/2"),
-    (CallKind::Get, "/proposal"),
-    (CallKind::ListBlobs, "watermarks/1"),
     (CallKind::GetBlob, "checkpoints/"),
     (CallKind::PutBlob, "results/"),
-    (CallKind::Commit, "/proposal"),
     (CallKind::Commit, "head/outcome"),
     (CallKind::PutBlob, "outcomes/"),
     (CallKind::DeleteBlob, "checkpoints/"),

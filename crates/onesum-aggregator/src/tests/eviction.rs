@@ -14,7 +14,7 @@ use tokio::time::advance;
 
 use super::harness::{Cluster, Phone};
 use crate::StagingConfig;
-use crate::staging::{CHUNK_SIZE, StagedBody, Staging, StagingError};
+use crate::ingest::{CHUNK_SIZE, StagedBody, Staging, StagingError};
 
 const ROUND_DURATION: Duration = Duration::from_secs(100);
 
@@ -187,7 +187,7 @@ async fn a_new_entry_takes_over_the_slot_and_the_age_of_an_open_request() {
         request = next_request;
     }
     fixture.sweep_under_contention(waiting).await;
-    assert!(matches!(request.await.unwrap(), StagingError::Evicted));
+    assert!(matches!(request.await.unwrap(), StagingError::Evicted(_)));
 }
 
 #[tokio::test]
@@ -225,7 +225,10 @@ fn a_request_that_starts_during_a_sweep_does_not_outlive_its_round() {
             staging.sweep(phone.round.next());
             writer.receive(frames).await
         };
-        matches!(receiving.now_or_never(), Some(Err(StagingError::Evicted)))
+        matches!(
+            receiving.now_or_never(),
+            Some(Err(StagingError::Evicted(_)))
+        )
     };
     let is_finished = AtomicBool::new(false);
     let is_always_evicted = std::thread::scope(|scope| {

@@ -6,9 +6,8 @@ use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
-use crate::intake::Watermark;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, DeadlineConfirmation, Head, ProcessId, Proposal, RoundLog, keys,
+    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, RoundLog, keys,
 };
 use crate::storage_admin::BackupManifest;
 
@@ -19,7 +18,7 @@ fn build_batch(fixture: &Fixture) -> Batch {
     let round = fixture.derive_round(ROUND);
     Batch {
         checkpoint: Checkpoint {
-            process: ProcessId::default(),
+            process: ProcessId(1),
             attempt: 7,
             digest: Digest([1; 32]),
         },
@@ -38,19 +37,12 @@ fn fuzz_document<T: Document>(document: &T) {
 
 #[test]
 fn mutated_documents_are_refused_or_round_trip() {
-    let (fixture, members) = (Fixture::new(1), MemberList::default());
-    let round = fixture.derive_round(ROUND);
-    let outcome = fixture.build_published_outcome(&round, Digest::default(), &members, &[0]);
+    let fixture = Fixture::new(1);
     fuzz_document(&build_batch(&fixture));
-    fuzz_document(&DeadlineConfirmation { next_round: ROUND });
+    fuzz_document(&NodeRecord::new(ROUND));
     fuzz_document(&Clock::default());
-    fuzz_document(&Proposal {
-        outcome,
-        release: outcome.to_release().map(|release| fixture.certify(release)),
-    });
-    fuzz_document(&Watermark {
-        round: ROUND,
-        members: members.to_set(),
+    fuzz_document(&FinalizerLease {
+        holder: ProcessId(1),
     });
     fuzz_document(&BackupManifest {
         task_digest: fixture.trust.task.digest(),

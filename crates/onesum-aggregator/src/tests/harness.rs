@@ -20,9 +20,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::{Clock, Head, keys};
-use crate::node::Node;
-use crate::service::serve_node;
-use crate::{AggregatorError, Dependencies, Settings, StagingConfig};
+use crate::parts::Parts;
+use crate::round::get_deadline_ms;
+use crate::{Aggregator, AggregatorError, Dependencies, Settings, StagingConfig};
 
 pub struct Cluster {
     pub enclave: TestReplicas,
@@ -35,7 +35,7 @@ pub struct Cluster {
 pub struct TestNode {
     pub url: String,
     /// Weak, so that a crash frees it.
-    pub state: Weak<Node>,
+    pub state: Weak<Parts>,
     pub faults: FaultInjector,
     pub shutdown: CancellationToken,
     pub task: AbortOnDropHandle<Result<(), AggregatorError>>,
@@ -116,9 +116,9 @@ impl Cluster {
             format!("http://{}", server.local_address()),
             CancellationToken::new(),
         );
-        let node = Arc::new(Node::new(self.settings.clone(), dependencies).unwrap());
+        let node = Parts::new(self.settings.clone(), dependencies).unwrap();
         let state = Arc::downgrade(&node);
-        let task = tokio::spawn(serve_node(server, node, shutdown.clone()));
+        let task = tokio::spawn(Aggregator::from_parts(&node).serve(server, shutdown.clone()));
         TestNode {
             url,
             state,
@@ -152,15 +152,15 @@ impl Cluster {
 
     /// Moves the open round's clock past its deadline, and leaves the close to the nodes.
     pub async fn pass_deadline(&self) {
-        self.set_elapsed_ms(|clock| clock.duration_ms).await;
+        self.set_elapsed_ms(get_deadline_ms).await;
     }
 
     /// Moves the open round's clock.
-    pub async fn set_elapsed_ms(&self, compute_elapsed_ms: impl Fn(Clock) -> u64) {
+    pub async fn set_elapsed_ms(&self, compute_elapsed_ms: impl Fn(&Head) -> u64) {
         loop {
             let head = self.read_head().await;
             let clock = Clock {
-                elapsed_ms: compute_elapsed_ms(head.clock.value),
+                elapsed_ms: compute_elapsed_ms(&head),
                 ..head.clock.value
             };
             let update = head
@@ -179,7 +179,7 @@ impl Cluster {
         wait_for_value(async || {
             let head = self.read_head().await;
             assert_eq!(head.open_round(), RoundNumber::FIRST);
-            (head.clock.value.duration_ms > original_ms).then_some(())
+            (get_deadline_ms(&head) > original_ms).then_some(())
         })
         .await;
     }
@@ -227,10 +227,16 @@ impl Cluster {
 
     pub async fn upload_all(&self, node: &TestNode, phones: &[Phone]) {
         let upload = async |phone| {
-            self.assert_receipt(
-                phone,
-                &wait_for_value(async || node.upload(phone).await.ok()).await,
-            )
+            let assert_retryable = |problem: &Problem| {
+                assert!(
+                    problem.retry || problem.code == ErrorCode::Unknown,
+                    "{problem}"
+                )
+            };
+            let receipt = wait_for_value(async || {
+                node.upload(phone).await.inspect_err(assert_retryable).ok()
+            });
+            self.assert_receipt(phone, &receipt.await)
         };
         futures::stream::iter(phones)
             .for_each_concurrent(100, upload)

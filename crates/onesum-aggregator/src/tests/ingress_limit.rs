@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::harness::{Cluster, Phone, TestNode, crash, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, send_range, wait_for_prefix};
-use crate::admission::RATE_WINDOW;
-use crate::node::Node;
+use crate::ingest::RATE_WINDOW;
+use crate::parts::Parts;
 
 const PREFIX_SIZE: usize = 40;
 
@@ -24,7 +24,7 @@ const SATURATING_BYTES: usize = 10_000_000_000;
 struct Fixture {
     cluster: Cluster,
     node: TestNode,
-    state: Arc<Node>,
+    state: Arc<Parts>,
     phones: [Phone; 5],
 }
 
@@ -46,13 +46,16 @@ impl Fixture {
         let blocked = self.node.faults.inject_once(Fault::BlockBefore, is_append);
         let _upload = send_prefix(&self.node, phone, phone.body.len()).await;
         blocked.wait_until_triggered().await;
-        wait_until_async("the commit stalls", async || self.state.is_commit_stalled()).await;
+        wait_until_async("the commit stalls", async || {
+            self.state.commit_progress.is_stalled()
+        })
+        .await;
         blocked
     }
 
     async fn finish_commit(&self, blocked: FaultHandle) {
         blocked.release().await;
-        let is_finished = async || self.state.admission.measure_commit_duration().is_none();
+        let is_finished = async || !self.state.commit_progress.is_stalled();
         wait_until_async("the commit ends", is_finished).await;
     }
 

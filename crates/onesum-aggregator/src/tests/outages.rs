@@ -6,6 +6,7 @@ use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, crash, get_code};
+use crate::round::get_deadline_ms;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_under_the_floor_is_extended_after_an_outage() {
@@ -30,14 +31,14 @@ async fn an_upload_that_a_restart_lost_gets_time_to_be_repeated() {
     let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     crash(node).await;
     cluster
-        .set_elapsed_ms(|clock| clock.duration_ms - 400_000)
+        .set_elapsed_ms(|head| get_deadline_ms(head) - 400_000)
         .await;
 
     let node = cluster.start_node().await;
     let lookup = node.get(&last_phone[0].build_path()).await;
     assert_eq!(get_code(lookup), Some(ErrorCode::NoReceipt));
     cluster.wait_for_extension().await;
-    let duration_ms = cluster.read_head().await.clock.value.duration_ms;
+    let duration_ms = get_deadline_ms(&cluster.read_head().await);
     assert_eq!(
         u128::from(duration_ms),
         cluster.settings.round_duration.as_millis() + 200_000
@@ -56,8 +57,7 @@ async fn a_follower_that_crashes_at_the_deadline_does_not_abort_the_round() {
     cluster.settings.name = "follower".into();
     let follower = cluster.start_node().await;
     let mut phones = cluster.fill_round(&leader, 999).await;
-    wait_for_value(async || (cluster.read_head().await.confirmations.len() == 2).then_some(()))
-        .await;
+    wait_for_value(async || (cluster.read_head().await.nodes.len() == 2).then_some(())).await;
     let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&follower).await, 1);
     crash(follower).await;
     cluster.pass_deadline().await;

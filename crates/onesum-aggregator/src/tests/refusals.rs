@@ -211,5 +211,6 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
         .reinstate_devices(&[member.device.id()])
         .await
         .unwrap();
-    cluster.upload_all(&node, &[next]).await;
+    let receipt = wait_for_value(async || node.upload(&next).await.ok()).await;
+    cluster.assert_receipt(&next, &receipt);
 }

@@ -1,6 +1,5 @@
 //! The replicas' status that a node reports.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{
@@ -12,16 +11,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::Cluster;
 use crate::ledger::keys;
-use crate::maintenance::run_replica_probe;
-use crate::node::Node;
+use crate::parts::Parts;
 
 #[tokio::test(start_paused = true)]
 async fn status_follows_an_outcome_that_no_leader_has_relayed() {
     let cluster = Cluster::new(2);
     let dependencies = cluster.open_dependencies(&FaultInjector::new());
-    let node = Arc::new(Node::new(cluster.settings.clone(), dependencies).unwrap());
+    let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
     node.view.refresh().await.unwrap();
-    let _probe = AbortOnDropHandle::new(tokio::spawn(run_replica_probe(Arc::clone(&node))));
+    let _probe = AbortOnDropHandle::new(tokio::spawn(node.clone().run_monitors()));
     assert_next_round(&node, RoundNumber::FIRST).await;
 
     record_empty_round(&cluster).await;
@@ -41,7 +39,7 @@ async fn record_empty_round(cluster: &Cluster) {
         list_digest: Digest::default(),
         verdict: Verdict::Aborted(AbortReason::TooFewMembers),
     };
-    let certificate = quorum.certify_outcome(&outcome, None).await.unwrap();
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     let transaction = head
         .require_pending_round()
         .put(keys::OUTCOME, certificate.to_bytes());
@@ -49,11 +47,11 @@ async fn record_empty_round(cluster: &Cluster) {
     assert_ne!(status, CommitStatus::Conflict);
 }
 
-async fn assert_next_round(node: &Node, expected: RoundNumber) {
+async fn assert_next_round(node: &Parts, expected: RoundNumber) {
     // The paused clock reaches the end of this sleep only when no task can run, and it stays far
     // below the probe interval.
     tokio::time::sleep(Duration::from_millis(1)).await;
-    let replicas = node.health.replicas.lock();
+    let replicas = node.replica_probe.get_report().unwrap().list_statuses();
     let next_rounds: Vec<_> = replicas.iter().map(|replica| replica.next_round).collect();
     assert_eq!(next_rounds, [Some(expected); REPLICA_COUNT]);
 }

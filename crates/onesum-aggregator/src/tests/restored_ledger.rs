@@ -1,14 +1,14 @@
 //! A ledger that was restored from a backup, emptied, or written by another task.
 
 use onesum_protocol::api::{self, ErrorCode};
-use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault, MemoryBackend, MemoryLedger};
+use onesum_protocol::{AbortReason, MemberSet, RoundNumber, Signed};
+use onesum_quorum::Watermark;
+use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, TestNode, crash, get_code};
+use super::harness::{Cluster, TestNode, crash, get_code, is_append};
 use crate::AggregatorError;
-use crate::ledger::{Proposal, Versioned};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
@@ -91,11 +91,9 @@ async fn lose_ledger_and_stores() -> Cluster {
 }
 
 async fn assert_lost_rounds_are_aborted(cluster: &Cluster, node: &TestNode) {
-    for round in 2..2 + DESCRIPTOR_LOOKAHEAD {
-        cluster
-            .assert_aborted(node, round, AbortReason::StorageLost)
-            .await;
-    }
+    cluster
+        .assert_aborted(node, 2, AbortReason::StorageLost)
+        .await;
     cluster.assert_next_round_publishes(node).await;
 }
 
@@ -105,58 +103,47 @@ async fn the_enclave_reveals_an_old_ledger_before_the_first_upload() {
     let node = cluster.spawn_node().await;
     let current = wait_for_value(async || node.get(api::CURRENT_ROUND_PATH).await.ok()).await;
     let current: api::CurrentRound = serde_json::from_slice(&current).unwrap();
-    assert_eq!(current.round, RoundNumber(2 + DESCRIPTOR_LOOKAHEAD));
+    assert_eq!(current.round, RoundNumber(3));
     assert_lost_rounds_are_aborted(&cluster, &node).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_enclave_that_hangs_at_start_up_reveals_an_old_ledger_later() {
+async fn an_old_ledger_takes_no_upload_while_the_enclave_hangs() {
     let cluster = lose_ledger_and_stores().await;
     let set_paused = |is_paused| {
         (cluster.enclave.replicas.iter()).for_each(|replica| replica.set_paused(is_paused))
     };
     set_paused(true);
-    let node = cluster.start_node().await;
+    let node = cluster.spawn_node().await;
+    wait_for_value(async || {
+        let problem = node.get(api::CURRENT_ROUND_PATH).await.unwrap_err();
+        problem.detail.contains("fewer than two").then_some(())
+    })
+    .await;
     set_paused(false);
     assert_lost_rounds_are_aborted(&cluster, &node).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_outcome_with_two_votes_is_completed_after_the_ledger_is_lost() {
+async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
     let mut cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
-    let proposal = node.faults.inject_once(Fault::BlockAfter, |call| {
-        call.matches(CallKind::Commit, "/proposal")
-    });
+    let record = node
+        .faults
+        .inject_always(Fault::FailBefore, is_outcome_write);
     cluster.close_round().await;
-    proposal.wait_until_triggered().await;
+    record.wait_until_triggered().await;
     crash(node).await;
-
-    (2..4).for_each(|index| cluster.enclave.replicas[index].stop());
-    let record = cluster
-        .ledger
-        .get("rounds/1/proposal")
-        .await
-        .unwrap()
-        .unwrap();
-    let proposal = Versioned::<Proposal>::decode(&record).unwrap().value;
-    assert!(
-        cluster
-            .enclave
-            .connect()
-            .certify_outcome(&proposal.outcome, proposal.release.as_ref())
-            .await
-            .is_err()
-    );
-    (2..4).for_each(|index| cluster.enclave.replicas[index].restart());
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.restart());
 
     cluster.ledger = MemoryLedger::new();
     let node = cluster.start_node().await;
-    assert_eq!(
-        cluster.assert_published(&node, &phones).await.outcome(),
-        &proposal.outcome
-    );
+    cluster.assert_published(&node, &phones).await;
     cluster.assert_next_round_publishes(&node).await;
 }
 
@@ -190,21 +177,19 @@ async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
     cluster.fill_round(&first, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
 
-    let watermark = second.faults.inject_always(Fault::FailBefore, |call| {
-        call.matches(CallKind::PutBlob, "watermarks/1")
-    });
+    let append = second.faults.inject_always(Fault::BlockAfter, is_append);
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&second).await, 1);
     let _upload = second.spawn_upload(&phones[0]);
-    watermark.wait_until_triggered().await;
+    append.wait_until_triggered().await;
     crash(second).await;
-    let proposal = first.faults.inject_always(Fault::BlockBefore, |call| {
-        call.matches(CallKind::Commit, "/proposal")
+    let result = first.faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::GetBlob, "checkpoints/")
     });
     cluster.close_round().await;
-    proposal.wait_until_triggered().await;
+    result.wait_until_triggered().await;
     crash(first).await;
 
-    // The replicas have released 1,001 members, and never vote for the backup's 1,000.
+    // The replicas may have released 1,001 members, and then never vote for the backup's 1,000.
     cluster.ledger = backup;
     let node = cluster.start_node().await;
     cluster
@@ -222,20 +207,16 @@ async fn a_member_that_the_ledger_lost_gets_no_final_refusal() {
     cluster.assert_published(&node, &phones).await;
     crash(node).await;
 
-    (0..2).for_each(|index| cluster.enclave.replicas[index].stop());
+    (0..4).for_each(|index| cluster.enclave.replicas[index].stop());
     cluster.ledger = backup;
+    cluster.close_round().await;
     let node = cluster.spawn_node().await;
-    wait_for_value(async || {
-        (cluster.read_head().await.open_round() > RoundNumber::FIRST).then_some(())
-    })
-    .await;
     let path = phones[0].build_path();
-    assert_eq!(
-        get_code(node.get(&path).await),
-        Some(ErrorCode::Unavailable)
-    );
+    for reply in [node.get(&path).await, node.upload(&phones[0]).await] {
+        assert_eq!(get_code(reply), Some(ErrorCode::Unavailable));
+    }
 
-    (0..2).for_each(|index| cluster.enclave.replicas[index].restart());
+    (0..3).for_each(|index| cluster.enclave.replicas[index].restart());
     cluster.assert_receipt(
         &phones[0],
         &wait_for_value(async || node.get(&path).await.ok()).await,
@@ -263,4 +244,105 @@ async fn a_running_node_stops_when_old_records_return_with_higher_versions() {
         node.task.await.unwrap(),
         Err(AggregatorError::LedgerRewound)
     ));
+}
+
+fn is_outcome_write(call: &Call) -> bool {
+    call.matches(CallKind::Commit, "head/outcome")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_and_stores_that_are_emptied_in_the_first_round_abort_it() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 5).await;
+    crash(node).await;
+
+    cluster.ledger = MemoryLedger::new();
+    cluster.stores.iter().for_each(MemoryBackend::clear);
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.restart());
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_without_a_watermark_has_no_receipt_and_spares_the_previous_checkpoint() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let backup = cluster.ledger.create_snapshot();
+    let late_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let append = node.faults.inject_once(Fault::BlockAfter, is_append);
+    let upload = node.spawn_upload(&late_phone[0]);
+    append.wait_until_triggered().await;
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.stop());
+    append.release().await;
+    assert_eq!(
+        get_code(upload.await.unwrap()),
+        Some(ErrorCode::Unavailable)
+    );
+    crash(node).await;
+
+    cluster.ledger = backup;
+    cluster
+        .enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.restart());
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
+    let cluster = Cluster::new(2);
+    let forged = Watermark {
+        task_digest: cluster.trust().task.digest(),
+        round: RoundNumber::FIRST,
+        members: MemberSet {
+            count: 5_000,
+            ..MemberSet::default()
+        },
+        is_final: true,
+    };
+    let forged = Signed::sign(forged, &cluster.enclave.fixture.voting_keys[0]);
+    cluster
+        .enclave
+        .connect()
+        .swap_watermark(0, None, forged)
+        .await
+        .unwrap();
+    let node = cluster.start_node().await;
+    cluster.enclave.replicas[3].stop();
+    cluster.assert_next_round_publishes(&node).await;
+    assert_eq!(cluster.read_head().await.open_round(), RoundNumber(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_1_watermark_in_the_stores_reveals_a_restored_ledger() {
+    let cluster = Cluster::new(2);
+    let watermark = [
+        &b"1SWM\x01"[..],
+        &1u64.to_le_bytes(),
+        &5u32.to_le_bytes(),
+        &[7; 32],
+    ]
+    .concat();
+    let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
+    blobs.put("watermarks/1", watermark.into()).await.unwrap();
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+    wait_for_value(async || (cluster.count_blobs("watermarks").await == 0).then_some(())).await;
 }

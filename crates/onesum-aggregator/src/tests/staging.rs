@@ -6,7 +6,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, get_code, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
-use crate::staging::CHUNK_SIZE;
+use crate::ingest::CHUNK_SIZE;
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
@@ -134,8 +134,7 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     // Enough for one staging slot.
     cluster.settings.staging.memory_bytes = 6 << 10;
     let node = cluster.start_node().await;
-    wait_for_value(async || (cluster.read_head().await.confirmations.len() == 1).then_some(()))
-        .await;
+    wait_for_value(async || (cluster.read_head().await.nodes.len() == 1).then_some(())).await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
     let _open_upload = send_prefix(&node, &phones[0], 1).await;
     wait_for_prefix(&node, &phones[0], 1).await;

@@ -1,18 +1,15 @@
 //! Blob stores and spill files that fail, hang, fill up, or lose or corrupt a copy.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::testing::{CallKind, Fault, MemoryBackend};
 use onesum_storage::{Backend, BlobName};
 use onesum_testing::wait_for_value;
+use tokio::time::Instant;
 
 use super::harness::{Cluster, crash, get_code};
-use crate::intake::{ClockStep, IntakeStatus};
-use crate::ledger::Clock;
-use crate::node::Node;
 use crate::{Admin, AggregatorError};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -39,17 +36,16 @@ async fn a_round_under_the_floor_is_extended_after_the_stores_hang() {
     });
     let _upload = node.spawn_upload(&phones[0]);
     hang.wait_until_triggered().await;
-    // Long enough to count as a stall, but shorter than the write's timeout.
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    let progress = node.state.upgrade().unwrap().commit_progress.clone();
+    wait_for_value(async || progress.is_stalled().then_some(())).await;
+    // The scheduler's next poll observes the stall.
+    for _ in 0..3 {
+        let (view, time) = (node.state.upgrade().unwrap().view.clone(), Instant::now());
+        view.wait_for(|head| head.read_at > time).await;
+    }
     cluster.pass_deadline().await;
     hang.release().await;
-
-    let head = wait_for_value(async || {
-        let head = cluster.read_head().await;
-        let clock = head.clock.value;
-        (clock.elapsed_ms < clock.duration_ms).then_some(head)
-    });
-    assert_eq!(head.await.open_round(), RoundNumber::FIRST);
+    cluster.wait_for_extension().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -173,36 +169,11 @@ async fn corrupt_copies_of_a_finished_round_are_rewritten_without_a_download() {
     crash(node).await;
 }
 
-#[tokio::test]
-async fn a_failed_spill_marks_the_round_as_interrupted() {
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_lost_in_staging_extends_an_underfilled_round() {
     let cluster = Cluster::new(2);
-    let dependencies = cluster.open_dependencies(&FaultInjector::new());
-    let node = Node::new(cluster.settings.clone(), dependencies).unwrap();
-    let duration = cluster.settings.round_duration;
-    let choose_step = |member_count| {
-        let clock = Clock {
-            leader: node.id,
-            ..Clock::start(duration)
-        };
-        let mut timer = node.timer.lock();
-        timer.observe(
-            tokio::time::Instant::now(),
-            onesum_protocol::RoundNumber::FIRST,
-            clock,
-            true,
-        );
-        let intake_status = IntakeStatus {
-            member_count,
-            last_member_count: 0,
-            is_deadline_confirmed: true,
-        };
-        timer.choose_step(node.id, intake_status, duration)
-    };
-    // This step takes the fault that every start counts as.
-    choose_step(0);
-    let error = AggregatorError::Staging(std::io::ErrorKind::StorageFull.into());
-    node.report_failure("request", &error);
-    assert!(
-        matches!(choose_step(600), Some(ClockStep::Update(clock)) if clock.recovery_end_ms > 0)
-    );
+    let node = cluster.start_node().await;
+    node.state.upgrade().unwrap().losses.record_loss();
+    cluster.pass_deadline().await;
+    cluster.wait_for_extension().await;
 }

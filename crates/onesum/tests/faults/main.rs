@@ -3,7 +3,6 @@
 mod proxy;
 mod support;
 
-
 use onesum_enclave::message::Reply;
 use onesum_launcher::StateFile;
 use onesum_protocol::RoundNumber;

@@ -5,7 +5,7 @@
 use std::fs;
 
 use onesum_cluster::Backend;
-use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD};
+use onesum_protocol::AbortReason;
 
 use crate::harness::{
     AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
@@ -63,14 +63,11 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
         service.run_operator_command("revoke --list").trim(),
         DEVICE_ID
     );
-    let next_round = 2 + DESCRIPTOR_LOOKAHEAD;
-    for round in 2..next_round {
-        service.expect_abort(round, AbortReason::StorageLost).await;
-    }
+    service.expect_abort(2, AbortReason::StorageLost).await;
     service
-        .publish_round(&service.fill_round(next_round, FLOOR).await)
+        .publish_round(&service.fill_round(3, FLOOR).await)
         .await;
-    service.run_client_command(&format!("audit --wait --to {next_round}"));
+    service.run_client_command("audit --wait --to 3");
 }
 
 /// Runs `save` in round 1 and `restore` in round 2, with the aggregators down.

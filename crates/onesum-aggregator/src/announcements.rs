@@ -1,0 +1,202 @@
+//! Keeps the announcements of the next rounds in the ledger, so that rounds open and take uploads
+//! while the enclave is down.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::api::encode_base64;
+use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Document, Round, RoundNumber, Trust};
+use onesum_quorum::Quorum;
+use onesum_storage::Ledger;
+use parking_lot::RwLock;
+use tokio::time::timeout;
+
+use crate::error::Result;
+use crate::jitter::Jitter;
+use crate::ledger::{Head, LedgerView, ProcessId, Versioned, keys};
+use crate::retry::FailureLog;
+
+/// How long a missing announcement waits for the leader before another node fetches it. This covers
+/// a leader that renews its lease but is cut off from the enclave.
+const LEADER_TIMEOUT: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
+
+/// A verified announcement.
+pub(crate) struct AnnouncedRound {
+    pub round: Round,
+    /// The announcement as the API serves it.
+    pub encoded: String,
+}
+
+/// The announcements of rounds without an outcome.
+pub(crate) struct Announcements {
+    trust: Trust,
+    ledger: Arc<dyn Ledger>,
+    quorum: Quorum,
+    rounds: RwLock<BTreeMap<RoundNumber, Arc<AnnouncedRound>>>,
+}
+
+impl Announcements {
+    pub fn new(trust: Trust, ledger: Arc<dyn Ledger>, quorum: Quorum) -> Self {
+        Self {
+            trust,
+            ledger,
+            quorum,
+            rounds: RwLock::default(),
+        }
+    }
+
+    pub fn get(&self, round: RoundNumber) -> Option<Arc<AnnouncedRound>> {
+        self.rounds.read().get(&round).cloned()
+    }
+
+    /// Returns the announcement of `round` from memory, the ledger or the enclave.
+    pub async fn load_announcement(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Arc<AnnouncedRound>> {
+        match self.read_announcement(head, round).await? {
+            Some(announced) => Ok(announced),
+            None => self.fetch_announcement(head, round).await,
+        }
+    }
+
+    /// Asks the enclave, and puts its answer in the ledger.
+    async fn fetch_announcement(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Arc<AnnouncedRound>> {
+        let announcement = self.quorum.fetch_announcement(round).await?;
+        let put = head
+            .require_pending_round()
+            .put(keys::build_announcement_key(round), announcement.to_bytes());
+        // A conflict leaves the ledger without it. A node that needs it then asks the enclave.
+        let _ = self.ledger.commit(put).await?;
+        self.remember_announcement(head, &announcement)
+    }
+
+    async fn read_announcement(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Option<Arc<AnnouncedRound>>> {
+        if let Some(announced) = self.get(round) {
+            return Ok(Some(announced));
+        }
+        let Some(record) = self
+            .ledger
+            .get(&keys::build_announcement_key(round))
+            .await?
+        else {
+            return Ok(None);
+        };
+        // One that names an enclave binary which has since left the trust file is fetched again.
+        Ok(self
+            .remember_announcement(head, &Versioned::decode(&record)?.value)
+            .ok())
+    }
+
+    fn remember_announcement(
+        &self,
+        head: &Head,
+        announcement: &Announcement,
+    ) -> Result<Arc<AnnouncedRound>> {
+        let round = announcement.verify(&self.trust)?;
+        let announced = Arc::new(AnnouncedRound {
+            round,
+            encoded: encode_base64(announcement),
+        });
+        let mut announcements = self.rounds.write();
+        announcements.retain(|&round, _| round >= head.pending_round());
+        announcements.insert(announced.round.number(), Arc::clone(&announced));
+        Ok(announced)
+    }
+}
+
+/// Loads every announcement within the lookahead.
+pub(crate) struct Announcer {
+    pub process: ProcessId,
+    pub announcements: Arc<Announcements>,
+    pub view: Arc<LedgerView>,
+    pub jitter: Jitter,
+    pub failures: FailureLog,
+}
+
+impl Announcer {
+    /// Runs until a fatal error.
+    pub async fn run(self) -> Result<()> {
+        loop {
+            (self
+                .view
+                .wait_for(|head| self.find_unannounced_round(head).is_some()))
+            .await;
+            tokio::select! {
+                // A leader does not start a read that it would abandon at once.
+                biased;
+                () = self.wait_for_lease_or_timeout() => {
+                    if let Err(error) = self.fetch_until_complete().await {
+                        self.failures.back_off("announce", error).await?;
+                    }
+                }
+                result = self.read_until_complete() => result?,
+            }
+        }
+    }
+
+    async fn wait_for_lease_or_timeout(&self) {
+        let lease = self.view.wait_for(|head| head.is_led_by(self.process));
+        let _ = timeout(self.jitter.draw_value(LEADER_TIMEOUT), lease).await;
+    }
+
+    /// Follows the ledger, into which the leader puts the announcements.
+    async fn read_until_complete(&self) -> Result<()> {
+        while let Some((head, round)) = self.find_next_work() {
+            match self.announcements.read_announcement(&head, round).await {
+                Ok(Some(_)) => {}
+                Ok(None) => drop(
+                    self.view
+                        .wait_for(|later| later.read_at > head.read_at)
+                        .await,
+                ),
+                Err(error) => self.failures.back_off("announce", error).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_until_complete(&self) -> Result<()> {
+        let announcements = &self.announcements;
+        while let Some((head, round)) = self.find_next_work() {
+            // Another node may have reached the enclave although this one cannot.
+            if announcements
+                .read_announcement(&head, round)
+                .await?
+                .is_some()
+            {
+                continue;
+            }
+            if let Some(certificate) = head.last_certificate() {
+                // Replicas describe a round only within the lookahead of the last outcome they hold.
+                announcements.quorum.relay_outcome(certificate).await?;
+            }
+            announcements.fetch_announcement(&head, round).await?;
+        }
+        Ok(())
+    }
+
+    fn find_next_work(&self) -> Option<(Arc<Head>, RoundNumber)> {
+        let head = self.view.head()?;
+        self.find_unannounced_round(&head)
+            .map(|round| (head, round))
+    }
+
+    fn find_unannounced_round(&self, head: &Head) -> Option<RoundNumber> {
+        let end = head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD);
+        (head.open_round().0..end.0)
+            .map(RoundNumber)
+            .find(|&round| self.announcements.get(round).is_none())
+    }
+}

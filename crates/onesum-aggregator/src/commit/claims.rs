@@ -1,0 +1,52 @@
+//! Keeps two nodes from committing the same device at once, which would void a whole batch.
+//!
+//! Before a node stores a batch, it writes the batch's devices to the ledger and reads the other
+//! nodes' claims. A device that another node claimed first is left for a later batch, by when it is
+//! usually a member. Claims only save work: the log alone decides who is a member.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use onesum_protocol::{DeviceId, Document};
+use onesum_storage::{CommitStatus, Ledger};
+use tokio::time::timeout;
+
+use crate::error::Result;
+use crate::ledger::{Claim, Head, ProcessId, Versioned, keys};
+
+/// The longest that a batch waits for its claim.
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Replaces the claim of `process` in the open round of `head`, and returns the devices of all
+/// earlier claims. A ledger that is slow or fails shows none; the append will report it.
+pub(super) async fn claim_devices(
+    ledger: &dyn Ledger,
+    head: &Head,
+    process: ProcessId,
+    device_ids: Vec<DeviceId>,
+) -> HashSet<DeviceId> {
+    let claim = try_claim(ledger, head, process, Claim { device_ids });
+    match timeout(CLAIM_TIMEOUT, claim).await {
+        Ok(Ok(claimed_ids)) => claimed_ids,
+        Ok(Err(_)) | Err(_) => HashSet::new(),
+    }
+}
+
+async fn try_claim(
+    ledger: &dyn Ledger,
+    head: &Head,
+    process: ProcessId,
+    claim: Claim,
+) -> Result<HashSet<DeviceId>> {
+    let round = head.open_round();
+    let key = keys::build_claim_key(round, process);
+    let put = head.require_open_round().put(key, claim.to_bytes());
+    let mut claimed_ids = HashSet::new();
+    if let CommitStatus::Applied(version) = ledger.commit(put).await? {
+        let records = ledger.scan(&keys::build_claims_prefix(round), "").await?;
+        for record in records.iter().filter(|record| record.version < version) {
+            claimed_ids.extend(Versioned::<Claim>::decode(record)?.value.device_ids);
+        }
+    }
+    Ok(claimed_ids)
+}

@@ -1,0 +1,321 @@
+//! Group commit: makes a batch of uploads durable without storing any of them.
+//!
+//! The committer adds the batch to this process's running sum, stores that sum as a checkpoint,
+//! and then appends one record with the entries and the checkpoint's name to the round's log. The
+//! append is the commit point. The previous checkpoint stays until a watermark covers the batch, so
+//! a restored ledger either names checkpoints that exist or is known to be behind.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::{DeviceId, Entry, RoundNumber, Task};
+use onesum_storage::{BlobBuffer, BlobStore, Ledger, Transaction};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::claims::claim_devices;
+use super::peer_interval::PeerIntervalEstimator;
+use super::progress::CommitProgress;
+use super::queue::{CommitQueue, QueuedUpload};
+use super::running_sum::{RunningSum, StoredSum};
+use super::watermarks::Watermarks;
+use crate::error::{AggregatorError, Result};
+use crate::ingest::{Admission, UploadLosses};
+use crate::ledger::{Batch, BatchStatus, Head, LedgerView, ProcessId, RoundLog};
+use crate::metrics::Metrics;
+use crate::retry::FailureLog;
+
+/// Keeps a batch record near 560 KB, well under etcd's request limit.
+const MAX_BATCH_SIZE: usize = 2_048;
+
+/// Smaller sums are cheap to store, so their commit interval shrinks in proportion.
+const FULL_INTERVAL_SUM_SIZE: usize = 8 << 20;
+
+/// A node waits this many times as long as its last append took, up to the commit interval. Every
+/// node reads every batch, so a busy ledger gets fewer and larger ones.
+const APPEND_BACKOFF_FACTOR: u32 = 4;
+
+/// The longest that an upload is left to another node that claimed its device, and may have crashed.
+const MAX_DEFERRAL: Duration = Duration::from_secs(1);
+
+/// The pause after a batch of which every upload was left to other nodes.
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Committer {
+    pub process: ProcessId,
+    pub task: Task,
+    pub commit_interval: Duration,
+    pub staging_slot_count: usize,
+    pub ledger: Arc<dyn Ledger>,
+    pub blobs: BlobStore,
+    pub view: Arc<LedgerView>,
+    pub queue: Arc<CommitQueue>,
+    pub progress: Arc<CommitProgress>,
+    pub watermarks: Arc<Watermarks>,
+    pub admission: Arc<Admission>,
+    pub losses: Arc<UploadLosses>,
+    pub metrics: Metrics,
+    pub failures: FailureLog,
+}
+
+/// What the committer carries from one batch to the next.
+struct CommitState {
+    running_sum: RunningSum,
+    started_at: Instant,
+    append_duration: Duration,
+    /// The devices of the last accepted batch, which other nodes may not have read yet.
+    last_device_ids: Vec<DeviceId>,
+    peer_estimator: PeerIntervalEstimator,
+}
+
+/// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
+enum AppendResult {
+    Accepted,
+    /// Another node committed one of the devices first, or the batch did not fit in the round.
+    Void,
+    /// The round closed. The batch may have been appended first, so its checkpoint must stay.
+    Closed,
+}
+
+impl Committer {
+    /// Runs until a fatal error.
+    pub async fn run(self) -> Result<()> {
+        let sum_size = self.task.layout().upload_size();
+        let mut state = CommitState {
+            running_sum: RunningSum::new(self.blobs.clone(), self.process, sum_size),
+            started_at: Instant::now(),
+            append_duration: Duration::ZERO,
+            last_device_ids: Vec::new(),
+            peer_estimator: PeerIntervalEstimator::default(),
+        };
+        let max_interval = self.commit_interval;
+        let base_interval = max_interval.mul_f64(sum_size as f64 / FULL_INTERVAL_SUM_SIZE as f64);
+        // Queued uploads hold staging slots, so a long queue is committed early.
+        let urgent_length = (self.staging_slot_count / 4).clamp(1, MAX_BATCH_SIZE);
+        loop {
+            self.queue.wait_for_length(1).await;
+            let interval =
+                max_interval.min(base_interval + state.append_duration * APPEND_BACKOFF_FACTOR);
+            tokio::select! {
+                biased;
+                () = self.queue.wait_for_flush_request() => {}
+                () = sleep_until(state.started_at + interval) => {}
+                () = self.queue.wait_for_length(urgent_length) => {}
+            }
+            state.started_at = Instant::now();
+            self.commit_uploads(&mut state, self.queue.take_batch(MAX_BATCH_SIZE))
+                .await?;
+        }
+    }
+
+    /// Returns once each upload is a member, can no longer become one, or is back in the queue.
+    /// Storage failures are retried.
+    async fn commit_uploads(
+        &self,
+        state: &mut CommitState,
+        mut uploads: Vec<QueuedUpload>,
+    ) -> Result<()> {
+        let Some(round) = uploads.first().map(|upload| upload.round) else {
+            return Ok(());
+        };
+        while let Some((head, log)) = self.find_open_log(round) {
+            let mut batch = self.take_admissible(&log, &mut uploads);
+            if batch.is_empty() {
+                break;
+            }
+            // A claim costs two round trips, and most rounds have no device that needs one.
+            if log.has_void_batch() {
+                self.defer_claimed_uploads(&head, &state.last_device_ids, &mut batch)
+                    .await;
+                if batch.is_empty() {
+                    sleep(DEFERRAL_POLL_INTERVAL).await;
+                    continue;
+                }
+            }
+            let batch = Arc::new(batch);
+            state.running_sum.enter_round(round);
+            let sum = match state.running_sum.add_uploads(&batch).await {
+                Ok(sum) => sum,
+                // A body is lost with the spill file. The devices upload again.
+                Err(error) => {
+                    self.losses.record_loss();
+                    return self.failures.back_off("add", error).await;
+                }
+            };
+            self.progress.start_batch();
+            if let Some(stored) = self.save_batch(state, &log, &batch, sum).await? {
+                // Whatever the answer is, the log now names this checkpoint.
+                let _ = self
+                    .watermarks
+                    .persist_member_prefix(&log, log.count_members())
+                    .await;
+                state.running_sum.commit_checkpoint(stored);
+            }
+            self.progress.finish_batch();
+            uploads.extend(Arc::into_inner(batch).expect("the addition has finished"));
+        }
+        Ok(())
+    }
+
+    /// Claims the devices of `batch`, and requeues the uploads that another node claimed first.
+    async fn defer_claimed_uploads(
+        &self,
+        head: &Head,
+        last_device_ids: &[DeviceId],
+        batch: &mut Vec<QueuedUpload>,
+    ) {
+        let device_ids = (batch.iter().map(|upload| upload.entry.device_id()))
+            .chain(last_device_ids.iter().copied());
+        let claimed_ids =
+            claim_devices(&*self.ledger, head, self.process, device_ids.collect()).await;
+        let should_defer = |upload: &mut QueuedUpload| {
+            claimed_ids.contains(&upload.entry.device_id())
+                && upload
+                    .deferred_at
+                    .get_or_insert_with(Instant::now)
+                    .elapsed()
+                    < MAX_DEFERRAL
+        };
+        for upload in batch.extract_if(.., should_defer) {
+            self.queue.requeue(upload);
+        }
+    }
+
+    /// Stores `sum` and tries to append `uploads`. Returns the checkpoint if the log accepted them.
+    async fn save_batch(
+        &self,
+        state: &mut CommitState,
+        log: &RoundLog,
+        uploads: &[QueuedUpload],
+        sum: Arc<BlobBuffer>,
+    ) -> Result<Option<StoredSum>> {
+        self.admission.start_commit();
+        let accepted = match self
+            .store_checkpoint(&mut state.running_sum, log.round(), sum)
+            .await?
+        {
+            Some(stored) => self.append_uploads(state, log, uploads, stored).await?,
+            None => None,
+        };
+        let peer_counts = log.count_peer_batches(self.process);
+        self.admission
+            .finish_commit(state.peer_estimator.estimate_interval(peer_counts));
+        Ok(accepted)
+    }
+
+    /// Returns `None` if the round closed before the stores took the sum.
+    async fn store_checkpoint(
+        &self,
+        running_sum: &mut RunningSum,
+        round: RoundNumber,
+        sum: Arc<BlobBuffer>,
+    ) -> Result<Option<StoredSum>> {
+        while self.find_open_log(round).is_some() {
+            match running_sum.store_checkpoint(sum.clone()).await {
+                Ok(stored) => return Ok(Some(stored)),
+                Err(error) => self.back_off("checkpoint", error).await?,
+            }
+        }
+        Ok(None)
+    }
+
+    async fn append_uploads(
+        &self,
+        state: &mut CommitState,
+        log: &RoundLog,
+        uploads: &[QueuedUpload],
+        sum: StoredSum,
+    ) -> Result<Option<StoredSum>> {
+        let batch = Batch {
+            checkpoint: sum.checkpoint,
+            entries: uploads.iter().map(|upload| upload.entry).collect(),
+        };
+        let append_started_at = Instant::now();
+        let result = self.append_batch(log, &batch).await?;
+        state.append_duration = append_started_at.elapsed();
+        Ok(match result {
+            AppendResult::Accepted => {
+                state.last_device_ids = batch.entries.iter().map(Entry::device_id).collect();
+                self.metrics.committed_updates.inc_by(uploads.len() as u64);
+                (self.metrics.commit_seconds).observe(state.started_at.elapsed().as_secs_f64());
+                Some(sum)
+            }
+            AppendResult::Void => {
+                self.metrics.append_conflicts.inc();
+                state.running_sum.discard_checkpoint(sum);
+                None
+            }
+            AppendResult::Closed => None,
+        })
+    }
+
+    /// Appends `batch`, and reads the log up to it.
+    ///
+    /// A failed transaction may still apply, but only at the key that it named. So the same
+    /// transaction is repeated until the log holds the batch or the round has closed.
+    async fn append_batch(&self, log: &RoundLog, batch: &Batch) -> Result<AppendResult> {
+        let Some((head, _)) = self.find_open_log(log.round()) else {
+            return Ok(AppendResult::Closed);
+        };
+        let transaction = log.build_append(head.require_open_round(), batch);
+        loop {
+            match self.try_append(log, batch, transaction.clone()).await {
+                Ok(result) => return Ok(result),
+                Err(error) => self.back_off("append", error).await?,
+            }
+        }
+    }
+
+    async fn try_append(
+        &self,
+        log: &RoundLog,
+        batch: &Batch,
+        transaction: Transaction,
+    ) -> Result<AppendResult> {
+        let ledger = &*self.ledger;
+        // A conflict may be with an earlier attempt that applied, so only the log gives the result.
+        let _ = ledger.commit(transaction).await?;
+        log.catch_up(ledger).await?;
+        match log.get_batch_status(batch.checkpoint) {
+            BatchStatus::Accepted => Ok(AppendResult::Accepted),
+            BatchStatus::Void => Ok(AppendResult::Void),
+            BatchStatus::Absent if self.view.refresh().await?.open_round() > log.round() => {
+                Ok(AppendResult::Closed)
+            }
+            BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
+        }
+    }
+
+    /// Drops the uploads of members, and takes one upload per device up to `max_clients`. The others
+    /// stay, since the log does not settle them until this batch is in it.
+    fn take_admissible(
+        &self,
+        log: &RoundLog,
+        uploads: &mut Vec<QueuedUpload>,
+    ) -> Vec<QueuedUpload> {
+        let members = log.members().read();
+        uploads.retain(|upload| members.find_entry(upload.entry.device_id()).is_none());
+        let free_count = self
+            .task
+            .parameters()
+            .max_clients
+            .saturating_sub(members.count());
+        let mut device_ids = HashSet::with_capacity(uploads.len());
+        uploads
+            .extract_if(.., |upload| device_ids.insert(upload.entry.device_id()))
+            .take(free_count as usize)
+            .collect()
+    }
+
+    fn find_open_log(&self, round: RoundNumber) -> Option<(Arc<Head>, Arc<RoundLog>)> {
+        self.view
+            .head()
+            .filter(|head| head.open_round() == round)
+            .zip(self.view.get_log(round).ok())
+    }
+
+    async fn back_off(&self, step: &'static str, error: AggregatorError) -> Result<()> {
+        self.progress.record_failure();
+        self.failures.back_off(step, error).await
+    }
+}

@@ -1,0 +1,16 @@
+//! From a staged upload to its receipt: running sum, checkpoint, log, watermark.
+
+mod claims;
+mod committer;
+mod peer_interval;
+mod progress;
+mod queue;
+mod receipts;
+mod running_sum;
+mod watermarks;
+
+pub(crate) use committer::Committer;
+pub(crate) use progress::CommitProgress;
+pub(crate) use queue::CommitQueue;
+pub(crate) use receipts::{Membership, Receipts};
+pub(crate) use watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks, is_authentic};

@@ -1,0 +1,117 @@
+//! Complete uploads that wait for the committer. Each holds its staging slot, which bounds the queue.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::{Entry, RoundNumber, ValidEntry};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use crate::ingest::StagedBody;
+
+/// A validated entry with its digest-checked body. Dropping it wakes the request.
+pub(super) struct QueuedUpload {
+    pub round: RoundNumber,
+    pub entry: Entry,
+    pub body: StagedBody,
+    /// When the committer first left it to another node that claimed the device.
+    pub deferred_at: Option<Instant>,
+    _on_drop: oneshot::Sender<()>,
+    _registration: Registration,
+}
+
+/// When each upload that the committer is not done with was queued, by ascending ticket.
+type QueueTimes = Arc<Mutex<BTreeMap<u64, Instant>>>;
+
+/// One upload's entry in [`QueueTimes`], which is removed on drop.
+struct Registration {
+    queue_times: QueueTimes,
+    ticket: u64,
+}
+
+impl Registration {
+    fn new(queue_times: &QueueTimes) -> Self {
+        let mut times = queue_times.lock();
+        let ticket = times.last_key_value().map_or(0, |(last, _)| last + 1);
+        times.insert(ticket, Instant::now());
+        Self {
+            queue_times: Arc::clone(queue_times),
+            ticket,
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.queue_times.lock().remove(&self.ticket);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CommitQueue {
+    uploads: Mutex<VecDeque<QueuedUpload>>,
+    pushed: Notify,
+    flush_requested: Notify,
+    queue_times: QueueTimes,
+}
+
+impl CommitQueue {
+    /// Queues an upload. The future resolves when the committer is done with it, whether or not it
+    /// became a member: only the round's log says which. Dropping the future cancels nothing.
+    pub fn push(
+        &self,
+        round: RoundNumber,
+        entry: ValidEntry,
+        body: StagedBody,
+    ) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.uploads.lock().push_back(QueuedUpload {
+            round,
+            entry: *entry.entry(),
+            body,
+            deferred_at: None,
+            _on_drop: sender,
+            _registration: Registration::new(&self.queue_times),
+        });
+        self.pushed.notify_one();
+        async { drop(receiver.await) }
+    }
+
+    /// Returns an upload to the front of the queue.
+    pub(super) fn requeue(&self, upload: QueuedUpload) {
+        self.uploads.lock().push_front(upload);
+    }
+
+    /// Returns the age of the oldest upload that the committer is not done with, or zero.
+    pub fn measure_backlog(&self) -> Duration {
+        (self.queue_times.lock().values().next()).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Makes the committer start its next batch without waiting for the commit interval.
+    pub fn request_flush(&self) {
+        self.flush_requested.notify_one();
+    }
+
+    pub(super) async fn wait_for_flush_request(&self) {
+        self.flush_requested.notified().await;
+    }
+
+    pub(super) async fn wait_for_length(&self, upload_count: usize) {
+        while self.uploads.lock().len() < upload_count {
+            self.pushed.notified().await;
+        }
+    }
+
+    /// Takes up to `max_count` of the oldest uploads, all of one round.
+    pub(super) fn take_batch(&self, max_count: usize) -> Vec<QueuedUpload> {
+        let mut uploads = self.uploads.lock();
+        let count = uploads
+            .iter()
+            .take(max_count)
+            .take_while(|upload| upload.round == uploads[0].round)
+            .count();
+        uploads.drain(..count).collect()
+    }
+}

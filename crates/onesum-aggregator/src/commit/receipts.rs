@@ -1,0 +1,141 @@
+//! The only place where receipts are signed.
+//!
+//! A receipt is derived from the ledger's log or from a certified member list, never from the
+//! progress of a request. So a receipt cannot precede its commit, and every node gives the same one.
+//! Until the outcome, a receipt or a final refusal also waits for a watermark that implies it.
+
+use std::sync::Arc;
+
+use onesum_protocol::{
+    DeviceId, Entry, Hashable, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
+};
+
+use super::watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks};
+use crate::error::{AggregatorError, Result};
+use crate::ledger::{Head, LedgerView, RoundLog};
+use crate::results::Archive;
+
+pub(crate) struct Receipts {
+    pub task: Task,
+    pub receipt_key: SigningKey,
+    pub view: Arc<LedgerView>,
+    pub watermarks: Arc<Watermarks>,
+    pub archive: Arc<Archive>,
+}
+
+/// A device's standing in a round.
+pub(crate) enum Membership {
+    Member(Box<Receipt>),
+    /// Not a member in this node's view, but the round may still take it.
+    Undecided,
+    /// Final: the round is closed without the device.
+    Closed,
+    /// Final: the round reached `max_clients` without the device.
+    Full,
+    /// The round is after the open round in this node's view.
+    NotOpen,
+    /// The round's member list has passed its retention.
+    Expired,
+}
+
+impl Receipts {
+    /// Looks the device up in this node's current view, without reading the ledger.
+    pub async fn find_membership(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> Result<Membership> {
+        loop {
+            // The view drops a log only after it publishes the head with the round's outcome, so
+            // fetching the log first leaves no moment at which neither is seen.
+            let log = self.view.get_log(round);
+            let head = (self.view.head()).ok_or(AggregatorError::RoundNotLoaded(round))?;
+            if round > head.open_round() {
+                return Ok(Membership::NotOpen);
+            }
+            if round < head.pending_round() {
+                return self.search_archive(&head, round, device_id).await;
+            }
+            if let Some(membership) = self.search_log(&*log?, device_id).await? {
+                return Ok(membership);
+            }
+        }
+    }
+
+    /// Like [`Self::find_membership`], but reads the ledger before it gives an answer that is not final.
+    pub async fn find_current_membership(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> Result<Membership> {
+        match self.find_membership(round, device_id).await? {
+            Membership::Undecided | Membership::NotOpen => {
+                self.view.refresh().await?;
+                self.find_membership(round, device_id).await
+            }
+            decided => Ok(decided),
+        }
+    }
+
+    async fn search_archive(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> Result<Membership> {
+        if self.archive.is_expired(head, round) {
+            return Ok(Membership::Expired);
+        }
+        let outcome = self.archive.load_outcome(head, round).await?;
+        let members = self.archive.load_members(head, &outcome).await?;
+        Ok(members
+            .find_entry(device_id)
+            .map_or(Membership::Closed, |entry| self.sign_receipt(round, entry)))
+    }
+
+    /// Returns `None` if the round got its outcome meanwhile.
+    async fn search_log(&self, log: &RoundLog, device_id: DeviceId) -> Result<Option<Membership>> {
+        let was_complete = log.is_complete();
+        let (member, member_count) = {
+            let members = log.members().read();
+            let index = members.find_index(device_id);
+            (
+                index.zip(members.find_entry(device_id).copied()),
+                members.count(),
+            )
+        };
+        let watermarks = &self.watermarks;
+        let coverage = match member {
+            Some((index, _)) => watermarks.persist_member_prefix(log, index + 1).await,
+            None if was_complete => {
+                watermarks
+                    .persist_complete_list(log, RECEIPT_REPLICA_COUNT)
+                    .await
+            }
+            None if member_count >= self.task.parameters().max_clients => {
+                watermarks.persist_member_prefix(log, member_count).await
+            }
+            None => return Ok(Some(Membership::Undecided)),
+        };
+        match (coverage, member) {
+            (Coverage::Durable, Some((_, entry))) => {
+                Ok(Some(self.sign_receipt(log.round(), &entry)))
+            }
+            (Coverage::Durable, None) if was_complete => Ok(Some(Membership::Closed)),
+            (Coverage::Durable, None) => Ok(Some(Membership::Full)),
+            (Coverage::LedgerBehind, _) => Err(AggregatorError::RoundRecovering(log.round())),
+            (Coverage::RoundFinished, _) => Ok(None),
+        }
+    }
+
+    fn sign_receipt(&self, round: RoundNumber, entry: &Entry) -> Membership {
+        let task_digest = self.task.digest();
+        let statement = ReceiptStatement {
+            task_digest,
+            round,
+            device_id: entry.device_id(),
+            entry_digest: entry.digest(),
+        };
+        Membership::Member(Box::new(Signed::sign(statement, &self.receipt_key)))
+    }
+}

@@ -1,0 +1,280 @@
+//! Keeps evidence of each round's members at the replicas, where a restore of storage cannot reach.
+//!
+//! A replica holds one watermark per round, and replaces it only by compare-and-swap. A node
+//! replaces only a watermark that its own log covers, so the evidence of lost members stays.
+//!
+//! A device gets a final answer once [`RECEIPT_REPLICA_COUNT`] replicas hold a watermark that
+//! implies it, and a round is decided once [`QUORUM_SIZE`] hold its final one. These sets have a
+//! replica in common, so a published list includes every receipted member.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey, Trust};
+use onesum_quorum::{Quorum, Watermark};
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+
+use crate::error::Result;
+use crate::ledger::{LedgerView, RoundLog};
+use crate::retry::RETRY_INTERVAL;
+
+/// The fewest replicas that have a member in common with every quorum.
+pub(crate) const RECEIPT_REPLICA_COUNT: usize = REPLICA_COUNT - QUORUM_SIZE + 1;
+
+/// Swaps in a row that may lose to other nodes before the next waits for [`RETRY_INTERVAL`].
+const MAX_SWAP_COUNT: usize = 4;
+
+pub(crate) struct Watermarks {
+    trust: Trust,
+    receipt_key: SigningKey,
+    quorum: Quorum,
+    view: Arc<LedgerView>,
+    rounds: watch::Sender<BTreeMap<RoundNumber, RoundState>>,
+    /// Wakes the writer of each replica.
+    requested: [Notify; REPLICA_COUNT],
+}
+
+/// How a wait for the replicas ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub(crate) enum Coverage {
+    /// Enough replicas hold the watermark durably.
+    Durable,
+    /// A replica holds a watermark that the ledger does not cover, so the ledger was restored.
+    LedgerBehind,
+    /// The view shows the round's outcome.
+    RoundFinished,
+}
+
+/// How much of a log a watermark covers. A greater extent includes a lesser one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Extent {
+    member_count: u32,
+    is_final: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RoundState {
+    /// The greatest extent that a caller has waited for.
+    requested: Extent,
+    /// What each replica held at its last reply.
+    held: [Option<HeldWatermark>; REPLICA_COUNT],
+}
+
+#[derive(Clone, Copy)]
+struct HeldWatermark {
+    watermark: Watermark,
+    /// Whether it is authentic, and a later read of the ledger did not cover it.
+    was_ahead: bool,
+}
+
+impl Watermarks {
+    pub fn new(
+        trust: Trust,
+        receipt_key: SigningKey,
+        quorum: Quorum,
+        view: Arc<LedgerView>,
+    ) -> Self {
+        Self {
+            trust,
+            receipt_key,
+            quorum,
+            view,
+            rounds: watch::Sender::default(),
+            requested: Default::default(),
+        }
+    }
+
+    /// Waits until the first `member_count` members of `log` may have receipts.
+    pub async fn persist_member_prefix(&self, log: &RoundLog, member_count: u32) -> Coverage {
+        let extent = Extent {
+            member_count,
+            is_final: false,
+        };
+        self.persist_extent(log, extent, RECEIPT_REPLICA_COUNT)
+            .await
+    }
+
+    /// Waits until `replica_count` replicas hold the final watermark of `log`, which is complete.
+    pub async fn persist_complete_list(&self, log: &RoundLog, replica_count: usize) -> Coverage {
+        let extent = Extent {
+            member_count: log.count_members(),
+            is_final: true,
+        };
+        self.persist_extent(log, extent, replica_count).await
+    }
+
+    /// Brings every replica up to what callers have waited for, until a fatal error. Concurrent
+    /// callers share a write, and a slow replica delays only its own.
+    pub async fn run_writers(&self) -> Result<()> {
+        let writers = (0..REPLICA_COUNT).map(|replica_index| self.run_writer(replica_index));
+        try_join_all(writers).await.map(drop)
+    }
+
+    async fn persist_extent(
+        &self,
+        log: &RoundLog,
+        extent: Extent,
+        replica_count: usize,
+    ) -> Coverage {
+        let find_coverage = |rounds: &BTreeMap<_, RoundState>| {
+            rounds
+                .get(&log.round())?
+                .find_coverage(log, extent, replica_count)
+        };
+        let mut rounds = self.rounds.subscribe();
+        loop {
+            if let Some(coverage) = find_coverage(&rounds.borrow_and_update()) {
+                return coverage;
+            }
+            self.request_extent(log.round(), extent);
+            tokio::select! {
+                biased;
+                _ = self.view.wait_for_outcome(log.round()) => return Coverage::RoundFinished,
+                _ = rounds.changed() => {}
+            }
+        }
+    }
+
+    fn request_extent(&self, round: RoundNumber, extent: Extent) {
+        // A request is news for the writers, but not for the other callers.
+        self.rounds.send_if_modified(|rounds| {
+            let state = rounds.entry(round).or_default();
+            state.requested = state.requested.max(extent);
+            false
+        });
+        self.requested.iter().for_each(Notify::notify_one);
+    }
+
+    async fn run_writer(&self, replica_index: usize) -> Result<()> {
+        loop {
+            let mut is_up_to_date = true;
+            for log in self.list_requested_logs() {
+                is_up_to_date &= self.update_replica(replica_index, &log).await?;
+            }
+            if is_up_to_date {
+                self.requested[replica_index].notified().await;
+            } else {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Forgets the finished rounds, and returns the logs of the others.
+    fn list_requested_logs(&self) -> Vec<Arc<RoundLog>> {
+        let mut logs = Vec::new();
+        self.rounds.send_if_modified(|rounds| {
+            rounds.retain(|&round, _| self.view.get_log(round).map(|log| logs.push(log)).is_ok());
+            false
+        });
+        logs
+    }
+
+    /// Returns whether the replica needs no further write for `log`.
+    async fn update_replica(&self, replica_index: usize, log: &RoundLog) -> Result<bool> {
+        let get_state = || {
+            self.rounds
+                .borrow()
+                .get(&log.round())
+                .copied()
+                .unwrap_or_default()
+        };
+        let requested = get_state().requested;
+        for _ in 0..MAX_SWAP_COUNT {
+            let held = get_state().held[replica_index];
+            if held.is_some_and(|held| held.reaches(log, requested) || held.is_ahead_of(log)) {
+                return Ok(true);
+            }
+            let expected = held.map(|held| held.watermark);
+            let swap =
+                self.quorum
+                    .swap_watermark(replica_index as u8, expected, self.sign_watermark(log));
+            // The probes report a failing replica, and the round clock a failing ledger.
+            let held = match swap.await {
+                Ok(Some(signed)) => match self.check_watermark(log, &signed).await {
+                    Ok(held) => Some(held),
+                    Err(error) if error.is_fatal() => return Err(error),
+                    Err(_) => break,
+                },
+                Ok(None) => None,
+                Err(_) => break,
+            };
+            self.rounds.send_modify(|rounds| {
+                rounds.entry(log.round()).or_default().held[replica_index] = held;
+            });
+        }
+        Ok(false)
+    }
+
+    fn sign_watermark(&self, log: &RoundLog) -> Signed<Watermark> {
+        // Read before the members, which can still grow until the log is complete.
+        let is_final = log.is_complete();
+        let watermark = Watermark {
+            task_digest: self.trust.task.digest(),
+            round: log.round(),
+            members: log.members().read().to_set(),
+            is_final,
+        };
+        Signed::sign(watermark, &self.receipt_key)
+    }
+
+    async fn check_watermark(
+        &self,
+        log: &RoundLog,
+        signed: &Signed<Watermark>,
+    ) -> Result<HeldWatermark> {
+        let watermark = signed.statement;
+        let mut was_ahead = watermark.round == log.round()
+            && !log.covers_watermark(&watermark)
+            && is_authentic(signed, &self.trust);
+        if was_ahead {
+            // A watermark follows the ledger's writes, so an intact ledger that is read now covers it.
+            self.view.refresh().await?;
+            was_ahead = !self.view.get_log(log.round())?.covers_watermark(&watermark);
+        }
+        Ok(HeldWatermark {
+            watermark,
+            was_ahead,
+        })
+    }
+}
+
+/// Whether an aggregator of this task signed the watermark. A faulty replica could otherwise abort
+/// a round with one that it made up.
+pub(crate) fn is_authentic(signed: &Signed<Watermark>, trust: &Trust) -> bool {
+    (signed.verify(&trust.receipt_keys))
+        .is_ok_and(|watermark| watermark.task_digest == trust.task.digest())
+}
+
+impl RoundState {
+    fn find_coverage(
+        &self,
+        log: &RoundLog,
+        extent: Extent,
+        replica_count: usize,
+    ) -> Option<Coverage> {
+        let held = self.held.iter().flatten();
+        if held.clone().any(|held| held.is_ahead_of(log)) {
+            return Some(Coverage::LedgerBehind);
+        }
+        let holder_count = held.filter(|held| held.reaches(log, extent)).count();
+        (holder_count >= replica_count).then_some(Coverage::Durable)
+    }
+}
+
+impl HeldWatermark {
+    fn reaches(&self, log: &RoundLog, extent: Extent) -> bool {
+        let own_extent = Extent {
+            member_count: self.watermark.members.count,
+            is_final: self.watermark.is_final,
+        };
+        own_extent >= extent && log.covers_watermark(&self.watermark)
+    }
+
+    /// This ends if the restored ledger lacked only the round's close, and recovery repeats that.
+    fn is_ahead_of(&self, log: &RoundLog) -> bool {
+        self.was_ahead && !log.covers_watermark(&self.watermark)
+    }
+}

@@ -1,0 +1,20 @@
+//! Holds each body until it is complete and committed, within a fixed budget.
+//!
+//! An upload is admitted only with a slot, which guarantees room for all of it. Memory and spill
+//! space are then taken as bytes arrive. So slow uploads cost little memory, and half-finished
+//! uploads cannot deadlock. A broken upload's prefix stays for a while, so that it can resume.
+//!
+//! While uploads are being refused, one that is too slow to finish in any round loses its slot. Its
+//! device is then suspended: it gets a slot only if that leaves half of all slots free.
+
+mod body;
+mod error;
+mod pool;
+mod spill;
+mod upload;
+mod uploads;
+
+pub(crate) use body::StagedBody;
+pub(crate) use error::StagingError;
+pub(crate) use spill::CHUNK_SIZE;
+pub(crate) use uploads::Staging;

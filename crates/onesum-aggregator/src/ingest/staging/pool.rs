@@ -1,0 +1,180 @@
+//! Divides the staging budget into slots and chunks.
+//!
+//! Each slot owns one memory chunk, which receives bytes. A filled chunk stays in memory if one of
+//! the shared chunks can replace it, and goes to the spill file otherwise. The slot count is chosen
+//! so that every slot's body fits at once.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+
+use super::spill::{CHUNK_SIZE, SpillFile};
+use crate::config::StagingConfig;
+use crate::error::{AggregatorError, Result};
+
+/// The memory that an open upload takes beside its chunks, mostly for its hasher.
+const SLOT_OVERHEAD_BYTES: u64 = 4 << 10;
+
+/// Memory is requested in slabs of this size, and becomes resident only as chunks are used.
+const SLAB_SIZE: usize = 64 << 20;
+
+pub(super) type Buffer = BytesMut;
+
+pub(super) struct ChunkPool {
+    upload_size: usize,
+    slot_count: usize,
+    shared_chunk_count: usize,
+    state: Mutex<PoolState>,
+    pub spill_file: SpillFile,
+}
+
+#[derive(Default)]
+struct PoolState {
+    used_slot_count: usize,
+    used_shared_count: usize,
+    /// Chunks are reused and never freed, since fresh memory costs a page fault per 4 KiB.
+    free_buffers: Vec<Buffer>,
+    /// The rest of the slab from which new chunks are cut.
+    slab: BytesMut,
+}
+
+/// How much of the budget is in use.
+pub(crate) struct Usage {
+    pub slot_count: usize,
+    pub memory_bytes: usize,
+    pub spill_bytes: usize,
+}
+
+/// Room for one whole body. Dropping it returns its memory chunks and frees the slot.
+pub(super) struct Slot {
+    pub pool: Arc<ChunkPool>,
+    /// The slot's own chunk, then the shared chunks that it took.
+    pub buffers: Vec<Buffer>,
+}
+
+impl ChunkPool {
+    pub fn new(config: &StagingConfig, upload_size: usize) -> Result<Self> {
+        let chunk_size = upload_size.min(CHUNK_SIZE) as u64;
+        let slot_size = chunk_size + SLOT_OVERHEAD_BYTES;
+        let further_chunk_count = upload_size.div_ceil(CHUNK_SIZE) as u64 - 1;
+        let spill_bytes = config.spill_bytes / chunk_size * chunk_size;
+        let slot_count = (config.memory_bytes / slot_size).min(
+            config.memory_bytes.saturating_add(spill_bytes)
+                / (slot_size + further_chunk_count * chunk_size),
+        );
+        if slot_count == 0 {
+            return Err(AggregatorError::Config(format!(
+                "staging.memory_bytes = {} and staging.spill_bytes = {} cannot hold one upload of {upload_size} bytes",
+                config.memory_bytes, config.spill_bytes
+            )));
+        }
+        let spill_file = SpillFile::create(&config.spill_directory).map_err(|error| {
+            AggregatorError::Config(format!(
+                "cannot use staging.spill_directory {}: {error}",
+                config.spill_directory.display()
+            ))
+        })?;
+        Ok(Self {
+            upload_size,
+            slot_count: slot_count as usize,
+            shared_chunk_count: ((config.memory_bytes - slot_count * slot_size) / chunk_size)
+                as usize,
+            state: Mutex::default(),
+            spill_file,
+        })
+    }
+
+    pub fn upload_size(&self) -> usize {
+        self.upload_size
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.slot_count
+    }
+
+    pub fn measure_usage(&self) -> Usage {
+        let state = self.state.lock();
+        Usage {
+            slot_count: state.used_slot_count,
+            memory_bytes: (state.used_slot_count + state.used_shared_count) * self.get_chunk_size(),
+            spill_bytes: self.spill_file.count_used_chunks() * CHUNK_SIZE,
+        }
+    }
+
+    pub fn try_acquire_slot(self: &Arc<Self>) -> Option<Slot> {
+        let buffer = self.try_take_buffer(|state| (&mut state.used_slot_count, self.slot_count))?;
+        Some(Slot {
+            pool: Arc::clone(self),
+            buffers: vec![buffer],
+        })
+    }
+
+    /// Takes a buffer if the counter that `select_budget` returns is below its limit.
+    fn try_take_buffer(
+        &self,
+        select_budget: impl FnOnce(&mut PoolState) -> (&mut usize, usize),
+    ) -> Option<Buffer> {
+        let mut state = self.state.lock();
+        let (used_count, limit) = select_budget(&mut state);
+        if *used_count == limit {
+            return None;
+        }
+        *used_count += 1;
+        Some(state.free_buffers.pop().unwrap_or_else(|| {
+            if state.slab.len() < self.get_chunk_size() {
+                state.slab = allocate_slab();
+            }
+            state.slab.split_to(self.get_chunk_size())
+        }))
+    }
+
+    fn get_chunk_size(&self) -> usize {
+        self.upload_size.min(CHUNK_SIZE)
+    }
+}
+
+impl Slot {
+    /// Appends a shared chunk to `buffers`, if memory allows.
+    pub fn try_grow(&mut self) -> bool {
+        let pool = &self.pool;
+        let buffer =
+            pool.try_take_buffer(|state| (&mut state.used_shared_count, pool.shared_chunk_count));
+        buffer.map(|buffer| self.buffers.push(buffer)).is_some()
+    }
+
+    /// Leaves only the slot's own chunk in `buffers`.
+    pub fn release_shared_chunks(&mut self) {
+        let mut state = self.pool.state.lock();
+        state.used_shared_count -= self.buffers.len() - 1;
+        state.free_buffers.extend(self.buffers.drain(1..));
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.release_shared_chunks();
+        let mut state = self.pool.state.lock();
+        state.used_slot_count -= 1;
+        state.free_buffers.append(&mut self.buffers);
+    }
+}
+
+/// Allocates untouched memory, in huge pages where the kernel allows.
+#[allow(
+    unsafe_code,
+    reason = "saves TLB misses and page faults; journal/ingest.md has the gain"
+)]
+fn allocate_slab() -> BytesMut {
+    const PAGE_ALIGNMENT: usize = 2 << 20;
+    let mut slab = BytesMut::zeroed(SLAB_SIZE + PAGE_ALIGNMENT);
+    let mut slab = slab.split_off(slab.as_ptr().addr().wrapping_neg() % PAGE_ALIGNMENT);
+    slab.truncate(SLAB_SIZE);
+    #[cfg(target_os = "linux")]
+    // SAFETY: the range is memory that `slab` owns, and this advice changes neither its contents
+    // nor its validity. A failure only leaves the pages small.
+    unsafe {
+        libc::madvise(slab.as_mut_ptr().cast(), SLAB_SIZE, libc::MADV_HUGEPAGE)
+    };
+    slab
+}

@@ -1,0 +1,222 @@
+//! One device's upload, which outlives the requests that carry it. One request writes at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use onesum_protocol::Entry;
+use parking_lot::Mutex;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{OwnedMutexGuard, oneshot};
+use tokio::time::Instant;
+
+use super::body::{PartialBody, StagedBody};
+use super::error::{EvictionCause, StagingError};
+use super::pool::Slot;
+
+/// `None` once the body has been handed on or rejected.
+type BodyCell = Option<Box<PartialBody>>;
+
+pub(super) struct OpenUpload {
+    entry: Entry,
+    /// When the device got its slot, which may have been for an earlier entry.
+    admitted_at: Instant,
+    /// The bytes that the slot received for the device's earlier entries.
+    replaced_bytes: usize,
+    /// Shared with the uploads of those entries, whose requests may not have ended yet.
+    body: Arc<tokio::sync::Mutex<BodyCell>>,
+    progress: Mutex<Progress>,
+}
+
+/// What others may read while a request holds the body.
+struct Progress {
+    received_bytes: usize,
+    active_at: Instant,
+    is_finished: bool,
+    /// Ends the current request with the given error, or as superseded if it is dropped.
+    interrupt: Option<oneshot::Sender<StagingError>>,
+}
+
+/// A request that has superseded the earlier ones, and waits for them to release the body.
+pub(super) struct UploadRequest {
+    upload: Arc<OpenUpload>,
+    offset: usize,
+    interrupted: oneshot::Receiver<StagingError>,
+}
+
+/// One request's exclusive access to an upload. Dropping it keeps the received prefix.
+pub(crate) struct UploadWriter {
+    upload: Arc<OpenUpload>,
+    body: OwnedMutexGuard<BodyCell>,
+    /// Bytes at the start of the request that an earlier request had already delivered.
+    repeated_bytes: usize,
+    interrupted: oneshot::Receiver<StagingError>,
+}
+
+impl OpenUpload {
+    pub fn new(entry: Entry, slot: Slot) -> Self {
+        Self {
+            entry,
+            admitted_at: Instant::now(),
+            replaced_bytes: 0,
+            body: Arc::new(Some(Box::new(PartialBody::new(slot))).into()),
+            progress: Progress::new().into(),
+        }
+    }
+
+    /// Supersedes the current request, and returns an upload of `entry` in the same slot. It keeps
+    /// this one's age and byte count, so a new entry neither hides nor lowers the device's rate.
+    pub fn replace_entry(&self, entry: Entry) -> Self {
+        let mut progress = self.progress.lock();
+        progress.interrupt = None;
+        Self {
+            entry,
+            admitted_at: self.admitted_at,
+            replaced_bytes: self.replaced_bytes.saturating_add(progress.received_bytes),
+            body: Arc::clone(&self.body),
+            progress: Progress::new().into(),
+        }
+    }
+
+    pub fn entry(&self) -> &Entry {
+        &self.entry
+    }
+
+    /// Returns how long the device has held its slot, and the bytes received in that time.
+    pub fn measure_slot_use(&self) -> (Duration, usize) {
+        let total_bytes = (self.replaced_bytes).saturating_add(self.count_received_bytes());
+        (self.admitted_at.elapsed(), total_bytes)
+    }
+
+    pub fn count_received_bytes(&self) -> usize {
+        self.progress.lock().received_bytes
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.progress.lock().is_finished
+    }
+
+    pub fn measure_idle_time(&self) -> Duration {
+        self.progress.lock().active_at.elapsed()
+    }
+
+    pub fn evict(&self, cause: EvictionCause) {
+        if let Some(interrupt) = self.progress.lock().interrupt.take() {
+            let _ = interrupt.send(StagingError::Evicted(cause));
+        }
+    }
+
+    /// Supersedes the current request with one whose body starts at byte `offset`.
+    pub fn start_request(self: &Arc<Self>, offset: usize) -> Result<UploadRequest, StagingError> {
+        let mut progress = self.progress.lock();
+        if offset > progress.received_bytes {
+            return Err(StagingError::WrongOffset {
+                received_bytes: progress.received_bytes,
+            });
+        }
+        let (interrupt, interrupted) = oneshot::channel();
+        progress.interrupt = Some(interrupt);
+        progress.active_at = Instant::now();
+        Ok(UploadRequest {
+            upload: Arc::clone(self),
+            offset,
+            interrupted,
+        })
+    }
+}
+
+impl Progress {
+    fn new() -> Self {
+        Self {
+            received_bytes: 0,
+            active_at: Instant::now(),
+            is_finished: false,
+            interrupt: None,
+        }
+    }
+}
+
+impl UploadRequest {
+    pub async fn open_writer(mut self) -> Result<UploadWriter, StagingError> {
+        let mut cell = Arc::clone(&self.upload.body).lock_owned().await;
+        // A request that was interrupted while it waited must not touch a later entry's bytes.
+        match self.interrupted.try_recv() {
+            Ok(reason) => return Err(reason),
+            Err(TryRecvError::Closed) => return Err(StagingError::Superseded),
+            Err(TryRecvError::Empty) => {}
+        }
+        let Some(body) = cell.as_mut() else {
+            // The earlier request completed the body in the meantime, and took the slot with it.
+            self.upload.progress.lock().is_finished = true;
+            return Err(StagingError::Superseded);
+        };
+        if self.upload.count_received_bytes() == 0 {
+            // Any bytes are of a replaced entry, or were never reported to the device.
+            body.clear();
+        }
+        Ok(UploadWriter {
+            repeated_bytes: body.received_bytes() - self.offset,
+            upload: self.upload,
+            body: cell,
+            interrupted: self.interrupted,
+        })
+    }
+}
+
+impl UploadWriter {
+    /// Receives the rest of the body. The future may be dropped at any point without losing the prefix.
+    pub async fn receive<E>(
+        mut self,
+        mut frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> Result<StagedBody, StagingError> {
+        loop {
+            let frame = tokio::select! {
+                biased;
+                reason = &mut self.interrupted => return Err(reason.unwrap_or(StagingError::Superseded)),
+                frame = frames.next() => frame,
+            };
+            let Some(Ok(frame)) = frame else {
+                return Err(StagingError::Incomplete {
+                    received_bytes: self.get_body().received_bytes(),
+                });
+            };
+            let repeated_size = self.repeated_bytes.min(frame.len());
+            self.repeated_bytes -= repeated_size;
+            let mut input = &frame[repeated_size..];
+            loop {
+                self.get_body().append(&mut input);
+                if self.get_body().is_complete() {
+                    return self.finish();
+                }
+                if input.is_empty() {
+                    break;
+                }
+                self = self.spill_chunk().await?;
+            }
+            let received_bytes = self.get_body().received_bytes();
+            let mut progress = self.upload.progress.lock();
+            (progress.received_bytes, progress.active_at) = (received_bytes, Instant::now());
+        }
+    }
+
+    /// The writer moves to the blocking thread, so the body stays locked even if the request is dropped.
+    async fn spill_chunk(mut self) -> std::io::Result<Self> {
+        tokio::task::spawn_blocking(move || self.get_body().spill_chunk().map(|()| self)).await?
+    }
+
+    fn finish(mut self) -> Result<StagedBody, StagingError> {
+        let mut progress = self.upload.progress.lock();
+        (progress.received_bytes, progress.is_finished) = (0, true);
+        self.body
+            .take()
+            .ok_or(StagingError::Superseded)?
+            .finish(self.upload.entry.body_digest)
+    }
+
+    fn get_body(&mut self) -> &mut PartialBody {
+        self.body
+            .as_mut()
+            .expect("a writer is opened only on a body, and `finish` consumes the writer")
+    }
+}

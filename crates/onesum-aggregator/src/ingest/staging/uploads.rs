@@ -1,0 +1,198 @@
+//! The uploads in progress, by device: which get a slot, and which lose it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use onesum_protocol::{DeviceId, Entry, RoundNumber};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::error::{EvictionCause, StagingError};
+use super::pool::{ChunkPool, Slot, Usage};
+use super::upload::{OpenUpload, UploadRequest, UploadWriter};
+use crate::config::StagingConfig;
+use crate::error::Result;
+use crate::ledger::LedgerView;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An upload that receives nothing for this long loses its prefix and its slot.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The idle timeout while other uploads are being turned away.
+const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An upload is too slow if its mean rate would take more than this many rounds.
+const MAX_UPLOAD_ROUND_COUNT: u32 = 2;
+
+/// The share of a round for which the device of such an upload is suspended. It would otherwise
+/// take its slot back at once.
+const SUSPENSION_ROUND_SHARE: f64 = 0.25;
+
+type UploadKey = (RoundNumber, DeviceId);
+
+pub(crate) struct Staging {
+    pool: Arc<ChunkPool>,
+    round_duration: Duration,
+    devices: Mutex<HashMap<UploadKey, DeviceState>>,
+    has_refused_since_sweep: AtomicBool,
+}
+
+enum DeviceState {
+    Uploading(Arc<OpenUpload>),
+    Suspended { until: Instant },
+}
+
+impl Staging {
+    pub fn new(
+        config: &StagingConfig,
+        upload_size: usize,
+        round_duration: Duration,
+    ) -> Result<Self> {
+        let pool = Arc::new(ChunkPool::new(config, upload_size)?);
+        Ok(Self {
+            pool,
+            round_duration,
+            devices: Mutex::default(),
+            has_refused_since_sweep: false.into(),
+        })
+    }
+
+    pub fn upload_size(&self) -> usize {
+        self.pool.upload_size()
+    }
+
+    /// The most uploads that can be open or queued at once.
+    pub fn slot_count(&self) -> usize {
+        self.pool.slot_count()
+    }
+
+    pub fn measure_usage(&self) -> Usage {
+        self.pool.measure_usage()
+    }
+
+    /// Starts or resumes the upload of `entry` at byte `offset`. A device has one upload per round
+    /// here, so its earlier request, if any, fails with [`StagingError::Superseded`].
+    pub async fn open_writer(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+        offset: usize,
+    ) -> Result<UploadWriter, StagingError> {
+        self.start_request(round, entry, offset)?
+            .open_writer()
+            .await
+    }
+
+    /// Counts the bytes held for a device, and only those of `entry` if one is given.
+    pub fn count_received_bytes(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+        entry: Option<&Entry>,
+    ) -> usize {
+        match self.devices.lock().get(&(round, device_id)) {
+            Some(DeviceState::Uploading(upload))
+                if entry.is_none_or(|entry| upload.entry() == entry) =>
+            {
+                upload.count_received_bytes()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Sweeps periodically, and as soon as `view` shows that a round has closed. It never returns.
+    pub async fn run_sweeper(&self, view: &LedgerView) -> Result<()> {
+        loop {
+            let open_round = view.wait_for(|_| true).await.open_round();
+            self.sweep(open_round);
+            let close = view.wait_for(|head| head.open_round() > open_round);
+            let _ = timeout(SWEEP_INTERVAL, close).await;
+        }
+    }
+
+    /// Removes the uploads that are finished, idle, too slow, or of a round before `open_round`.
+    pub fn sweep(&self, open_round: RoundNumber) {
+        let is_contended = self.has_refused_since_sweep.swap(false, Relaxed);
+        let now = Instant::now();
+        self.devices.lock().retain(|&(round, _), state| {
+            let upload = match state {
+                DeviceState::Uploading(upload) if upload.is_finished() => return false,
+                DeviceState::Uploading(upload) => upload,
+                DeviceState::Suspended { until } => return *until > now,
+            };
+            let cause = (round < open_round).then_some(EvictionCause::RoundClosed);
+            let Some(cause) = cause.or_else(|| self.check_progress(upload, is_contended)) else {
+                return true;
+            };
+            upload.evict(cause);
+            let is_suspended = matches!(cause, EvictionCause::TooSlow(_));
+            if is_suspended {
+                let until = now + self.round_duration.mul_f64(SUSPENSION_ROUND_SHARE);
+                *state = DeviceState::Suspended { until };
+            }
+            is_suspended
+        });
+    }
+
+    /// Returns why `upload` is too slow to keep its slot, if it is.
+    fn check_progress(&self, upload: &OpenUpload, is_contended: bool) -> Option<EvictionCause> {
+        let (age, total_bytes) = upload.measure_slot_use();
+        let max_duration = self.round_duration * MAX_UPLOAD_ROUND_COUNT;
+        let received_share = total_bytes as f64 / self.pool.upload_size() as f64;
+        let is_slow = received_share < age.div_duration_f64(max_duration);
+        if is_contended && age >= CONTENDED_IDLE_TIMEOUT && is_slow {
+            return Some(EvictionCause::TooSlow(max_duration));
+        }
+        let idle_timeout = if is_contended {
+            CONTENDED_IDLE_TIMEOUT
+        } else {
+            IDLE_TIMEOUT
+        };
+        (upload.measure_idle_time() >= idle_timeout).then_some(EvictionCause::Idle(idle_timeout))
+    }
+
+    /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
+    fn start_request(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+        offset: usize,
+    ) -> Result<UploadRequest, StagingError> {
+        let key = (round, entry.device_id());
+        let mut devices = self.devices.lock();
+        let upload = match devices.get(&key) {
+            Some(DeviceState::Uploading(upload))
+                if upload.entry() == entry && !upload.is_finished() =>
+            {
+                return upload.start_request(offset);
+            }
+            _ if offset > 0 => return Err(StagingError::WrongOffset { received_bytes: 0 }),
+            Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
+                upload.replace_entry(*entry)
+            }
+            Some(DeviceState::Suspended { .. }) if !self.has_spare_slot() => {
+                return Err(StagingError::Overloaded);
+            }
+            _ => OpenUpload::new(*entry, self.acquire_slot()?),
+        };
+        let upload = Arc::new(upload);
+        devices.insert(key, DeviceState::Uploading(Arc::clone(&upload)));
+        upload.start_request(offset)
+    }
+
+    /// Whether one more upload would leave half of the slots free.
+    fn has_spare_slot(&self) -> bool {
+        self.measure_usage().slot_count < self.slot_count() / 2
+    }
+
+    fn acquire_slot(&self) -> Result<Slot, StagingError> {
+        self.pool.try_acquire_slot().ok_or_else(|| {
+            self.has_refused_since_sweep.store(true, Relaxed);
+            StagingError::Overloaded
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! The keys of the ledger.
+//!
+//! | Key | Value | Written |
+//! |---|---|---|
+//! | `head/schedule` | `Schedule` | when a round closes; every batch requires its version |
+//! | `head/clock` | `Clock` | twice a second by the leader |
+//! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
+//! | `head/finalizer` | `FinalizerLease` | once a second by a finalizer that takes longer than that |
+//! | `head/lost/N` | empty | by recovery, if the log of round N lacks members |
+//! | `head/outcome` | the latest outcome certificate | when a round ends |
+//! | `head/revocations` | empty | with every change under `revoked/` |
+//! | `revocations/XX` | empty | with every change of a device whose id begins with the byte XX |
+//! | `revoked/DEVICE` | empty | by the operator |
+//! | `rounds/N/announcement` | the round's announcement | ahead of the round |
+//! | `rounds/N/log/PROCESS/K` | `Batch` | once, by group commit |
+//! | `rounds/N/tips/PROCESS` | `LogTip` | with each of that process's batches |
+//! | `rounds/N/claims/PROCESS` | `Claim` | before each of its batches, once one of the round's was void |
+//! | `rounds/N/abort` | empty | by the operator |
+//!
+//! The transaction that records a round's outcome deletes `rounds/N/`, `head/lost/N` and `head/finalizer`.
+
+use onesum_protocol::{DeviceId, RoundNumber};
+
+use super::records::ProcessId;
+
+pub const HEAD_PREFIX: &str = "head/";
+pub const SCHEDULE: &str = "head/schedule";
+pub const CLOCK: &str = "head/clock";
+pub const OUTCOME: &str = "head/outcome";
+pub const REVOCATIONS: &str = "head/revocations";
+pub const FINALIZER: &str = "head/finalizer";
+pub const NODE_PREFIX: &str = "head/nodes/";
+pub const LOST_PREFIX: &str = "head/lost/";
+pub const REVOCATION_SHARD_PREFIX: &str = "revocations/";
+pub const REVOKED_PREFIX: &str = "revoked/";
+
+pub fn build_node_key(node_name: &str) -> String {
+    format!("{NODE_PREFIX}{node_name}")
+}
+
+pub fn build_lost_key(round: RoundNumber) -> String {
+    format!("{LOST_PREFIX}{round}")
+}
+
+pub fn build_round_prefix(round: RoundNumber) -> String {
+    format!("rounds/{round}/")
+}
+
+pub fn build_announcement_key(round: RoundNumber) -> String {
+    build_round_prefix(round) + "announcement"
+}
+
+pub fn build_log_prefix(round: RoundNumber, process: ProcessId) -> String {
+    format!("{}log/{process}/", build_round_prefix(round))
+}
+
+/// The padding makes key order equal index order.
+pub fn build_batch_key(round: RoundNumber, process: ProcessId, batch_index: u32) -> String {
+    format!("{}{batch_index:010}", build_log_prefix(round, process))
+}
+
+pub fn build_tips_prefix(round: RoundNumber) -> String {
+    build_round_prefix(round) + "tips/"
+}
+
+pub fn build_tip_key(round: RoundNumber, process: ProcessId) -> String {
+    format!("{}{process}", build_tips_prefix(round))
+}
+
+pub fn build_claims_prefix(round: RoundNumber) -> String {
+    build_round_prefix(round) + "claims/"
+}
+
+pub fn build_claim_key(round: RoundNumber, process: ProcessId) -> String {
+    format!("{}{process}", build_claims_prefix(round))
+}
+
+pub fn build_abort_key(round: RoundNumber) -> String {
+    build_round_prefix(round) + "abort"
+}
+
+pub fn build_revocation_key(device_id: DeviceId) -> String {
+    format!("{REVOKED_PREFIX}{device_id}")
+}
+
+pub fn build_revocation_shard_key(device_id: DeviceId) -> String {
+    format!("{REVOCATION_SHARD_PREFIX}{:02x}", device_id.0[0])
+}

@@ -1,0 +1,89 @@
+//! Reads the records of format version 1. The next write of each replaces it with the current one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Document, RoundNumber};
+use onesum_storage::Record;
+
+use super::records::{Clock, NodeRecord, ProcessId, Schedule, Versioned};
+use crate::error::Result;
+
+/// Decodes a record that holds either an `Old` or a `New`.
+pub(super) fn decode_migrated<Old: Document, New: Document + From<Old>>(
+    record: &Record,
+) -> Result<Versioned<New>> {
+    match Old::from_bytes(&record.value) {
+        Ok(old) => Ok(Versioned {
+            value: old.into(),
+            version: record.version,
+        }),
+        Err(_) => Versioned::decode(record),
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ScheduleV1 {
+    task_digest: Digest,
+    open_round: RoundNumber,
+    /// Not migrated: the stores' watermarks show which earlier rounds lack members.
+    first_intact_round: RoundNumber,
+}
+
+impl Document for ScheduleV1 {
+    const NAME: &'static str = Schedule::NAME;
+    const MAGIC: [u8; 4] = Schedule::MAGIC;
+}
+
+impl From<ScheduleV1> for Schedule {
+    fn from(old: ScheduleV1) -> Self {
+        Self {
+            task_digest: old.task_digest,
+            open_round: old.open_round,
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ClockV1 {
+    elapsed_ms: u64,
+    duration_ms: u64,
+    /// Above `duration_ms` after a loss of uploads for which the round has not been extended.
+    recovery_end_ms: u64,
+    /// Zero if there is none.
+    leader: ProcessId,
+    tick_count: u64,
+}
+
+impl Document for ClockV1 {
+    const NAME: &'static str = Clock::NAME;
+    const MAGIC: [u8; 4] = Clock::MAGIC;
+}
+
+impl From<ClockV1> for Clock {
+    fn from(old: ClockV1) -> Self {
+        Self {
+            duration_ms: old.duration_ms,
+            elapsed_ms: old.elapsed_ms,
+            loss_ms: (old.recovery_end_ms > old.duration_ms).then_some(old.elapsed_ms),
+            leader: Some(old.leader).filter(|leader| leader.0 != 0),
+            tick_count: old.tick_count,
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct NodeRecordV1 {
+    /// The first round that the node has not flushed.
+    next_round: RoundNumber,
+}
+
+impl Document for NodeRecordV1 {
+    const NAME: &'static str = NodeRecord::NAME;
+    const MAGIC: [u8; 4] = NodeRecord::MAGIC;
+}
+
+impl From<NodeRecordV1> for NodeRecord {
+    fn from(old: NodeRecordV1) -> Self {
+        Self::new(old.next_round)
+    }
+}

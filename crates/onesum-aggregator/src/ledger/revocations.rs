@@ -1,0 +1,95 @@
+//! This process's copy of the revoked devices.
+//!
+//! The list can have a million ids, so it has a task of its own, and a change rereads only its
+//! shard: the ids with the same first byte.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use onesum_protocol::DeviceId;
+use onesum_storage::{Ledger, Version};
+use parking_lot::{Mutex, RwLock};
+
+use super::keys;
+use super::view::LedgerView;
+use crate::error::Result;
+use crate::retry::FailureLog;
+
+pub(crate) struct Revocations {
+    ledger: Arc<dyn Ledger>,
+    /// The ids in ascending order, by their first byte.
+    shards: RwLock<BTreeMap<u8, Vec<DeviceId>>>,
+    /// The shards' versions before they were last read, once they have been.
+    shard_versions: Mutex<Option<BTreeMap<u8, Version>>>,
+}
+
+impl Revocations {
+    pub fn new(ledger: Arc<dyn Ledger>) -> Self {
+        Self {
+            ledger,
+            shards: RwLock::default(),
+            shard_versions: Mutex::default(),
+        }
+    }
+
+    pub fn is_revoked(&self, device_id: DeviceId) -> bool {
+        (self.shards.read().get(&device_id.0[0]))
+            .is_some_and(|shard| shard.binary_search(&device_id).is_ok())
+    }
+
+    /// Updates the copy after each change that `view` shows, until a fatal error.
+    pub async fn follow_changes(&self, view: &LedgerView, failures: &FailureLog) -> Result<()> {
+        let mut version = None;
+        loop {
+            let head = view.wait_for(|head| head.revocations_version != version);
+            version = head.await.revocations_version;
+            failures
+                .retry_step("revocations", || self.load_changes())
+                .await?;
+        }
+    }
+
+    /// Reads every change that finished before this call. Calls must not overlap.
+    pub async fn load_changes(&self) -> Result<()> {
+        let versions = self.read_shard_versions().await?;
+        let known_versions = self.shard_versions.lock().clone();
+        if let Some(known_versions) = known_versions {
+            for (first_byte, version) in &versions {
+                if known_versions.get(first_byte) != Some(version) {
+                    let id_prefix = format!("{first_byte:02x}");
+                    let shard = read_revoked_devices(&*self.ledger, &id_prefix).await?;
+                    self.shards.write().insert(*first_byte, shard);
+                }
+            }
+        } else {
+            let device_ids = read_revoked_devices(&*self.ledger, "").await?;
+            let shards = device_ids.chunk_by(|left, right| left.0[0] == right.0[0]);
+            *self.shards.write() = shards.map(|ids| (ids[0].0[0], ids.to_vec())).collect();
+        }
+        *self.shard_versions.lock() = Some(versions);
+        Ok(())
+    }
+
+    async fn read_shard_versions(&self) -> Result<BTreeMap<u8, Version>> {
+        let records = self.ledger.scan(keys::REVOCATION_SHARD_PREFIX, "").await?;
+        let versions = records.iter().filter_map(|record| {
+            let digits = record.key.strip_prefix(keys::REVOCATION_SHARD_PREFIX)?;
+            Some((u8::from_str_radix(digits, 16).ok()?, record.version))
+        });
+        Ok(versions.collect())
+    }
+}
+
+/// Reads the revoked devices whose hexadecimal id begins with `id_prefix`, in ascending order.
+pub(crate) async fn read_revoked_devices(
+    ledger: &dyn Ledger,
+    id_prefix: &str,
+) -> Result<Vec<DeviceId>> {
+    let records = ledger
+        .scan(&[keys::REVOKED_PREFIX, id_prefix].concat(), "")
+        .await?;
+    let device_ids = records
+        .iter()
+        .filter_map(|record| record.key.strip_prefix(keys::REVOKED_PREFIX)?.parse().ok());
+    Ok(device_ids.collect())
+}

@@ -1,0 +1,54 @@
+//! Whether the process has finished starting or has begun to stop, and why it may not be ready.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use onesum_protocol::api::ErrorCode;
+use tokio_util::sync::CancellationToken;
+
+use crate::request_error::RequestError;
+
+#[derive(Default)]
+pub(crate) struct Lifecycle {
+    /// Cancelled when the process is asked to stop.
+    pub draining: CancellationToken,
+    is_started: AtomicBool,
+}
+
+impl Lifecycle {
+    /// Whether the revocations are loaded, and the ledger has been checked against the replicas.
+    pub fn is_started(&self) -> bool {
+        self.is_started.load(Acquire)
+    }
+
+    pub fn mark_started(&self) {
+        self.is_started.store(true, Release);
+    }
+}
+
+/// Why a node takes no new uploads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Unready {
+    #[error("the aggregator is shutting down")]
+    Draining,
+    #[error("the aggregator is starting")]
+    Starting,
+    #[error("the aggregator cannot read the ledger")]
+    LedgerUnreachable,
+    #[error("the aggregator cannot write to its storage")]
+    StorageFailing,
+    #[error("the aggregator reaches fewer than two working enclave replicas")]
+    ReplicasUnreachable,
+    #[error(
+        "the task is halted: {0} of the 4 enclave replicas have no state, because their disks were lost, or restored from a copy"
+    )]
+    QuorumLost(usize),
+    #[error("the enclave has not announced the open round")]
+    NotAnnounced,
+}
+
+impl From<Unready> for RequestError {
+    fn from(reason: Unready) -> Self {
+        Self::new(ErrorCode::Unavailable, reason)
+    }
+}

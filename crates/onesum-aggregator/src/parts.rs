@@ -1,0 +1,311 @@
+//! Creates the state that the aggregator's parts share, and gives each part what it uses.
+
+use std::sync::Arc;
+
+use axum::Router;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use onesum_quorum::Quorum;
+use onesum_storage::{BlobStore, Ledger};
+
+use crate::announcements::{Announcements, Announcer};
+use crate::commit::{CommitProgress, CommitQueue, Committer, Receipts, Watermarks};
+use crate::config::{Dependencies, Settings};
+use crate::error::Result;
+use crate::finalize::{Finalizer, FinalizerElection, OutcomeBuilder};
+use crate::http::{ErrorReplies, build_router};
+use crate::ingest::{Admission, Staging, UploadLosses, estimate_member_rate};
+use crate::jitter::Jitter;
+use crate::ledger::{LedgerView, ProcessId, Revocations};
+use crate::lifecycle::Lifecycle;
+use crate::maintenance::Maintenance;
+use crate::metrics::Metrics;
+use crate::probes::{ReplicaProbe, StoreProbe};
+use crate::readiness::Readiness;
+use crate::recovery::Reconciler;
+use crate::results::{Archive, Downloads};
+use crate::retry::FailureLog;
+use crate::round::{RoundTimer, Scheduler};
+use crate::status::{MemberHistory, StatusReporter};
+use crate::submission::Submissions;
+
+/// No part has a reference to this.
+pub(crate) struct Parts {
+    process: ProcessId,
+    settings: Settings,
+    ledger: Arc<dyn Ledger>,
+    blobs: BlobStore,
+    quorum: Quorum,
+    jitter: Jitter,
+    failures: FailureLog,
+    pub metrics: Metrics,
+    pub lifecycle: Arc<Lifecycle>,
+    pub view: Arc<LedgerView>,
+    revocations: Arc<Revocations>,
+    announcements: Arc<Announcements>,
+    store_probe: Arc<StoreProbe>,
+    pub replica_probe: Arc<ReplicaProbe>,
+    pub admission: Arc<Admission>,
+    pub staging: Arc<Staging>,
+    pub losses: Arc<UploadLosses>,
+    pub commit_queue: Arc<CommitQueue>,
+    pub commit_progress: Arc<CommitProgress>,
+    pub watermarks: Arc<Watermarks>,
+    pub archive: Arc<Archive>,
+    timer: Arc<RoundTimer>,
+    member_history: Arc<MemberHistory>,
+}
+
+impl Parts {
+    pub fn new(settings: Settings, dependencies: Dependencies) -> Result<Arc<Self>> {
+        let Dependencies {
+            ledger,
+            blobs,
+            quorum,
+            rng,
+        } = dependencies;
+        let (trust, round_duration) = (&settings.trust, settings.round_duration);
+        let upload_size = trust.task.layout().upload_size();
+        let (jitter, metrics) = (Jitter::new(rng), Metrics::new());
+        let view = Arc::new(LedgerView::new(ledger.clone(), &trust.task, round_duration));
+        Ok(Arc::new(Self {
+            process: ProcessId(jitter.draw_value(0..=u128::MAX)),
+            failures: FailureLog::new(metrics.step_failures.clone()),
+            lifecycle: Arc::default(),
+            revocations: Revocations::new(ledger.clone()).into(),
+            announcements: Announcements::new(trust.clone(), ledger.clone(), quorum.clone()).into(),
+            store_probe: Arc::default(),
+            replica_probe: Arc::default(),
+            admission: Admission::new(upload_size).into(),
+            staging: Staging::new(&settings.staging, upload_size, round_duration)?.into(),
+            losses: Arc::default(),
+            commit_queue: Arc::default(),
+            commit_progress: Arc::default(),
+            watermarks: Arc::new(Watermarks::new(
+                trust.clone(),
+                settings.receipt_key.clone(),
+                quorum.clone(),
+                view.clone(),
+            )),
+            archive: Archive::new(blobs.clone(), trust.task.clone(), settings.retained_rounds)
+                .into(),
+            timer: Arc::default(),
+            member_history: Arc::default(),
+            settings,
+            ledger,
+            blobs,
+            quorum,
+            jitter,
+            metrics,
+            view,
+        }))
+    }
+
+    pub fn build_router(&self) -> Router {
+        let submissions = Submissions {
+            view: self.view.clone(),
+            readiness: self.build_readiness(),
+            timer: self.timer.clone(),
+            announcements: self.announcements.clone(),
+            revocations: self.revocations.clone(),
+            admission: self.admission.clone(),
+            staging: self.staging.clone(),
+            losses: self.losses.clone(),
+            commit_queue: self.commit_queue.clone(),
+            receipts: Receipts {
+                task: self.settings.trust.task.clone(),
+                receipt_key: self.settings.receipt_key.clone(),
+                view: self.view.clone(),
+                watermarks: self.watermarks.clone(),
+                archive: self.archive.clone(),
+            },
+            receipt_seconds: self.metrics.receipt_seconds.clone(),
+        };
+        let downloads = Downloads {
+            view: self.view.clone(),
+            archive: self.archive.clone(),
+            lifecycle: self.lifecycle.clone(),
+        };
+        let reporter = StatusReporter {
+            name: self.settings.name.clone(),
+            process: self.process,
+            task: self.settings.trust.task.clone(),
+            view: self.view.clone(),
+            readiness: self.build_readiness(),
+            timer: self.timer.clone(),
+            member_history: self.member_history.clone(),
+            archive: self.archive.clone(),
+            store_probe: self.store_probe.clone(),
+            replica_probe: self.replica_probe.clone(),
+            admission: self.admission.clone(),
+            staging: self.staging.clone(),
+            metrics: self.metrics.clone(),
+        };
+        let error_replies = ErrorReplies {
+            reply_counts: self.metrics.error_replies.clone(),
+            jitter: self.jitter.clone(),
+            failures: self.failures.clone(),
+        };
+        build_router(submissions, downloads, reporter, error_replies)
+    }
+
+    /// Each task runs until a fatal error.
+    pub fn build_tasks(self: &Arc<Self>) -> Vec<BoxFuture<'static, Result<()>>> {
+        vec![
+            self.build_scheduler().run().boxed(),
+            self.build_announcer().run().boxed(),
+            self.build_committer().run().boxed(),
+            self.build_maintenance().run().boxed(),
+            self.clone().run_watermark_writers().boxed(),
+            self.clone().run_monitors().boxed(),
+            self.clone().start_and_finalize().boxed(),
+        ]
+    }
+
+    async fn run_watermark_writers(self: Arc<Self>) -> Result<()> {
+        self.watermarks.run_writers().await
+    }
+
+    pub async fn run_monitors(self: Arc<Self>) -> Result<()> {
+        tokio::try_join!(
+            self.store_probe.run(&self.blobs, &self.failures),
+            self.replica_probe
+                .run(&self.quorum, &self.view, &self.failures),
+            self.staging.run_sweeper(&self.view),
+            self.member_history.run_sampler(&self.view),
+        )
+        .map(drop)
+    }
+
+    /// Does what must precede the first upload, and then runs the parts that depend on it.
+    async fn start_and_finalize(self: Arc<Self>) -> Result<()> {
+        let reconciler = self.build_reconciler();
+        tokio::try_join!(
+            reconciler.reconcile_at_start(),
+            (self.failures).retry_step("revocations", || self.revocations.load_changes()),
+        )?;
+        if let Some(member_rate) = estimate_member_rate(&self.view, self.settings.round_duration) {
+            self.admission
+                .set_start_limit(member_rate, self.settings.round_duration);
+        }
+        self.lifecycle.mark_started();
+        tokio::try_join!(
+            self.build_finalizer().run(),
+            reconciler.run(),
+            self.revocations.follow_changes(&self.view, &self.failures),
+        )
+        .map(drop)
+    }
+
+    fn build_readiness(&self) -> Arc<Readiness> {
+        Arc::new(Readiness {
+            lifecycle: self.lifecycle.clone(),
+            view: self.view.clone(),
+            commit_progress: self.commit_progress.clone(),
+            store_probe: self.store_probe.clone(),
+            replica_probe: self.replica_probe.clone(),
+            announcements: self.announcements.clone(),
+        })
+    }
+
+    fn build_scheduler(&self) -> Scheduler {
+        Scheduler {
+            name: self.settings.name.clone(),
+            process: self.process,
+            round_duration: self.settings.round_duration,
+            ledger: self.ledger.clone(),
+            quorum: self.quorum.clone(),
+            view: self.view.clone(),
+            timer: self.timer.clone(),
+            readiness: self.build_readiness(),
+            commit_queue: self.commit_queue.clone(),
+            commit_progress: self.commit_progress.clone(),
+            losses: self.losses.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+
+    fn build_announcer(&self) -> Announcer {
+        Announcer {
+            process: self.process,
+            announcements: self.announcements.clone(),
+            view: self.view.clone(),
+            jitter: self.jitter.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+
+    pub fn build_committer(&self) -> Committer {
+        Committer {
+            process: self.process,
+            task: self.settings.trust.task.clone(),
+            commit_interval: self.settings.commit_interval,
+            staging_slot_count: self.staging.slot_count(),
+            ledger: self.ledger.clone(),
+            blobs: self.blobs.clone(),
+            view: self.view.clone(),
+            queue: self.commit_queue.clone(),
+            progress: self.commit_progress.clone(),
+            watermarks: self.watermarks.clone(),
+            admission: self.admission.clone(),
+            losses: self.losses.clone(),
+            metrics: self.metrics.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+
+    fn build_finalizer(&self) -> Finalizer {
+        Finalizer {
+            ledger: self.ledger.clone(),
+            quorum: self.quorum.clone(),
+            view: self.view.clone(),
+            archive: self.archive.clone(),
+            election: FinalizerElection {
+                process: self.process,
+                ledger: self.ledger.clone(),
+                view: self.view.clone(),
+                jitter: self.jitter.clone(),
+            },
+            outcome_builder: OutcomeBuilder {
+                ledger: self.ledger.clone(),
+                blobs: self.blobs.clone(),
+                quorum: self.quorum.clone(),
+                view: self.view.clone(),
+                announcements: self.announcements.clone(),
+                watermarks: self.watermarks.clone(),
+                archive: self.archive.clone(),
+            },
+            finalization_seconds: self.metrics.finalization_seconds.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+
+    fn build_reconciler(&self) -> Reconciler {
+        Reconciler {
+            trust: self.settings.trust.clone(),
+            round_duration: self.settings.round_duration,
+            ledger: self.ledger.clone(),
+            blobs: self.blobs.clone(),
+            view: self.view.clone(),
+            archive: self.archive.clone(),
+            replica_probe: self.replica_probe.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+
+    fn build_maintenance(&self) -> Maintenance {
+        Maintenance {
+            process: self.process,
+            retained_rounds: self.settings.retained_rounds,
+            ledger: self.ledger.clone(),
+            blobs: self.blobs.clone(),
+            quorum: self.quorum.clone(),
+            view: self.view.clone(),
+            archive: self.archive.clone(),
+            store_probe: self.store_probe.clone(),
+            repaired_blobs: self.metrics.repaired_blobs.clone(),
+            jitter: self.jitter.clone(),
+            failures: self.failures.clone(),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Whether an upload that this node admits now can expect a receipt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::QUORUM_SIZE;
+
+use crate::announcements::Announcements;
+use crate::commit::{CommitProgress, RECEIPT_REPLICA_COUNT};
+use crate::ledger::LedgerView;
+use crate::lifecycle::{Lifecycle, Unready};
+use crate::probes::{ReplicaProbe, StoreProbe};
+
+/// A view older than this turns uploads away. It outlasts an etcd election.
+const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
+
+pub(crate) struct Readiness {
+    pub lifecycle: Arc<Lifecycle>,
+    pub view: Arc<LedgerView>,
+    pub commit_progress: Arc<CommitProgress>,
+    pub store_probe: Arc<StoreProbe>,
+    pub replica_probe: Arc<ReplicaProbe>,
+    pub announcements: Arc<Announcements>,
+}
+
+impl Readiness {
+    pub fn check_readiness(&self) -> Result<(), Unready> {
+        if self.lifecycle.draining.is_cancelled() {
+            return Err(Unready::Draining);
+        }
+        let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
+        if replicas.count_empty_replicas() >= QUORUM_SIZE {
+            return Err(Unready::QuorumLost(replicas.count_empty_replicas()));
+        }
+        if replicas.count_working_replicas() < RECEIPT_REPLICA_COUNT {
+            return Err(Unready::ReplicasUnreachable);
+        }
+        if !self.lifecycle.is_started() {
+            return Err(Unready::Starting);
+        }
+        let head = (self.view.head())
+            .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)
+            .ok_or(Unready::LedgerUnreachable)?;
+        if self.commit_progress.is_failing() || !self.store_probe.has_majority() {
+            return Err(Unready::StorageFailing);
+        }
+        (self.announcements.get(head.open_round()).map(drop)).ok_or(Unready::NotAnnounced)
+    }
+}

@@ -1,0 +1,66 @@
+//! Why a device's request was not served.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::RoundNumber;
+use onesum_protocol::api::{ErrorCode, Problem};
+use tokio::time::timeout;
+
+use crate::error::AggregatorError;
+
+/// How long a request waits for the ledger, the stores and the replicas before it is told to retry.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) type RequestResult<T> = Result<T, RequestError>;
+
+#[derive(Clone)]
+pub(crate) struct RequestError {
+    pub problem: Problem,
+    /// Logged but not sent, since it names internal addresses and paths.
+    pub cause: Option<Arc<AggregatorError>>,
+}
+
+impl RequestError {
+    pub fn new(code: ErrorCode, detail: impl ToString) -> Self {
+        Problem::new(code, detail).into()
+    }
+
+    pub fn from_expired_round(round: RoundNumber) -> Self {
+        let detail = format!(
+            "the sum and member list of round {round} have expired; its outcome certificate is still available"
+        );
+        Self::new(ErrorCode::ResultExpired, detail)
+    }
+}
+
+impl From<Problem> for RequestError {
+    fn from(problem: Problem) -> Self {
+        Self {
+            problem,
+            cause: None,
+        }
+    }
+}
+
+impl From<AggregatorError> for RequestError {
+    fn from(error: AggregatorError) -> Self {
+        let problem = Problem::new(
+            ErrorCode::Unavailable,
+            "the aggregator's storage is unreachable or busy; retry here or at another node",
+        );
+        Self {
+            problem,
+            cause: Some(Arc::new(error)),
+        }
+    }
+}
+
+pub(crate) async fn apply_storage_timeout<T>(
+    operation: impl Future<Output = T>,
+) -> RequestResult<T> {
+    timeout(STORAGE_TIMEOUT, operation).await.map_err(|_| {
+        let detail = "the aggregator's storage is not responding; look up the receipt before uploading again";
+        RequestError::new(ErrorCode::Unavailable, detail)
+    })
+}

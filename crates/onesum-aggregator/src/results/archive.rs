@@ -1,0 +1,214 @@
+//! Finished rounds in the blob stores, behind bounded caches.
+//!
+//! When a round ends, all of its members ask for the same bytes at once. Each cache makes
+//! concurrent requests share one read.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use moka::future::Cache;
+use moka::policy::EvictionPolicy;
+use onesum_protocol::{
+    Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Task, VerifiedOutcome,
+};
+use onesum_runtime::run_blocking;
+use onesum_storage::BlobStore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
+use crate::error::{AggregatorError, Result};
+use crate::ledger::Head;
+
+const CACHED_OUTCOME_COUNT: u64 = 256;
+
+/// The latest rounds have caches of their own, which requests for older rounds cannot displace.
+const RECENT_ROUND_COUNT: u64 = 2;
+
+/// A download pins its file in memory after the cache drops it, so this bounds what slow
+/// downloads of old rounds can hold.
+const MAX_LOADED_OLD_FILES: usize = 32;
+const CACHED_OLD_FILE_COUNT: u64 = 4;
+const CACHED_OLD_LIST_COUNT: u64 = 2;
+
+pub(crate) struct Archive {
+    blobs: BlobStore,
+    task: Task,
+    retained_rounds: u64,
+    outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
+    recent_files: Cache<Digest, Bytes>,
+    old_files: Cache<Digest, Bytes>,
+    old_file_permits: Arc<Semaphore>,
+    recent_lists: Cache<RoundNumber, Arc<MemberList>>,
+    old_lists: Cache<RoundNumber, Arc<MemberList>>,
+}
+
+/// A file that returns its permit when the cache and the last download have dropped it.
+struct OldFile {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for OldFile {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Archive {
+    pub fn new(blobs: BlobStore, task: Task, retained_rounds: u64) -> Self {
+        Self {
+            blobs,
+            task,
+            retained_rounds,
+            outcomes: build_cache(CACHED_OUTCOME_COUNT),
+            // A sum and a member list for each recent round, and for the one being finalized.
+            recent_files: build_cache(2 * (RECENT_ROUND_COUNT + 1)),
+            old_files: build_cache(CACHED_OLD_FILE_COUNT),
+            old_file_permits: Arc::new(Semaphore::new(MAX_LOADED_OLD_FILES)),
+            recent_lists: build_cache(RECENT_ROUND_COUNT + 1),
+            old_lists: build_cache(CACHED_OLD_LIST_COUNT),
+        }
+    }
+
+    /// Whether the sum and member list of `round` have passed their retention.
+    pub fn is_expired(&self, head: &Head, round: RoundNumber) -> bool {
+        round.advance_by(self.retained_rounds) < head.pending_round()
+    }
+
+    /// Durably stores an encoded sum or member list, and returns its digest.
+    pub async fn store_result_file(&self, round: RoundNumber, bytes: Bytes) -> Result<Digest> {
+        let digest = Digest(
+            self.blobs
+                .put(&build_round_directory(RESULTS, round), bytes.clone())
+                .await?
+                .digest,
+        );
+        self.recent_files.insert(digest, bytes).await;
+        Ok(digest)
+    }
+
+    pub async fn store_certificate(&self, certificate: &Certificate<Outcome>) -> Result<()> {
+        self.blobs
+            .put(
+                &build_outcome_directory(certificate.statement.round()),
+                certificate.to_bytes().into(),
+            )
+            .await?;
+        Ok(())
+    }
+
+    /// Reads a round's archived certificate, if it has one.
+    pub async fn find_certificate(
+        &self,
+        round: RoundNumber,
+    ) -> Result<Option<Certificate<Outcome>>> {
+        match self
+            .blobs
+            .list(&build_outcome_directory(round))
+            .await?
+            .first()
+        {
+            Some(name) => Ok(Some(Certificate::from_bytes(&self.blobs.get(name).await?)?)),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the outcome of a round before the pending round of `head`.
+    pub async fn load_outcome(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+    ) -> Result<Arc<VerifiedOutcome>> {
+        let load = async {
+            let certificate = match head.last_certificate() {
+                Some(last) if last.statement.round() == round => last.clone(),
+                _ => self
+                    .find_certificate(round)
+                    .await?
+                    .ok_or(AggregatorError::OutcomeMissing(round))?,
+            };
+            Ok(Arc::new(VerifiedOutcome::new(
+                certificate,
+                &self.task,
+                round,
+            )?))
+        };
+        Ok(self
+            .outcomes
+            .try_get_with::<_, AggregatorError>(round, load)
+            .await?)
+    }
+
+    /// Returns an encoded sum or member list.
+    pub async fn load_result_file(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+        digest: Digest,
+    ) -> Result<Bytes> {
+        let read = async { Ok(self.blobs.get(&build_result_name(round, digest)).await?) };
+        if is_recent(head, round) {
+            return Ok(self
+                .recent_files
+                .try_get_with::<_, AggregatorError>(digest, read)
+                .await?);
+        }
+        let load = async {
+            // The cache evicts lazily, and a file that it has yet to evict still holds a permit.
+            self.old_files.run_pending_tasks().await;
+            let permit = Arc::clone(&self.old_file_permits)
+                .try_acquire_owned()
+                .map_err(|_| AggregatorError::TooManyOldDownloads)?;
+            Ok(Bytes::from_owner(OldFile {
+                bytes: read.await?,
+                _permit: permit,
+            }))
+        };
+        Ok(self
+            .old_files
+            .try_get_with::<_, AggregatorError>(digest, load)
+            .await?)
+    }
+
+    pub async fn load_members(
+        &self,
+        head: &Head,
+        verified: &Arc<VerifiedOutcome>,
+    ) -> Result<Arc<MemberList>> {
+        let outcome = verified.outcome();
+        let load = async {
+            let encoded_list = self
+                .load_result_file(head, outcome.round(), outcome.list_digest)
+                .await?;
+            let verified = Arc::clone(verified);
+            Ok(Arc::new(
+                run_blocking(move || verified.verify_members(&encoded_list)).await?,
+            ))
+        };
+        let lists = if is_recent(head, outcome.round()) {
+            &self.recent_lists
+        } else {
+            &self.old_lists
+        };
+        Ok(lists
+            .try_get_with::<_, AggregatorError>(outcome.round(), load)
+            .await?)
+    }
+}
+
+fn is_recent(head: &Head, round: RoundNumber) -> bool {
+    round.advance_by(RECENT_ROUND_COUNT) >= head.pending_round()
+}
+
+/// The newest round is the most requested, so the default frequency-based admission is wrong here.
+fn build_cache<K, V>(capacity: u64) -> Cache<K, V>
+where
+    K: Hash + Eq + Send + Sync + 'static,
+    V: Clone + Send + Sync + 'static,
+{
+    Cache::builder()
+        .max_capacity(capacity)
+        .eviction_policy(EvictionPolicy::lru())
+        .build()
+}

@@ -1,0 +1,127 @@
+//! A verifying device's calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
+use tokio::time::{Instant, timeout};
+
+use super::archive::Archive;
+use crate::ledger::{Head, LedgerView};
+use crate::lifecycle::{Lifecycle, Unready};
+use crate::request_error::{RequestError, RequestResult};
+
+/// How long a request waits for the read that shows whether a round is still pending. A client
+/// waits longer for a silent node.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Downloads {
+    pub view: Arc<LedgerView>,
+    pub archive: Arc<Archive>,
+    pub lifecycle: Arc<Lifecycle>,
+}
+
+/// A sum or member list that has not been read yet.
+pub(crate) struct ResultFile {
+    pub digest: Digest,
+    finished: FinishedRound,
+}
+
+/// A round's outcome, and a head in which the round is finished.
+struct FinishedRound {
+    head: Arc<Head>,
+    verified: Arc<VerifiedOutcome>,
+}
+
+impl Downloads {
+    /// Returns the outcome of `round`, for which it waits up to `max_wait`.
+    pub async fn load_outcome(
+        &self,
+        round: RoundNumber,
+        max_wait: Duration,
+    ) -> RequestResult<Arc<VerifiedOutcome>> {
+        let head = self.wait_until_finished(round, max_wait).await?;
+        Ok(self.archive.load_outcome(&head, round).await?)
+    }
+
+    pub async fn find_sum(&self, round: RoundNumber) -> RequestResult<ResultFile> {
+        let finished = self.load_retained_round(round).await?;
+        match finished.verified.outcome().verdict {
+            Verdict::Published { sum_digest, .. } => Ok(ResultFile {
+                digest: sum_digest,
+                finished,
+            }),
+            Verdict::Aborted(reason) => Err(RequestError::new(
+                ErrorCode::RoundAborted,
+                format!("round {round} was aborted: {reason}"),
+            )),
+        }
+    }
+
+    pub async fn find_members(&self, round: RoundNumber) -> RequestResult<ResultFile> {
+        let finished = self.load_retained_round(round).await?;
+        let digest = finished.verified.outcome().list_digest;
+        Ok(ResultFile { digest, finished })
+    }
+
+    pub async fn load_file(&self, file: &ResultFile) -> RequestResult<Bytes> {
+        let FinishedRound { head, verified } = &file.finished;
+        let round = verified.outcome().round();
+        Ok(self
+            .archive
+            .load_result_file(head, round, file.digest)
+            .await?)
+    }
+
+    pub async fn prove_inclusion(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> RequestResult<InclusionProof> {
+        let FinishedRound { head, verified } = self.load_retained_round(round).await?;
+        let members = self.archive.load_members(&head, &verified).await?;
+        members.prove_inclusion(device_id).ok_or_else(|| {
+            RequestError::new(
+                ErrorCode::NotMember,
+                format!("device {device_id} is not a member of round {round}"),
+            )
+        })
+    }
+
+    async fn load_retained_round(&self, round: RoundNumber) -> RequestResult<FinishedRound> {
+        let head = self.wait_until_finished(round, Duration::ZERO).await?;
+        if self.archive.is_expired(&head, round) {
+            return Err(RequestError::from_expired_round(round));
+        }
+        let verified = self.archive.load_outcome(&head, round).await?;
+        Ok(FinishedRound { head, verified })
+    }
+
+    /// Another node may have served the outcome before this call. So only a read that began during
+    /// the call, of a ledger that recovery has checked, shows that the round is pending.
+    async fn wait_until_finished(
+        &self,
+        round: RoundNumber,
+        max_wait: Duration,
+    ) -> RequestResult<Arc<Head>> {
+        let requested_at = Instant::now();
+        let waiting = timeout(max_wait, self.view.wait_for_outcome(round));
+        let waiting = self.lifecycle.draining.run_until_cancelled(waiting);
+        if let Ok(head) = waiting.await.ok_or(Unready::Draining)? {
+            return Ok(head);
+        }
+        let was_started = self.lifecycle.is_started();
+        let head = timeout(LEDGER_TIMEOUT, self.view.read_since(requested_at));
+        let head = head.await.map_err(|_| Unready::LedgerUnreachable)??;
+        if round < head.pending_round() {
+            Ok(head)
+        } else if was_started {
+            let detail = format!("round {round} has no outcome yet");
+            Err(RequestError::new(ErrorCode::OutcomePending, detail))
+        } else {
+            Err(Unready::Starting.into())
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The whole policy for the deadline, as a pure function of ledger records.
+//!
+//! Each fact only grows during a round, and so does the deadline: time that was announced to a
+//! device is never taken back. All times are milliseconds of intake time.
+
+use onesum_protocol::RoundNumber;
+
+use crate::ledger::{Clock, NodeRecord};
+
+/// How long devices need to return after a loss: the client's longest wait for a silent node.
+const RETURN_MS: u64 = 10_000;
+
+/// Bounds the time for repeating an upload, which is no slower in a long round: 12.8 MB take 205 s
+/// at 0.5 Mbit/s.
+const MAX_REPEAT_MS: u64 = 600_000;
+
+/// However often nodes fail, no extension begins after this many durations.
+const MAX_DURATION_FACTOR: u64 = 2;
+
+/// Extensions of an underfilled round may begin until this time even if its duration is so short
+/// that two of them would not outlast the clients' retries.
+const MIN_EXTENSION_LIMIT_MS: u64 = 60_000;
+
+/// Computes the deadline of `round`, whose clock is `clock`.
+pub(super) fn compute_deadline_ms<'a>(
+    round: RoundNumber,
+    clock: &Clock,
+    nodes: impl IntoIterator<Item = &'a NodeRecord>,
+) -> u64 {
+    let duration_ms = clock.duration_ms.max(1);
+    let limit_ms = duration_ms.saturating_mul(MAX_DURATION_FACTOR);
+
+    // A restart of all nodes loses every upload in progress. Three quarters of a round are enough
+    // for 99% of devices to repeat theirs.
+    let after_restart = clock.restart_ms.map(|restart_ms| {
+        let repeat_ms = (duration_ms - duration_ms / 4).min(MAX_REPEAT_MS);
+        restart_ms.saturating_add(repeat_ms).min(limit_ms)
+    });
+
+    // A fault must not abort a round. So one that is underfilled at a multiple of its duration gets
+    // one more: once after any loss, and again while devices have not had time to return.
+    let after_loss = find_last_loss_ms(round, clock, nodes).map(|loss_ms| {
+        let return_ms = (loss_ms.saturating_add(RETURN_MS))
+            .clamp(duration_ms, limit_ms.max(MIN_EXTENSION_LIMIT_MS));
+        let extension_count = clock.underfilled_ms.min(return_ms) / duration_ms;
+        duration_ms.saturating_mul(1 + extension_count)
+    });
+
+    [after_restart, after_loss]
+        .into_iter()
+        .flatten()
+        .fold(duration_ms, u64::max)
+}
+
+/// Returns the latest time at which any node may have lost uploads of `round`.
+pub(super) fn find_last_loss_ms<'a>(
+    round: RoundNumber,
+    clock: &Clock,
+    nodes: impl IntoIterator<Item = &'a NodeRecord>,
+) -> Option<u64> {
+    (nodes.into_iter().filter(|node| node.round == round))
+        .map(|node| node.loss_ms)
+        .fold(clock.loss_ms, Option::max)
+}

@@ -1,0 +1,72 @@
+//! One node's estimate of the open round's intake time.
+//!
+//! The ledger holds elapsed time instead of a wall-clock deadline. A node adds to it the time, on
+//! its monotonic clock, during which it could take uploads. So skewed clocks do not matter, no time
+//! is counted twice, and an outage of all nodes pauses the round.
+
+use std::time::Duration;
+
+use onesum_protocol::RoundNumber;
+use tokio::time::Instant;
+
+use crate::ledger::{Clock, ProcessId};
+
+/// A longer gap between two observations was a pause or an outage, and is not intake time.
+const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct IntakeTime {
+    round: Option<RoundNumber>,
+    recorded: Duration,
+    /// The intake time at the last observation. It is at least `recorded`.
+    elapsed: Duration,
+    /// The time of that observation, if the node could take uploads.
+    running_since: Option<Instant>,
+}
+
+impl IntakeTime {
+    /// Takes the open round and its clock as `process` read them at `now`. Returns whether the node
+    /// could take uploads ever since the previous observation.
+    pub fn observe_clock(
+        &mut self,
+        now: Instant,
+        process: ProcessId,
+        round: RoundNumber,
+        clock: &Clock,
+        is_taking_uploads: bool,
+    ) -> bool {
+        let gap = self.measure_gap(now).filter(|_| is_taking_uploads);
+        self.running_since = is_taking_uploads.then_some(now);
+        self.recorded = Duration::from_millis(clock.elapsed_ms);
+        self.elapsed = if self.round.replace(round) == Some(round) {
+            // A record is already old when it is read. Both it and this node's estimate are lower
+            // bounds, so the larger one stays: otherwise each change of leader would lose that age.
+            self.recorded.max(self.elapsed + gap.unwrap_or_default())
+        } else if clock.leader == Some(process) {
+            // This process computed the record no later than at the previous observation.
+            self.recorded + gap.unwrap_or_default()
+        } else {
+            self.recorded
+        };
+        gap.is_some()
+    }
+
+    /// Notes that the ledger failed. It took no batch since its last record, so that time is void.
+    pub fn discard_unrecorded_time(&mut self) {
+        self.elapsed = self.recorded;
+        self.running_since = None;
+    }
+
+    /// Estimates the intake time at `now` of `round`, whose latest known record is `clock`.
+    pub fn estimate_elapsed_ms(&self, now: Instant, round: RoundNumber, clock: &Clock) -> u64 {
+        if self.round != Some(round) {
+            return clock.elapsed_ms;
+        }
+        let elapsed = self.elapsed + self.measure_gap(now).unwrap_or_default();
+        clock.elapsed_ms.max(elapsed.as_millis() as u64)
+    }
+
+    fn measure_gap(&self, now: Instant) -> Option<Duration> {
+        Some(now - self.running_since?).filter(|&gap| gap <= MAX_OBSERVATION_GAP)
+    }
+}

@@ -1,0 +1,64 @@
+//! Decides which process writes the clock record. It knows nothing of deadlines.
+//!
+//! The record's last writer holds the lease. Every write requires the record's version, so two
+//! processes that both believe that they hold it cost only a conflict.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::ledger::{Clock, ProcessId};
+
+/// The leader writes the clock this long after the poll that showed its last write: twice a second.
+const RENEWAL_DELAY: Duration = Duration::from_millis(400);
+
+/// Another process takes the lease once the clock has not changed for this long.
+const LEASE_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// A process that has never seen it change waits this long instead, so that one which was running
+/// beside the last leader comes first.
+const RESTART_LEASE_TIMEOUT: Duration = Duration::from_millis(2_500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LeaseState {
+    /// This process holds the lease.
+    Held { is_renewal_due: bool },
+    /// No process holds it, as after an operator's close.
+    Vacant,
+    /// Another process holds it.
+    Foreign,
+    /// Its holder has stopped renewing it.
+    Expired,
+    /// It has not been renewed since this process started, but another process may yet do that.
+    Unknown,
+    /// No process that ran beside its holder has taken it, so all of them have restarted.
+    Abandoned,
+}
+
+#[derive(Default)]
+pub(super) struct LeaseObserver {
+    /// The latest record, and when this process first read it.
+    last_change: Option<(Clock, Instant)>,
+    has_seen_renewal: bool,
+}
+
+impl LeaseObserver {
+    /// Takes the clock record as `process` read it at `now`.
+    pub fn observe_clock(&mut self, now: Instant, process: ProcessId, clock: &Clock) -> LeaseState {
+        self.has_seen_renewal |= self
+            .last_change
+            .take_if(|(last, _)| last != clock)
+            .is_some();
+        let age = now - self.last_change.get_or_insert((*clock, now)).1;
+        match clock.leader {
+            None => LeaseState::Vacant,
+            Some(leader) if leader == process => LeaseState::Held {
+                is_renewal_due: age >= RENEWAL_DELAY,
+            },
+            Some(_) if self.has_seen_renewal && age < LEASE_TIMEOUT => LeaseState::Foreign,
+            Some(_) if self.has_seen_renewal => LeaseState::Expired,
+            Some(_) if age < RESTART_LEASE_TIMEOUT => LeaseState::Unknown,
+            Some(_) => LeaseState::Abandoned,
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Turns what a node observes into the facts that it writes, and closes the round.
+//!
+//! It is not told whether a write applied. The next observation shows that, and a fact that the
+//! ledger still lacks is written again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
+use tokio::time::Instant;
+
+use super::deadline::{compute_deadline_ms, find_last_loss_ms};
+use super::intake_time::IntakeTime;
+use super::lease::{LeaseObserver, LeaseState};
+use crate::ledger::{Clock, NodeRecord, ProcessId};
+
+/// The longest time from the deadline to the close, if some node does not report its flush.
+pub(super) const FLUSH_TIMEOUT_MS: u64 = 600;
+
+/// The time after the deadline at which any node closes the round. The leader has fed the enclave,
+/// so it gets the first chance to close and then finalize.
+const FOLLOWER_CLOSE_DELAY_MS: u64 = FLUSH_TIMEOUT_MS + 500;
+
+/// The ledger and this node at one time.
+pub(super) struct Observation<'a> {
+    pub now: Instant,
+    pub round: RoundNumber,
+    pub clock: Clock,
+    pub nodes: &'a BTreeMap<String, NodeRecord>,
+    pub member_count: u32,
+    /// The member count of the latest outcome.
+    pub last_member_count: u32,
+    pub availability: Availability,
+    /// Whether this node lost or refused an upload since the previous observation.
+    pub has_lost_upload: bool,
+    /// The age of this node's oldest complete upload that is not committed, or zero.
+    pub backlog: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Availability {
+    TakingUploads,
+    /// The node counts no time, but may lead, since it takes a leader to fetch the announcement.
+    AwaitingAnnouncement,
+    /// The node counts no time, and lets its lease expire.
+    Unavailable,
+}
+
+/// What to write to the ledger, in one transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Writes {
+    /// This node's record.
+    pub node: Option<NodeRecord>,
+    pub clock: Option<ClockWrite>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ClockWrite {
+    /// Replace the open round's clock.
+    Update(Clock),
+    /// Close the round, and open the next one with this clock.
+    Close(Clock),
+}
+
+pub(super) struct RoundMachine {
+    name: String,
+    process: ProcessId,
+    /// The duration of the rounds that this node opens.
+    round_duration: Duration,
+    intake_time: IntakeTime,
+    lease: LeaseObserver,
+    /// This node's latest loss of uploads, with its round.
+    last_loss: Option<(RoundNumber, u64)>,
+}
+
+impl RoundMachine {
+    pub fn new(name: String, process: ProcessId, round_duration: Duration) -> Self {
+        Self {
+            name,
+            process,
+            round_duration,
+            intake_time: IntakeTime::default(),
+            lease: LeaseObserver::default(),
+            last_loss: None,
+        }
+    }
+
+    pub fn intake_time(&self) -> IntakeTime {
+        self.intake_time
+    }
+
+    pub fn handle_ledger_failure(&mut self) {
+        self.intake_time.discard_unrecorded_time();
+    }
+
+    pub fn handle_observation(&mut self, observation: &Observation) -> Writes {
+        let &Observation {
+            now,
+            round,
+            clock,
+            availability,
+            ..
+        } = observation;
+        let is_taking_uploads = availability == Availability::TakingUploads;
+        let was_interrupted =
+            !(self.intake_time).observe_clock(now, self.process, round, &clock, is_taking_uploads);
+        let lease = self.lease.observe_clock(now, self.process, &clock);
+        let elapsed_ms = self.intake_time.estimate_elapsed_ms(now, round, &clock);
+        let has_loss =
+            observation.has_lost_upload || (was_interrupted && observation.has_devices());
+        if has_loss && observation.is_underfilled() {
+            // Whole seconds, so that a stream of losses costs one write a second.
+            self.last_loss = Some((round, elapsed_ms - elapsed_ms % 1_000));
+        }
+        if availability == Availability::Unavailable {
+            return Writes::default();
+        }
+
+        let record = self.build_node_record(observation, elapsed_ms);
+        let mut nodes = observation.nodes.clone();
+        let is_news = (nodes.insert(self.name.clone(), record))
+            .is_none_or(|stored| record != stored && record != NodeRecord::new(round));
+        Writes {
+            node: is_news.then_some(record),
+            clock: self.choose_clock_write(
+                &Observation {
+                    nodes: &nodes,
+                    ..*observation
+                },
+                lease,
+                elapsed_ms,
+            ),
+        }
+    }
+
+    /// Adds this process's facts to those that the ledger holds under the node's name.
+    fn build_node_record(&self, observation: &Observation, elapsed_ms: u64) -> NodeRecord {
+        let round = observation.round;
+        let stored = (observation.nodes.get(&self.name).copied())
+            .filter(|stored| stored.round == round)
+            .unwrap_or(NodeRecord::new(round));
+        let loss_ms = (self.last_loss)
+            .and_then(|(loss_round, loss_ms)| (loss_round == round).then_some(loss_ms));
+        let deadline_ms = observation.compute_deadline_ms(&observation.clock);
+        let committed_until_ms = elapsed_ms.saturating_sub(observation.backlog.as_millis() as u64);
+        let flushed_ms = (committed_until_ms >= deadline_ms).then_some(deadline_ms);
+        NodeRecord {
+            round,
+            loss_ms: stored.loss_ms.max(loss_ms),
+            flushed_ms: stored.flushed_ms.max(flushed_ms),
+        }
+    }
+
+    fn choose_clock_write(
+        &self,
+        observation: &Observation,
+        lease: LeaseState,
+        elapsed_ms: u64,
+    ) -> Option<ClockWrite> {
+        let recorded_deadline_ms = observation.compute_deadline_ms(&observation.clock);
+        let overdue_ms = elapsed_ms.checked_sub(recorded_deadline_ms);
+        let is_write_due = match lease {
+            LeaseState::Held { is_renewal_due } => is_renewal_due,
+            LeaseState::Vacant | LeaseState::Expired | LeaseState::Abandoned => true,
+            LeaseState::Foreign if overdue_ms >= Some(FOLLOWER_CLOSE_DELAY_MS) => true,
+            LeaseState::Foreign | LeaseState::Unknown => return None,
+        };
+
+        let mut clock = Clock {
+            elapsed_ms,
+            leader: Some(self.process),
+            tick_count: observation.clock.tick_count.wrapping_add(1),
+            ..observation.clock
+        };
+        let is_flushed = observation.is_flushed(recorded_deadline_ms);
+        let has_flush_timed_out = !is_flushed && overdue_ms >= Some(FLUSH_TIMEOUT_MS);
+        if observation.has_devices() {
+            match lease {
+                LeaseState::Expired => clock.loss_ms = Some(elapsed_ms),
+                LeaseState::Abandoned if observation.clock.elapsed_ms < recorded_deadline_ms => {
+                    clock.restart_ms = Some(observation.clock.elapsed_ms);
+                }
+                _ => {}
+            }
+        }
+        if observation.is_underfilled() {
+            clock.underfilled_ms = elapsed_ms;
+            // A node that fails just before the deadline cannot report its loss. This counts only as
+            // a round's first loss, so that a node that is gone for good extends it once.
+            let last_loss_ms =
+                find_last_loss_ms(observation.round, &clock, observation.nodes.values());
+            if has_flush_timed_out && last_loss_ms.is_none() {
+                clock.loss_ms = Some(recorded_deadline_ms);
+            }
+        }
+
+        if observation.compute_deadline_ms(&clock) > recorded_deadline_ms {
+            return Some(ClockWrite::Update(clock));
+        }
+        match overdue_ms {
+            Some(overdue_ms) if is_flushed || has_flush_timed_out => {
+                let next = Clock::start(self.round_duration);
+                Some(ClockWrite::Close(Clock {
+                    // The flush counts towards the next round, so that deadlines keep their period.
+                    elapsed_ms: overdue_ms.min(next.duration_ms / 2),
+                    leader: clock.leader,
+                    tick_count: clock.tick_count,
+                    ..next
+                }))
+            }
+            _ => is_write_due.then_some(ClockWrite::Update(clock)),
+        }
+    }
+}
+
+impl Observation<'_> {
+    fn compute_deadline_ms(&self, clock: &Clock) -> u64 {
+        compute_deadline_ms(self.round, clock, self.nodes.values())
+    }
+
+    fn is_underfilled(&self) -> bool {
+        self.member_count < MIN_MEMBER_COUNT
+    }
+
+    /// Starts and takeovers are routine in a task that no device uses yet.
+    fn has_devices(&self) -> bool {
+        self.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT
+    }
+
+    /// Whether every node has committed the uploads that were complete at `deadline_ms`.
+    fn is_flushed(&self, deadline_ms: u64) -> bool {
+        (self.nodes.values())
+            .all(|node| node.round == self.round && node.flushed_ms >= Some(deadline_ms))
+    }
+}

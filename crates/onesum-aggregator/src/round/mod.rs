@@ -1,0 +1,16 @@
+//! Decides when the open round closes.
+//!
+//! The ledger holds facts, and the deadline is a function of them. So every node computes the same
+//! deadline, and a write whose reply is lost loses nothing. Only `scheduler` does I/O.
+
+mod deadline;
+mod intake_time;
+mod lease;
+mod machine;
+mod scheduler;
+#[cfg(test)]
+mod tests;
+mod timer;
+
+pub(crate) use scheduler::Scheduler;
+pub(crate) use timer::{RoundTimer, get_deadline_ms};

@@ -1,0 +1,157 @@
+//! Polls the ledger, writes what the [`RoundMachine`] decides, and has the leader feed the enclave.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::Document;
+use onesum_quorum::Quorum;
+use onesum_storage::{CommitStatus, Ledger, Transaction};
+use tokio::time::{Instant, sleep};
+
+use super::machine::{
+    Availability, ClockWrite, FLUSH_TIMEOUT_MS, Observation, RoundMachine, Writes,
+};
+use super::timer::{RoundTimer, get_deadline_ms};
+use crate::commit::{CommitProgress, CommitQueue};
+use crate::error::Result;
+use crate::ingest::UploadLosses;
+use crate::ledger::{Head, LedgerView, ProcessId, keys};
+use crate::lifecycle::Unready;
+use crate::readiness::Readiness;
+use crate::retry::FailureLog;
+
+/// How stale a node's view normally gets.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The interval from a deadline to the close, during which requests wait.
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(15);
+
+/// A node that misses this many deadlines is taken to have been removed.
+const MAX_MISSED_ROUND_COUNT: u64 = 3;
+
+/// Keeps a close within the ledger's limit on operations.
+const MAX_REMOVALS_PER_CLOSE: usize = 64;
+
+pub(crate) struct Scheduler {
+    pub name: String,
+    pub process: ProcessId,
+    pub round_duration: Duration,
+    pub ledger: Arc<dyn Ledger>,
+    pub quorum: Quorum,
+    pub view: Arc<LedgerView>,
+    pub timer: Arc<RoundTimer>,
+    pub readiness: Arc<Readiness>,
+    pub commit_queue: Arc<CommitQueue>,
+    pub commit_progress: Arc<CommitProgress>,
+    pub losses: Arc<UploadLosses>,
+    pub failures: FailureLog,
+}
+
+impl Scheduler {
+    /// Runs until a fatal error.
+    pub async fn run(self) -> Result<()> {
+        let mut machine = RoundMachine::new(self.name.clone(), self.process, self.round_duration);
+        loop {
+            match self.advance_clock(&mut machine).await {
+                Ok(head) => sleep(self.choose_poll_delay(&head)).await,
+                Err(error) => {
+                    machine.handle_ledger_failure();
+                    self.timer.set_intake_time(machine.intake_time());
+                    self.failures.back_off("schedule", error).await?;
+                }
+            }
+        }
+    }
+
+    /// Returns a head that shows this step's writes.
+    async fn advance_clock(&self, machine: &mut RoundMachine) -> Result<Arc<Head>> {
+        let head = self.view.refresh().await?;
+        let log = self.view.get_log(head.open_round())?;
+        let member_count = log.count_members();
+        let can_feed = member_count > 0 && log.round() <= head.pending_round().next();
+        if can_feed && head.is_led_by(self.process) {
+            self.quorum.feed_new_entries(log.round(), log.members());
+        }
+
+        let writes = machine.handle_observation(&Observation {
+            now: Instant::now(),
+            round: log.round(),
+            clock: head.clock.value,
+            nodes: &head.nodes,
+            member_count,
+            last_member_count: head.count_last_members(),
+            availability: self.check_availability(),
+            has_lost_upload: self.losses.take_loss(),
+            backlog: self.commit_queue.measure_backlog(),
+        });
+        self.timer.set_intake_time(machine.intake_time());
+        if self.timer.estimate_remaining_ms(&head) == 0 {
+            self.commit_queue.request_flush();
+        }
+        if writes == Writes::default() {
+            return Ok(head);
+        }
+        let status = self
+            .ledger
+            .commit(self.build_transaction(&head, writes))
+            .await?;
+        let head = self.view.refresh().await?;
+        if matches!(writes.clock, Some(ClockWrite::Close(_))) && status != CommitStatus::Conflict {
+            tracing::info!(round = %log.round(), member_count = log.count_members(), "round closed");
+        }
+        Ok(head)
+    }
+
+    fn check_availability(&self) -> Availability {
+        match self.readiness.check_readiness() {
+            // The node stays ready meanwhile, since a slow write only delays the uploads that it admits.
+            _ if self.commit_progress.is_stalled() => Availability::Unavailable,
+            Ok(()) => Availability::TakingUploads,
+            Err(Unready::NotAnnounced) => Availability::AwaitingAnnouncement,
+            Err(_) => Availability::Unavailable,
+        }
+    }
+
+    fn build_transaction(&self, head: &Head, writes: Writes) -> Transaction {
+        let mut transaction = match writes.clock {
+            None => head.require_open_round(),
+            Some(ClockWrite::Update(clock)) => {
+                head.require_open_round().put(keys::CLOCK, clock.to_bytes())
+            }
+            Some(ClockWrite::Close(clock)) => {
+                self.remove_absent_nodes(head, head.build_close(head.open_round().next(), clock))
+            }
+        };
+        if writes.clock.is_some() {
+            transaction = transaction.require_version(keys::CLOCK, head.clock.version);
+        }
+        match writes.node {
+            Some(record) => transaction.put(keys::build_node_key(&self.name), record.to_bytes()),
+            None => transaction,
+        }
+    }
+
+    fn remove_absent_nodes(&self, head: &Head, close: Transaction) -> Transaction {
+        (head.nodes.iter())
+            .filter(|&(name, node)| {
+                *name != self.name
+                    && node.round.advance_by(MAX_MISSED_ROUND_COUNT) <= head.open_round()
+            })
+            .take(MAX_REMOVALS_PER_CLOSE)
+            .fold(close, |close, (name, _)| {
+                close.delete(keys::build_node_key(name))
+            })
+    }
+
+    /// The next poll falls on the deadline if that is near.
+    fn choose_poll_delay(&self, head: &Head) -> Duration {
+        let (deadline_ms, elapsed_ms) =
+            (get_deadline_ms(head), self.timer.estimate_elapsed_ms(head));
+        match elapsed_ms.checked_sub(deadline_ms) {
+            _ if self.check_availability() != Availability::TakingUploads => POLL_INTERVAL,
+            None => POLL_INTERVAL.min(Duration::from_millis(deadline_ms - elapsed_ms)),
+            Some(0..=FLUSH_TIMEOUT_MS) => FLUSH_POLL_INTERVAL,
+            Some(_) => POLL_INTERVAL,
+        }
+    }
+}

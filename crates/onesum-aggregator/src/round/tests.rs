@@ -1,0 +1,305 @@
+//! The round clock of several nodes, in simulated time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use onesum_protocol::RoundNumber;
+use rand::prelude::*;
+use tokio::time::Instant;
+
+use super::deadline::compute_deadline_ms;
+use super::machine::{Availability, ClockWrite, Observation, RoundMachine, Writes};
+use crate::ledger::{Clock, NodeRecord, ProcessId};
+
+const POLL: Duration = Duration::from_millis(100);
+
+/// Three nodes that poll one ledger in turn.
+struct Simulation {
+    start: Instant,
+    now: Duration,
+    clock: Clock,
+    records: BTreeMap<String, NodeRecord>,
+    round_duration: Duration,
+    last_member_count: u32,
+    /// The backlog of the last node.
+    backlog: Duration,
+    lost_reply_count: u32,
+    machines: BTreeMap<usize, RoundMachine>,
+    close_seconds: Vec<f64>,
+}
+
+impl Simulation {
+    fn new(round_seconds: u64) -> Self {
+        let round_duration = Duration::from_secs(round_seconds);
+        let mut simulation = Self {
+            start: Instant::now(),
+            now: Duration::ZERO,
+            clock: Clock::start(round_duration),
+            records: BTreeMap::new(),
+            round_duration,
+            last_member_count: 0,
+            backlog: Duration::ZERO,
+            lost_reply_count: 0,
+            machines: BTreeMap::new(),
+            close_seconds: vec![],
+        };
+        simulation.restart(0..3);
+        for index in 0..3 {
+            simulation.poll(index, 0);
+        }
+        simulation
+    }
+
+    fn run(&mut self, seconds: f64, live_nodes: Range<usize>, member_count: u32) {
+        for _ in 0..(seconds / POLL.as_secs_f64()).round() as u32 {
+            self.now += POLL;
+            for index in live_nodes.clone() {
+                self.poll(index, member_count);
+            }
+        }
+    }
+
+    fn poll(&mut self, index: usize, member_count: u32) -> Writes {
+        let round = RoundNumber::FIRST.advance_by(self.close_seconds.len() as u64);
+        let deadline_ms = compute_deadline_ms(round, &self.clock, self.records.values());
+        let machine = self.machines.get_mut(&index).unwrap();
+        let writes = machine.handle_observation(&Observation {
+            now: self.start + self.now,
+            round,
+            clock: self.clock,
+            nodes: &self.records,
+            member_count,
+            last_member_count: self.last_member_count,
+            availability: Availability::TakingUploads,
+            has_lost_upload: false,
+            backlog: self.backlog * u32::from(index == 2),
+        });
+        self.records
+            .extend(writes.node.map(|record| (index.to_string(), record)));
+        match writes.clock {
+            Some(ClockWrite::Update(clock)) => {
+                self.clock = clock;
+                assert!(compute_deadline_ms(round, &clock, self.records.values()) >= deadline_ms);
+            }
+            Some(ClockWrite::Close(clock)) => {
+                self.clock = clock;
+                self.close_seconds.push(self.now.as_millis() as f64 / 1e3);
+            }
+            None => return writes,
+        }
+        if self.lost_reply_count > 0 {
+            self.lost_reply_count -= 1;
+            machine.handle_ledger_failure();
+        }
+        writes
+    }
+
+    fn restart(&mut self, nodes: Range<usize>) {
+        for index in nodes {
+            let process = ProcessId(self.now.as_nanos() + index as u128);
+            self.machines.insert(
+                index,
+                RoundMachine::new(index.to_string(), process, self.round_duration),
+            );
+        }
+    }
+}
+
+#[test]
+fn deadlines_keep_their_period_and_the_close_follows_the_last_flush() {
+    let mut simulation = Simulation::new(10);
+    simulation.run(35.0, 0..3, 999);
+    assert_eq!(simulation.close_seconds, [10.1, 20.1, 30.1]);
+}
+
+#[test]
+fn the_close_waits_for_a_backlog_up_to_the_flush_timeout() {
+    for (backlog_ms, close_seconds) in [(300, 10.4), (5_000, 10.6)] {
+        let mut simulation = Simulation::new(10);
+        simulation.backlog = Duration::from_millis(backlog_ms);
+        simulation.run(12.0, 0..3, 1_000);
+        assert_eq!(simulation.close_seconds, [close_seconds]);
+    }
+}
+
+#[test]
+fn frequent_changes_of_leader_lose_no_time() {
+    let mut simulation = Simulation::new(100);
+    // A slow ledger: the nodes poll once a second, and only one's writes apply at a time.
+    for writer_index in (0..3).cycle().skip(1).take(20) {
+        let clock = simulation.clock;
+        while simulation.clock == clock {
+            simulation.now += Duration::from_secs(1);
+            for index in (0..3).filter(|&index| index != writer_index) {
+                simulation.poll(index, 1_000);
+                simulation.clock = clock;
+            }
+            simulation.poll(writer_index, 1_000);
+        }
+    }
+    assert_eq!(
+        u128::from(simulation.clock.elapsed_ms),
+        simulation.now.as_millis()
+    );
+}
+
+#[test]
+fn losing_the_leader_costs_no_time() {
+    let mut simulation = Simulation::new(10);
+    simulation.run(4.0, 0..3, 1_000);
+    simulation.run(8.0, 1..3, 1_000);
+    assert_eq!(simulation.close_seconds, [10.6]);
+}
+
+#[test]
+fn an_outage_pauses_the_round() {
+    let mut simulation = Simulation::new(10);
+    simulation.run(4.0, 0..3, 1_000);
+    simulation.run(100.0, 0..0, 1_000);
+    simulation.run(12.0, 0..3, 1_000);
+    assert_eq!(simulation.close_seconds, [110.2]);
+}
+
+#[test]
+fn a_follower_lost_at_the_deadline_extends_an_underfilled_round_once() {
+    let mut simulation = Simulation::new(20);
+    simulation.run(19.9, 0..3, 999);
+    simulation.run(25.0, 0..2, 999);
+    assert_eq!(simulation.close_seconds, [40.6]);
+}
+
+#[test]
+fn a_short_round_waits_for_devices_to_return_but_only_until_it_is_filled() {
+    for (returned_count, close_seconds) in [(0, 15.2), (1_000, 11.2)] {
+        let mut simulation = Simulation::new(2);
+        simulation.last_member_count = 1_000;
+        simulation.run(3.0, 0..0, 0);
+        simulation.run(7.0, 0..3, 0);
+        simulation.run(6.0, 0..3, returned_count);
+        assert_eq!(simulation.close_seconds[0], close_seconds);
+    }
+}
+
+#[test]
+fn an_interrupted_underfilled_round_is_extended_once() {
+    let mut simulation = Simulation::new(10);
+    simulation.run(9.0, 0..3, 600);
+    simulation.run(5.0, 0..0, 600);
+    simulation.run(15.0, 0..3, 600);
+    assert_eq!(simulation.close_seconds, [25.2]);
+}
+
+#[test]
+fn a_restart_of_all_nodes_leaves_three_quarters_of_a_round_to_repeat_uploads() {
+    // Each close is 5.2 s after the deadline: the outage, the first poll, and the flush.
+    for (restart_seconds, close_seconds) in [(10.0, 95.2), (50.0, 122.7), (89.5, 162.2)] {
+        let mut simulation = Simulation::new(90);
+        simulation.run(restart_seconds, 0..3, 1_000);
+        simulation.run(5.0, 0..0, 1_000);
+        simulation.restart(0..3);
+        simulation.run(110.0, 0..3, 1_000);
+        assert_eq!(simulation.close_seconds[0], close_seconds);
+    }
+}
+
+#[test]
+fn lost_replies_do_not_cancel_the_extension_after_a_restart() {
+    let mut simulation = Simulation::new(180);
+    simulation.run(160.0, 0..3, 1_000);
+    simulation.restart(0..3);
+    simulation.lost_reply_count = 3;
+    simulation.run(150.0, 0..3, 1_000);
+    assert!((295.0..296.0).contains(&simulation.close_seconds[0]));
+}
+
+#[test]
+fn a_round_that_fills_just_after_a_restart_gets_the_same_extension() {
+    for member_count in [999, 1_000] {
+        let mut simulation = Simulation::new(180);
+        simulation.run(170.0, 0..3, member_count);
+        simulation.restart(0..3);
+        simulation.run(5.0, 0..3, member_count);
+        simulation.run(150.0, 0..3, 1_001);
+        assert_eq!(simulation.close_seconds, [305.2]);
+    }
+}
+
+#[test]
+fn a_restart_that_one_node_survives_does_not_move_the_deadline() {
+    for restarted_nodes in [0..1, 1..2, 0..2, 1..3] {
+        for restart_seconds in [50.0, 50.4, 89.0, 89.9] {
+            let mut simulation = Simulation::new(90);
+            simulation.run(restart_seconds, 0..3, 1_000);
+            simulation.restart(restarted_nodes.clone());
+            simulation.run(92.0 - restart_seconds, 0..3, 1_000);
+            assert_eq!(
+                simulation.close_seconds.len(),
+                1,
+                "{restarted_nodes:?} at {restart_seconds}"
+            );
+        }
+    }
+}
+
+#[test]
+fn repeated_restarts_cannot_hold_a_round_open() {
+    for restarted_nodes in [0..1, 2..3, 0..3] {
+        for (member_count, max_seconds) in [(600, 3.0 * 180.0), (1_000, 2.0 * 180.0)] {
+            for period_seconds in [5, 30, 170] {
+                let mut simulation = Simulation::new(180);
+                for _ in 0..1_000 / period_seconds {
+                    simulation.run(period_seconds.into(), 0..3, member_count);
+                    simulation.restart(restarted_nodes.clone());
+                }
+                // Each restart of all nodes voids up to 0.6 s that the ledger had not recorded.
+                let intake_share = 1.0 - 0.6 / f64::from(period_seconds);
+                assert!(simulation.close_seconds[0] * intake_share < max_seconds + 2.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_time_to_repeat_uploads_is_bounded_in_a_long_round() {
+    for (restart_seconds, close_seconds) in [(1_800.0, 3_600.2), (3_500.0, 4_100.2)] {
+        let mut simulation = Simulation::new(3_600);
+        simulation.run(restart_seconds, 0..3, 1_000);
+        simulation.restart(0..3);
+        simulation.run(3_000.0, 0..3, 1_000);
+        assert_eq!(simulation.close_seconds[0], close_seconds);
+    }
+}
+
+#[test]
+fn the_deadline_is_bounded_and_grows_with_each_fact() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..100_000 {
+        let duration_ms = rng.random_range(1..400_000);
+        let mut facts =
+            [(); 4].map(|()| Some(rng.random_range(0..1_500_000)).filter(|_| rng.random()));
+        let compute = |[underfilled_ms, restart_ms, loss_ms, node_loss_ms]: [Option<u64>; 4]| {
+            let underfilled_ms = underfilled_ms.unwrap_or(0);
+            let clock = Clock {
+                duration_ms,
+                underfilled_ms,
+                restart_ms,
+                loss_ms,
+                ..Clock::default()
+            };
+            let node = NodeRecord {
+                loss_ms: node_loss_ms,
+                ..NodeRecord::new(RoundNumber::FIRST)
+            };
+            compute_deadline_ms(RoundNumber::FIRST, &clock, [&node])
+        };
+        let earlier_ms = compute(facts);
+        let fact = facts.choose_mut(&mut rng).unwrap();
+        *fact = Some(fact.unwrap_or(0) + rng.random_range(0..100_000));
+        let max_ms = duration_ms + (2 * duration_ms).max(60_000);
+        assert!(
+            [duration_ms, earlier_ms, compute(facts), max_ms].is_sorted(),
+            "{duration_ms} {facts:?}"
+        );
+    }
+}

@@ -1,0 +1,44 @@
+//! Tells requests how much of the open round remains.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::deadline::compute_deadline_ms;
+use super::intake_time::IntakeTime;
+use crate::ledger::{Head, LedgerView};
+
+/// How long a request waits for the close or the extension that follows a deadline. It outlasts the
+/// failure of a leader, and a client waits longer for a silent node.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct RoundTimer(Mutex<IntakeTime>);
+
+impl RoundTimer {
+    /// Estimates the time to the deadline of the round that is open in `head`.
+    pub fn estimate_remaining_ms(&self, head: &Head) -> u64 {
+        get_deadline_ms(head).saturating_sub(self.estimate_elapsed_ms(head))
+    }
+
+    /// Returns a head whose open round has time left, or `None` after [`CLOSE_TIMEOUT`].
+    pub async fn wait_for_intake(&self, view: &LedgerView) -> Option<Arc<Head>> {
+        let intake = view.wait_for(|head| self.estimate_remaining_ms(head) > 0);
+        timeout(CLOSE_TIMEOUT, intake).await.ok()
+    }
+
+    pub(super) fn estimate_elapsed_ms(&self, head: &Head) -> u64 {
+        (self.0.lock()).estimate_elapsed_ms(Instant::now(), head.open_round(), &head.clock.value)
+    }
+
+    pub(super) fn set_intake_time(&self, intake_time: IntakeTime) {
+        *self.0.lock() = intake_time;
+    }
+}
+
+/// Returns the intake time at which the round that is open in `head` ends, with its extensions.
+pub(crate) fn get_deadline_ms(head: &Head) -> u64 {
+    compute_deadline_ms(head.open_round(), &head.clock.value, head.nodes.values())
+}

@@ -1,0 +1,128 @@
+//! The metrics that are read from the node's state when they are scraped.
+
+use onesum_protocol::api::Status;
+use prometheus::{Gauge, Opts, Registry};
+
+use crate::ingest::{Admission, Staging};
+use crate::ledger::{Head, ProcessId};
+use crate::metrics::register;
+
+pub(super) fn collect_gauges(
+    status: &Status,
+    process: ProcessId,
+    head: Option<&Head>,
+    admission: &Admission,
+    staging: &Staging,
+) -> Registry {
+    let gauges = Registry::new();
+    let add_labelled = |name, help, labels: &[(&str, String)], value: f64| {
+        let options = labels
+            .iter()
+            .fold(Opts::new(name, help), |options, (label, value)| {
+                options.const_label(*label, value)
+            });
+        register(&gauges, Gauge::with_opts(options)).set(value);
+    };
+    let add = |name, help, value| add_labelled(name, help, &[], value);
+
+    let usage = staging.measure_usage();
+    add(
+        "onesum_ready",
+        "Whether this node takes uploads.",
+        status.unready_reason.is_none().into(),
+    );
+    add(
+        "onesum_leader",
+        "Whether this node holds the lease.",
+        head.is_some_and(|head| head.is_led_by(process)).into(),
+    );
+    add(
+        "onesum_ingress_limit_bytes_per_second",
+        "The upload rate above which this node refuses new uploads, or 0 if it has no limit.",
+        admission.get_limit_rate().unwrap_or_default(),
+    );
+    add(
+        "onesum_staging_slots",
+        "The most uploads that this node can hold.",
+        staging.slot_count() as f64,
+    );
+    add(
+        "onesum_staging_used_slots",
+        "Uploads that are open, broken or queued.",
+        usage.slot_count as f64,
+    );
+    add(
+        "onesum_staging_memory_bytes",
+        "Memory that holds bodies.",
+        usage.memory_bytes as f64,
+    );
+    add(
+        "onesum_staging_spill_bytes",
+        "Spill space that holds bodies.",
+        usage.spill_bytes as f64,
+    );
+    if let Some(open) = &status.open_round {
+        add(
+            "onesum_open_round",
+            "The round that takes uploads.",
+            open.round.0 as f64,
+        );
+        add(
+            "onesum_open_round_members",
+            "Members of the open round, at all nodes.",
+            open.member_count.into(),
+        );
+    }
+    if let Some(head) = head {
+        let round_count = head.open_round().0.saturating_sub(head.pending_round().0);
+        add(
+            "onesum_unfinalized_rounds",
+            "Closed rounds without an outcome.",
+            round_count as f64,
+        );
+    }
+    if let Some(last) = status.outcomes.first() {
+        add(
+            "onesum_last_outcome_round",
+            "The latest round with an outcome.",
+            last.round.0 as f64,
+        );
+        add(
+            "onesum_last_outcome_members",
+            "Members of that round.",
+            last.member_count.into(),
+        );
+        add(
+            "onesum_last_outcome_aborted",
+            "Whether that round was aborted.",
+            last.abort_reason.is_some().into(),
+        );
+    }
+    for (index, replica) in status.replicas.iter().enumerate() {
+        let labels = [("replica", index.to_string())];
+        add_labelled(
+            "onesum_replica_up",
+            "Whether an enclave replica can vote.",
+            &labels,
+            replica.error.is_none().into(),
+        );
+        if let Some(bytes) = replica.peak_memory_bytes {
+            add_labelled(
+                "onesum_replica_peak_memory_bytes",
+                "A replica's peak resident memory.",
+                &labels,
+                bytes as f64,
+            );
+        }
+    }
+    for (index, store) in status.stores.iter().enumerate() {
+        add_labelled(
+            "onesum_store_up",
+            "Whether a blob store takes writes.",
+            &[("store", index.to_string())],
+            store.error.is_none().into(),
+        );
+    }
+
+    gauges
+}

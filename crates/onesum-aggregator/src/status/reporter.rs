@@ -1,0 +1,108 @@
+//! Collects the status from the node's parts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
+use onesum_protocol::{RoundNumber, Task, Verdict};
+use tokio::time::timeout;
+
+use super::gauges::collect_gauges;
+use super::member_history::MemberHistory;
+use crate::ingest::{Admission, Staging};
+use crate::ledger::{Head, LedgerView, ProcessId};
+use crate::metrics::Metrics;
+use crate::probes::{ReplicaProbe, StoreProbe};
+use crate::readiness::Readiness;
+use crate::results::Archive;
+use crate::round::{RoundTimer, get_deadline_ms};
+
+/// How many of the latest outcomes a status lists.
+const LISTED_OUTCOME_COUNT: usize = 20;
+
+/// A status omits an outcome that takes longer to load, so that it answers during a store outage.
+const OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// It only reads the parts that it holds.
+pub(crate) struct StatusReporter {
+    pub name: String,
+    pub process: ProcessId,
+    pub task: Task,
+    pub view: Arc<LedgerView>,
+    pub readiness: Arc<Readiness>,
+    pub timer: Arc<RoundTimer>,
+    pub member_history: Arc<MemberHistory>,
+    pub archive: Arc<Archive>,
+    pub store_probe: Arc<StoreProbe>,
+    pub replica_probe: Arc<ReplicaProbe>,
+    pub admission: Arc<Admission>,
+    pub staging: Arc<Staging>,
+    pub metrics: Metrics,
+}
+
+impl StatusReporter {
+    pub async fn collect_status(&self) -> Status {
+        self.build_status(LISTED_OUTCOME_COUNT).await
+    }
+
+    /// Formats all metrics in the Prometheus text format.
+    pub async fn encode_metrics(&self) -> String {
+        let (status, head) = (self.build_status(1).await, self.view.head());
+        let gauges = collect_gauges(
+            &status,
+            self.process,
+            head.as_deref(),
+            &self.admission,
+            &self.staging,
+        );
+        self.metrics.encode_with(&gauges)
+    }
+
+    async fn build_status(&self, outcome_count: usize) -> Status {
+        let outcomes = match self.view.head() {
+            Some(head) => self.list_outcomes(&head, outcome_count).await,
+            None => Vec::new(),
+        };
+        let replicas = self.replica_probe.get_report();
+        Status {
+            node: self.name.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            task_digest: self.task.digest(),
+            dimension: self.task.parameters().dimension,
+            unready_reason: (self.readiness.check_readiness().err())
+                .map(|reason| reason.to_string()),
+            open_round: self.view.head().map(|head| OpenRoundStatus {
+                round: head.open_round(),
+                duration_ms: get_deadline_ms(&head),
+                remaining_ms: self.timer.estimate_remaining_ms(&head),
+                member_count: (self.view.get_log(head.open_round()))
+                    .map_or(0, |log| log.count_members()),
+                member_history: self.member_history.list_samples(),
+            }),
+            outcomes,
+            replicas: replicas.map_or_else(Vec::new, |report| report.list_statuses()),
+            stores: self.store_probe.list_statuses(),
+        }
+    }
+
+    async fn list_outcomes(&self, head: &Head, outcome_count: usize) -> Vec<OutcomeStatus> {
+        let load_status = async |round: RoundNumber| {
+            let verified = timeout(OUTCOME_TIMEOUT, self.archive.load_outcome(head, round));
+            let verified = verified.await.ok()?.ok()?;
+            let abort_reason = match verified.outcome().verdict {
+                Verdict::Published { .. } => None,
+                Verdict::Aborted(reason) => Some(reason),
+            };
+            Some(OutcomeStatus {
+                round,
+                member_count: verified.outcome().members.count,
+                abort_reason,
+            })
+        };
+        let rounds =
+            std::iter::successors(head.pending_round().previous(), |round| round.previous());
+        let loads: Vec<_> = rounds.take(outcome_count).map(load_status).collect();
+        join_all(loads).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,220 @@
+//! A submitting device's calls: find the open round, upload, and look up the receipt.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use onesum_protocol::api::{CurrentRound, ErrorCode, Problem};
+use onesum_protocol::{DeviceId, Entry, Hashable, Receipt, RoundNumber, ValidEntry};
+use prometheus::Histogram;
+use tokio::time::Instant;
+
+use crate::announcements::Announcements;
+use crate::commit::{CommitQueue, Membership, Receipts};
+use crate::error::AggregatorError;
+use crate::ingest::{Admission, StagedBody, Staging, StagingError, UploadLosses};
+use crate::ledger::{LedgerView, Revocations};
+use crate::lifecycle::Unready;
+use crate::readiness::Readiness;
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+use crate::round::{RoundTimer, get_deadline_ms};
+
+pub(crate) struct Submissions {
+    pub view: Arc<LedgerView>,
+    pub readiness: Arc<Readiness>,
+    pub timer: Arc<RoundTimer>,
+    pub announcements: Arc<Announcements>,
+    pub revocations: Arc<Revocations>,
+    pub admission: Arc<Admission>,
+    pub staging: Arc<Staging>,
+    pub losses: Arc<UploadLosses>,
+    pub commit_queue: Arc<CommitQueue>,
+    pub receipts: Receipts,
+    pub receipt_seconds: Histogram,
+}
+
+impl Submissions {
+    /// After a deadline this waits for the close, so that it names a round that takes uploads.
+    pub async fn describe_open_round(&self) -> RequestResult<CurrentRound> {
+        self.readiness.check_readiness()?;
+        let head = self.timer.wait_for_intake(&self.view).await;
+        let head = head.or_else(|| self.view.head()).ok_or(Unready::Starting)?;
+        let announced = (self.announcements.get(head.open_round())).ok_or(Unready::NotAnnounced)?;
+        Ok(CurrentRound {
+            round: head.open_round(),
+            duration_ms: get_deadline_ms(&head),
+            remaining_ms: self.timer.estimate_remaining_ms(&head),
+            announcement: announced.encoded.clone(),
+        })
+    }
+
+    /// Returns the device's receipt. Without one, the error counts the staged bytes of `entry`.
+    pub async fn look_up_receipt(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+        entry: Option<&Entry>,
+    ) -> RequestResult<Receipt> {
+        if !self.readiness.lifecycle.is_started() {
+            // A restored ledger would show a receipted device as absent.
+            return Err(Unready::Starting.into());
+        }
+        let membership = self.receipts.find_current_membership(round, device_id);
+        resolve_membership(apply_storage_timeout(membership).await??, round)?.ok_or_else(|| {
+            let received_bytes = self.staging.count_received_bytes(round, device_id, entry);
+            let detail = format!("round {round} is open and has no update of this device");
+            (Problem::new(ErrorCode::NoReceipt, detail).with_received_bytes(received_bytes as u64))
+                .into()
+        })
+    }
+
+    /// Takes the body of `entry` from byte `offset`, and returns its receipt. Everything that can be
+    /// refused without the body is refused before `frames` is read.
+    pub async fn submit_update<E>(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+        offset: usize,
+        frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> RequestResult<Receipt> {
+        if self
+            .view
+            .head()
+            .is_none_or(|head| round > head.open_round())
+        {
+            // The device may have learned of the round from a node that read the ledger more recently.
+            apply_storage_timeout(self.view.refresh()).await??;
+        }
+        // No upload starts after the deadline. Its refusal waits for the close, since until then the
+        // round may be extended, or another node may commit an earlier attempt of the device.
+        let is_open = self
+            .view
+            .head()
+            .is_some_and(|head| head.open_round() == round);
+        let is_overdue = is_open && self.timer.wait_for_intake(&self.view).await.is_none();
+        if let Some(receipt) = self.find_receipt(round, entry).await? {
+            return Ok(receipt);
+        }
+        let valid_entry = self.validate_entry(round, entry)?;
+        self.readiness.check_readiness()?;
+        if is_overdue {
+            let detail =
+                format!("round {round} is past its deadline, and not yet closed or extended");
+            return Err(RequestError::new(ErrorCode::Unavailable, detail));
+        }
+        // An upload that resumes was admitted before.
+        if offset == 0 && !self.admission.try_admit() {
+            self.losses.record_loss();
+            let detail = "the aggregator's network link is saturated";
+            return Err(RequestError::new(ErrorCode::Overloaded, detail));
+        }
+
+        let body = match self.stage_body(round, entry, offset, frames).await {
+            Ok(body) => body,
+            Err(error @ StagingError::Evicted(_)) => {
+                return self
+                    .find_receipt(round, entry)
+                    .await?
+                    .ok_or_else(|| error.into());
+            }
+            Err(error @ (StagingError::Overloaded | StagingError::Spill(_))) => {
+                self.losses.record_loss();
+                return Err(error.into());
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let received_at = Instant::now();
+        apply_storage_timeout(self.commit_queue.push(round, valid_entry, body)).await?;
+        let receipt = self
+            .find_receipt(round, entry)
+            .await?
+            .ok_or(Unready::StorageFailing)?;
+        self.receipt_seconds
+            .observe(received_at.elapsed().as_secs_f64());
+        Ok(receipt)
+    }
+
+    fn validate_entry(&self, round: RoundNumber, entry: &Entry) -> RequestResult<ValidEntry> {
+        let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
+        let valid_entry = announced
+            .round
+            .validate_entry(entry)
+            .map_err(Problem::from)?;
+        if self.revocations.is_revoked(entry.device_id()) {
+            let detail = "the operator has revoked this device";
+            return Err(RequestError::new(ErrorCode::Revoked, detail));
+        }
+        Ok(valid_entry)
+    }
+
+    async fn stage_body<E>(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+        offset: usize,
+        frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> Result<StagedBody, StagingError> {
+        let writer = self.staging.open_writer(round, entry, offset).await?;
+        let frames = frames.inspect_ok(|frame| self.admission.record_received(frame.len()));
+        writer.receive(frames).await
+    }
+
+    /// Returns the receipt of `entry`, `None` if it may still get one, or the reason it cannot.
+    async fn find_receipt(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+    ) -> RequestResult<Option<Receipt>> {
+        let membership = self.receipts.find_membership(round, entry.device_id());
+        match resolve_membership(apply_storage_timeout(membership).await??, round)? {
+            Some(receipt) if receipt.statement.entry_digest != entry.digest() => {
+                Err(RequestError::new(
+                    ErrorCode::ConflictingUpdate,
+                    format!("round {round} already has a different update of this device"),
+                ))
+            }
+            receipt => Ok(receipt),
+        }
+    }
+}
+
+fn resolve_membership(
+    membership: Membership,
+    round: RoundNumber,
+) -> RequestResult<Option<Receipt>> {
+    let (code, state) = match membership {
+        Membership::Member(receipt) => return Ok(Some(*receipt)),
+        Membership::Undecided => return Ok(None),
+        Membership::Expired => return Err(RequestError::from_expired_round(round)),
+        Membership::Closed => (ErrorCode::RoundClosed, "closed without this device"),
+        Membership::Full => (
+            ErrorCode::RoundFull,
+            "reached max_clients without this device",
+        ),
+        Membership::NotOpen => (ErrorCode::RoundNotOpen, "has not opened"),
+    };
+    Err(RequestError::new(code, format!("round {round} {state}")))
+}
+
+impl From<StagingError> for RequestError {
+    fn from(error: StagingError) -> Self {
+        let (code, received_bytes) = match error {
+            StagingError::Spill(cause) => return AggregatorError::Staging(cause).into(),
+            StagingError::Overloaded => (ErrorCode::Overloaded, None),
+            StagingError::WrongOffset { received_bytes } => {
+                (ErrorCode::WrongOffset, Some(received_bytes as u64))
+            }
+            StagingError::Incomplete { received_bytes } => {
+                (ErrorCode::IncompleteBody, Some(received_bytes as u64))
+            }
+            StagingError::Evicted(_) => (ErrorCode::IncompleteBody, Some(0)),
+            StagingError::Superseded => (ErrorCode::Superseded, None),
+            StagingError::WrongDigest => (ErrorCode::WrongDigest, None),
+        };
+        Problem {
+            received_bytes,
+            ..Problem::new(code, error)
+        }
+        .into()
+    }
+}

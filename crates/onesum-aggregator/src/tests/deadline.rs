@@ -1,0 +1,57 @@
+//! Requests between a deadline and the close or extension that follows it.
+
+use onesum_protocol::RoundNumber;
+use onesum_protocol::api::{self, CurrentRound, ErrorCode, Status};
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+
+use super::harness::{Cluster, TestNode, crash, get_code};
+
+async fn wait_until_no_time_remains(node: &TestNode) {
+    wait_for_value(async || {
+        let status = node.get(api::STATUS_PATH).await.unwrap();
+        let status: Status = serde_json::from_slice(&status).unwrap();
+        (status.open_round?.remaining_ms == 0).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_starts_after_the_deadline_gets_no_receipt() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let members = cluster.fill_round(&node, 1_000).await;
+    let late_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let close = node.faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::Commit, "head/schedule")
+    });
+    cluster.pass_deadline().await;
+    wait_until_no_time_remains(&node).await;
+    assert_eq!(
+        get_code(node.upload(&late_phone[0]).await),
+        Some(ErrorCode::Unavailable)
+    );
+
+    close.release().await;
+    let current = wait_for_value(async || node.get(api::CURRENT_ROUND_PATH).await.ok()).await;
+    let current: CurrentRound = serde_json::from_slice(&current).unwrap();
+    assert_eq!(current.round, RoundNumber(2));
+    assert_eq!(
+        get_code(node.upload(&late_phone[0]).await),
+        Some(ErrorCode::RoundClosed)
+    );
+    cluster.assert_published(&node, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_after_a_deadline_that_then_moves_gets_no_final_refusal() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1).await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    crash(node).await;
+    cluster.pass_deadline().await;
+    cluster
+        .upload_all(&cluster.start_node().await, &phones)
+        .await;
+}
