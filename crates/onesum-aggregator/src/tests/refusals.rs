@@ -3,6 +3,7 @@
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, Device, Digest, Entry, RoundNumber, SigningKey, Verdict};
 use onesum_quorum::testing::TestReplicas;
+use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, get_code, send};
 use crate::Admin;
