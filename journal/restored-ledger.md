@@ -35,3 +35,29 @@ start while the enclave is down.
 
 Two gaps remain. Until a replica has answered a probe, an old ledger's open round takes uploads, although its outcome
 already exists. And if ledger and stores return to a state after the latest outcome, nothing durable is ahead of them.
+
+## The watermarks move to the replicas
+
+I had rated those two gaps as rare, and was wrong. On one host the ledger and all stores are in one directory, so restoring both
+is the ordinary restore. With f86b687, 1,005 receipts and a restore gave a published round of 1,000. With a release already voted
+for, the same restore halted the task for good.
+
+| Option | Verdict |
+|---|---|
+| Seal the replicas' feeding progress at each probe | Leaves the receipts of the last 2 s uncovered. Not built. |
+| Receipts wait until two replicas have been fed the entry | The replicas would vouch for real entries. But they accumulate only two rounds, and one that restarts must first replay the round: 4 s at 28,000 members. Not built. |
+| A replica keeps the watermark with the highest count | A node that was paused before the backup sees no rewind, grows the restored log past the old count, and erases the evidence. Not built. |
+| **A compare-and-swap register per round** | Chosen. A node replaces only what its own log extends. With several writers a swap usually takes two calls. |
+
+Three details came from writing down the argument.
+
+- **A check before the decision is not enough.** A process from before the restore can still get two acknowledgements after the
+  finalizer has looked. So the finalizer *writes* a final watermark to three replicas, and the one replica in both sets orders the two.
+  The same write makes a restored ledger notice a release that it lost, and keeps a starting node from signing for a finished round.
+- **One replica's word must be believed,** since two of four and three of four may share only one. A faulty replica could then abort
+  any round, so a watermark is signed with the receipt key.
+- **A checkpoint is deleted only after a watermark covers its successor,** and a round's last ones only after the replicas hold its
+  outcome. Otherwise a restored ledger could lose no receipt and still name a checkpoint that is gone, which needs an operator.
+
+The blind abort of eight rounds is gone: a round is aborted only if a watermark shows a loss. The price is that intake needs two
+replicas, where it needed none.
