@@ -7,19 +7,17 @@ use std::collections::BTreeSet;
 
 use onesum_crypto::{Blinding, Commitment, KeySum};
 use onesum_protocol::{
-    DeviceId, Entry, Hashable, MemberSet, MerkleFrontier, Release, Round, RoundSecretKey,
-    hash_blinding_sum,
+    Entry, Hashable, MemberSet, MerkleFrontier, Release, Round, RoundSecretKey, hash_blinding_sum,
 };
 
+use crate::device_set::DeviceSet;
 use crate::message::{MAX_APPEND_COUNT, Refusal, Reply};
 
 #[derive(Clone)]
 pub(crate) struct Accumulator {
     round: Round,
     round_key: RoundSecretKey,
-    /// The only field that grows. A B-tree grows in small nodes, whereas a hash table would need
-    /// its old and new allocations at once under the memory cap.
-    device_ids: BTreeSet<DeviceId>,
+    device_ids: DeviceSet,
     frontier: MerkleFrontier,
     key_sum: KeySum,
     blinding_sum: Blinding,
@@ -28,10 +26,11 @@ pub(crate) struct Accumulator {
 
 impl Accumulator {
     pub fn new(round: Round, round_key: RoundSecretKey) -> Self {
+        let max_clients = round.task().parameters().max_clients;
         Self {
+            device_ids: DeviceSet::new(max_clients as usize, round.descriptor_digest()),
             round,
             round_key,
-            device_ids: BTreeSet::new(),
             frontier: MerkleFrontier::default(),
             key_sum: KeySum::default(),
             blinding_sum: Blinding::default(),

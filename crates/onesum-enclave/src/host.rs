@@ -61,12 +61,12 @@ impl Document for HostFrame {
     const MAGIC: [u8; 4] = *b"1SFH";
 }
 
-/// Writes and flushes one frame.
-pub fn write_frame(output: &mut impl Write, frame: &impl Document) -> io::Result<()> {
-    let document = Zeroizing::new(frame.to_bytes());
-    check_length(document.len())?;
-    output.write_all(&(document.len() as u32).to_le_bytes())?;
-    output.write_all(&document)?;
+/// Writes and flushes one frame. It does not copy the frame, which may hold the root secret.
+pub fn write_frame<T: Document>(output: &mut impl Write, frame: &T) -> io::Result<()> {
+    let document = (T::MAGIC, T::VERSION, frame);
+    let length = borsh::object_length(&document)?;
+    check_length(length)?;
+    (length as u32, document).serialize(output)?;
     output.flush()
 }
 

@@ -8,9 +8,11 @@
 //! 4. [`run`]: the sandboxed process, whose platform is the launcher behind the [`host`] frames.
 
 mod accumulator;
+mod device_set;
 mod enclave;
 pub mod host;
 mod keys;
+mod memory_lock;
 pub mod message;
 mod process;
 mod ratchet;
@@ -22,6 +24,7 @@ mod transfer;
 
 pub use enclave::{Enclave, Platform, Provision, StartError, StartReport};
 pub use keys::Secret;
+pub use memory_lock::{MemoryLockError, check_memory_lock};
 pub use process::run;
 pub use replica::Replica;
 pub use sandbox::{SandboxError, SandboxReport, enter_sandbox};

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use landlock::{ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetError, RulesetStatus};
-use onesum_protocol::ENCLAVE_MEMORY_CAP_BYTES;
-use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{self, DumpableBehavior, Resource, Rlimit};
 use seccompiler::{
     BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition,
     SeccompFilter, SeccompRule,
 };
+
+use crate::memory_lock::{MemoryLockError, check_memory_lock, lock_process_memory};
 
 const ZERO_LIMIT: Rlimit = Rlimit {
     current: Some(0),
@@ -21,10 +21,11 @@ const ZERO_LIMIT: Rlimit = Rlimit {
 };
 
 /// System calls that are allowed with any arguments. Both x86_64 and aarch64 have them all.
-const UNCONDITIONAL_SYSCALLS: [libc::c_long; 15] = [
+const UNCONDITIONAL_SYSCALLS: [libc::c_long; 16] = [
     libc::SYS_brk,
     libc::SYS_mremap,
     libc::SYS_munmap,
+    libc::SYS_munlock,
     libc::SYS_madvise,
     libc::SYS_getrandom,
     libc::SYS_futex,
@@ -43,7 +44,7 @@ const UNCONDITIONAL_SYSCALLS: [libc::c_long; 15] = [
 /// The protections that depend on the host. The others are mandatory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SandboxReport {
-    /// Whether the process's memory is never written to swap.
+    /// Whether the memory that holds secrets is locked. Otherwise the host has no swap.
     pub is_memory_locked: bool,
     /// Whether Landlock denies file access, in addition to seccomp.
     pub is_landlock_enforced: bool,
@@ -54,7 +55,7 @@ pub fn enter_sandbox() -> Result<SandboxReport, SandboxError> {
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setrlimit(Resource::Core, ZERO_LIMIT)?;
     let report = SandboxReport {
-        is_memory_locked: lock_memory()?,
+        is_memory_locked: check_memory_lock(lock_process_memory())?,
         is_landlock_enforced: deny_file_access()?,
     };
     seccompiler::apply_filter(&build_syscall_filter().map_err(seccompiler::Error::Backend)?)?;
@@ -67,20 +68,12 @@ pub fn enter_sandbox() -> Result<SandboxReport, SandboxError> {
 pub enum SandboxError {
     #[error("cannot restrict the process's dumps and limits: {0}")]
     Limit(#[from] rustix::io::Errno),
+    #[error(transparent)]
+    MemoryLock(#[from] MemoryLockError),
     #[error("cannot apply the Landlock ruleset: {0}")]
     Landlock(#[from] RulesetError),
     #[error("cannot install the seccomp filter; the kernel needs CONFIG_SECCOMP_FILTER: {0}")]
     Seccomp(#[from] seccompiler::Error),
-}
-
-fn lock_memory() -> Result<bool, SandboxError> {
-    // Locking under a limit below the cap would make allocations fail at that limit. With a limit
-    // of zero, `mlockall` succeeds only for a process that is exempt from the limit.
-    let limit = process::getrlimit(Resource::Memlock).current;
-    if limit.is_some_and(|limit_bytes| limit_bytes < ENCLAVE_MEMORY_CAP_BYTES) {
-        process::setrlimit(Resource::Memlock, ZERO_LIMIT)?;
-    }
-    Ok(mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT).is_ok())
 }
 
 fn deny_file_access() -> Result<bool, RulesetError> {

@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
+use onesum_enclave::MemoryLockError;
 use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, REPLICA_COUNT};
 use onesum_transport::TransportError;
 
@@ -49,6 +50,8 @@ pub enum LauncherError {
         "the enclave process ended ({0}); SIGABRT can mean that it reached its cap of {ENCLAVE_MEMORY_CAP_BYTES} bytes"
     )]
     EnclaveExited(ExitStatus),
+    #[error(transparent)]
+    MemoryLock(#[from] MemoryLockError),
     #[error(transparent)]
     Transport(#[from] TransportError),
 }

@@ -3,16 +3,18 @@
 //! Only this thread touches the pipes, and it finishes every exchange that it begins. A caller
 //! that disconnects therefore cannot leave half a frame or an unread reply behind.
 
-use std::io;
+use std::io::{self, BufWriter};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use onesum_enclave::host::{
     EnclaveFrame, HostFrame, build_sequence_error, read_frame, write_frame,
 };
 use onesum_enclave::{Provision, SandboxReport, StartReport};
-use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Signed, SigningKey};
+use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Signed, Trust};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::platform::PlatformSecretFile;
 use crate::process::{Pipes, read_peak_memory_bytes};
 use crate::state_file::StateFile;
 
@@ -27,10 +29,10 @@ pub(crate) struct CallReply {
     pub peak_memory_bytes: Option<u64>,
 }
 
-/// What the launcher attests about the process, besides the keys that the process reports.
+/// What the launcher needs to provision and attest the process.
 pub(crate) struct Attestor {
-    pub platform_key: SigningKey,
-    pub task_digest: Digest,
+    pub secret_file: Arc<PlatformSecretFile>,
+    pub trust: Trust,
     pub replica_index: u8,
     pub measurement: Digest,
 }
@@ -42,27 +44,41 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    /// Answers the enclave's start-up frames. The keys are dropped afterwards.
-    pub fn start_enclave(&mut self, provision: Provision, attestor: Attestor) -> io::Result<()> {
+    /// Answers the enclave's start-up frames.
+    pub fn start_enclave(
+        &mut self,
+        attestor: Attestor,
+        sealed_state: Option<Vec<u8>>,
+    ) -> io::Result<()> {
         let EnclaveFrame::LoadProvision = read_frame(&mut self.pipes.from_enclave)? else {
             return Err(build_sequence_error());
         };
+        let write_result = attestor.secret_file.use_secret(|secret| {
+            let provision =
+                Provision::new(&attestor.trust, secret.derive_root_secret(), sealed_state);
+            // Unbuffered, so that the root secret is not copied to the heap.
+            write_frame(&mut self.pipes.to_enclave, &HostFrame::Provision(provision))
+        });
+        write_result.map_err(io::Error::other)??;
         let EnclaveFrame::AttestIdentity {
             voting_key,
             transfer_key,
-        } = self.exchange_frames(&HostFrame::Provision(provision))?
+        } = read_frame(&mut self.pipes.from_enclave)?
         else {
             return Err(build_sequence_error());
         };
         let identity = EnclaveIdentity {
-            task_digest: attestor.task_digest,
+            task_digest: attestor.trust.task.digest(),
             replica_index: attestor.replica_index,
             measurement: attestor.measurement,
             memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
             voting_key,
             transfer_key,
         };
-        let identity = HostFrame::Identity(Signed::sign(identity, &attestor.platform_key));
+        let identity = (attestor.secret_file)
+            .use_secret(|secret| Signed::sign(identity, &secret.derive_platform_key()))
+            .map(HostFrame::Identity)
+            .map_err(io::Error::other)?;
         let EnclaveFrame::Ready(sandbox, start) = self.exchange_frames(&identity)? else {
             return Err(build_sequence_error());
         };
@@ -107,7 +123,7 @@ impl Host {
     }
 
     fn exchange_frames(&mut self, frame: &HostFrame) -> io::Result<EnclaveFrame> {
-        write_frame(&mut self.pipes.to_enclave, frame)?;
+        write_frame(&mut BufWriter::new(&mut self.pipes.to_enclave), frame)?;
         read_frame(&mut self.pipes.from_enclave)
     }
 
@@ -116,13 +132,9 @@ impl Host {
             let path = self.state_file.path.display();
             tracing::warn!(%path, reason, "the sealed state does not open; the replica starts empty and recovers from two others");
         }
-        if !sandbox.is_memory_locked {
-            tracing::warn!(
-                "the enclave's memory is not locked; raise RLIMIT_MEMLOCK to {ENCLAVE_MEMORY_CAP_BYTES} bytes, or disable or encrypt swap"
-            );
-        }
         tracing::info!(
             pid = self.process_id,
+            memory_locked = sandbox.is_memory_locked,
             landlock = sandbox.is_landlock_enforced,
             "the enclave started"
         );

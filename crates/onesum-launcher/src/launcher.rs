@@ -1,10 +1,10 @@
 //! Runs one replica: checks its secret and binary, starts it, and serves until either side stops.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use onesum_enclave::Provision;
 use onesum_protocol::Trust;
 use onesum_transport::{Server, ServerConfig, deserialize_file_path};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::binary::MeasuredBinary;
 use crate::error::map_file_error;
 use crate::host::{Attestor, Call, Host};
-use crate::platform::{PlatformLock, PlatformSecret};
+use crate::platform::PlatformSecretFile;
 use crate::process::spawn_enclave;
 use crate::state_file::{StateFile, StoredState};
 use crate::{LauncherError, find_enclave_binary, proxy};
@@ -50,7 +50,7 @@ pub struct LauncherConfig {
 /// Runs a replica until `shutdown` is cancelled, and returns an error if its process dies first.
 /// On return the process has been reaped.
 ///
-/// It makes the calling process non-dumpable, since that holds the platform secret.
+/// It makes the calling process non-dumpable, since that reads the platform secret.
 pub async fn run_launcher(
     config: LauncherConfig,
     shutdown: CancellationToken,
@@ -60,7 +60,8 @@ pub async fn run_launcher(
     }
     set_dumpable_behavior(DumpableBehavior::NotDumpable)
         .map_err(|errno| LauncherError::Process(errno.into()))?;
-    let (launch, _platform_lock) = Launch::prepare(&config)?;
+    let launch = Launch::prepare(&config)?;
+    let _platform_lock = launch.attestor.secret_file.clone();
     let server = Server::bind(&config.server).await?;
     let (router, calls) = proxy::build_router();
     let (mut child, mut host_result) = launch.start(calls).await.map_err(LauncherError::Process)?;
@@ -90,34 +91,32 @@ pub async fn run_launcher(
 /// Everything that a start needs, checked against the trust file.
 struct Launch {
     binary: MeasuredBinary,
-    provision: Provision,
+    sealed_state: Option<Vec<u8>>,
     attestor: Attestor,
     state_file: StateFile,
 }
 
 impl Launch {
-    fn prepare(config: &LauncherConfig) -> Result<(Self, PlatformLock), LauncherError> {
+    fn prepare(config: &LauncherConfig) -> Result<Self, LauncherError> {
         let trust = fs::read_to_string(&config.trust)
             .and_then(|text| Trust::from_toml(&text).map_err(io::Error::other))
             .map_err(map_file_error("read the trust file", &config.trust))?;
-        let (secret, lock) =
-            PlatformSecret::acquire(&config.platform_secret, &trust, config.replica_index)?;
+        let secret_file =
+            PlatformSecretFile::acquire(&config.platform_secret, &trust, config.replica_index)?;
         let binary_path = (config.binary.clone()).map_or_else(find_enclave_binary, Ok)?;
         let binary = MeasuredBinary::load(&binary_path, &trust)?;
         let state_file = StateFile::new(&config.state_directory);
-        let sealed_state = load_sealed_state(&state_file)?;
-        let launch = Self {
-            provision: Provision::new(&trust, secret.derive_root_secret(), sealed_state),
+        Ok(Self {
+            sealed_state: load_sealed_state(&state_file)?,
             attestor: Attestor {
-                platform_key: secret.derive_platform_key(),
-                task_digest: trust.task.digest(),
+                secret_file: Arc::new(secret_file),
+                trust,
                 replica_index: config.replica_index,
                 measurement: binary.measurement,
             },
             binary,
             state_file,
-        };
-        Ok((launch, lock))
+        })
     }
 
     /// Starts the host thread, which starts the process. Returns the process and the thread's result.
@@ -140,7 +139,7 @@ impl Launch {
                 state_file: self.state_file,
             };
             drop(child_sender.send(Ok(child)));
-            let result = (host.start_enclave(self.provision, self.attestor))
+            let result = (host.start_enclave(self.attestor, self.sealed_state))
                 .and_then(|()| host.relay_calls(calls));
             drop(result_sender.send(ignore_closed_pipe(result)));
         };

@@ -9,6 +9,7 @@ mod ceremony;
 mod error;
 mod host;
 mod launcher;
+mod locked_stack;
 mod platform;
 mod process;
 mod proxy;

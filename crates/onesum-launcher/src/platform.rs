@@ -3,16 +3,17 @@
 //! It is kept apart from the state directory, so a replica keeps its keys when that disk is replaced.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, Read};
-use std::path::Path;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_enclave::Secret;
 use onesum_protocol::{Document, SigningKey, Trust};
-use zeroize::Zeroizing;
 
 use crate::LauncherError;
 use crate::error::map_file_error;
+use crate::locked_stack::run_on_locked_stack;
 
 const PLATFORM_KEY_CONTEXT: &str = "onesum v1 platform key";
 const ROOT_SECRET_CONTEXT: &str = "onesum v1 enclave root secret";
@@ -33,29 +34,6 @@ impl PlatformSecret {
         Self(Secret::generate())
     }
 
-    /// Reads and locks the secret of replica `replica_index`.
-    pub fn acquire(
-        path: &Path,
-        trust: &Trust,
-        replica_index: u8,
-    ) -> Result<(Self, PlatformLock), LauncherError> {
-        let index = usize::from(replica_index);
-        let platform_key = (trust.platform_keys.get(index))
-            .ok_or(LauncherError::ReplicaIndexOutOfRange(replica_index))?;
-        let lock = PlatformLock::acquire(path)?;
-        let secret = Self::read(&lock.0).map_err(map_file_error("read", path))?;
-        let voting_key = secret.derive_root_secret().derive_voting_key().public_key();
-        if secret.derive_platform_key().public_key() != *platform_key
-            || voting_key != trust.task.parameters().voting_keys[index]
-        {
-            return Err(LauncherError::ForeignPlatformSecret {
-                path: path.to_owned(),
-                replica_index,
-            });
-        }
-        Ok((secret, lock))
-    }
-
     /// Derives the key that signs identities. The enclave never sees it.
     pub fn derive_platform_key(&self) -> SigningKey {
         SigningKey::from_seed(self.0.derive_secret(PLATFORM_KEY_CONTEXT, &[]).as_bytes())
@@ -65,31 +43,66 @@ impl PlatformSecret {
     pub fn derive_root_secret(&self) -> Secret {
         self.0.derive_secret(ROOT_SECRET_CONTEXT, &[])
     }
-
-    fn read(file: &File) -> io::Result<Self> {
-        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE_BYTES));
-        file.take(MAX_FILE_BYTES as u64).read_to_end(&mut bytes)?;
-        Self::from_bytes(&bytes).map_err(io::Error::other)
-    }
 }
 
-/// An exclusive lock on the platform secret's file, which stops a clone on the same host.
-pub(crate) struct PlatformLock(File);
+/// The platform secret's file, under an exclusive lock that stops a clone on the same host.
+pub(crate) struct PlatformSecretFile {
+    file: File,
+    path: PathBuf,
+}
 
-impl PlatformLock {
-    fn acquire(path: &Path) -> Result<Self, LauncherError> {
+impl PlatformSecretFile {
+    /// Locks the file, and checks that it holds the secret of replica `replica_index`.
+    pub fn acquire(path: &Path, trust: &Trust, replica_index: u8) -> Result<Self, LauncherError> {
+        let index = usize::from(replica_index);
+        let platform_key = (trust.platform_keys.get(index))
+            .ok_or(LauncherError::ReplicaIndexOutOfRange(replica_index))?;
+        let secret_file = Self::lock(path)?;
+        let public_keys = secret_file.use_secret(|secret| {
+            let voting_key = secret.derive_root_secret().derive_voting_key();
+            (
+                secret.derive_platform_key().public_key(),
+                voting_key.public_key(),
+            )
+        })?;
+        if public_keys != (*platform_key, trust.task.parameters().voting_keys[index]) {
+            return Err(LauncherError::ForeignPlatformSecret {
+                path: path.to_owned(),
+                replica_index,
+            });
+        }
+        Ok(secret_file)
+    }
+
+    /// Reads the secret for the duration of `operation`, which must neither return a secret nor put
+    /// one on the heap. At other times the launcher's memory holds none.
+    pub fn use_secret<T>(
+        &self,
+        operation: impl FnOnce(&PlatformSecret) -> T,
+    ) -> Result<T, LauncherError> {
+        run_on_locked_stack(|| {
+            let mut bytes = [0; MAX_FILE_BYTES];
+            let length = self.file.read_at(&mut bytes, 0)?;
+            let secret = PlatformSecret::from_bytes(&bytes[..length]).map_err(io::Error::other)?;
+            Ok(operation(&secret))
+        })?
+        .map_err(map_file_error("read", &self.path))
+    }
+
+    fn lock(path: &Path) -> Result<Self, LauncherError> {
         let file = File::open(path).map_err(map_file_error("open the platform secret", path))?;
+        let path = path.to_owned();
         match file.try_lock() {
-            Ok(()) => Ok(Self(file)),
-            Err(TryLockError::WouldBlock) => Err(LauncherError::AlreadyRunning(path.to_owned())),
-            Err(TryLockError::Error(error)) => Err(map_file_error("lock", path)(error)),
+            Ok(()) => Ok(Self { file, path }),
+            Err(TryLockError::WouldBlock) => Err(LauncherError::AlreadyRunning(path)),
+            Err(TryLockError::Error(error)) => Err(map_file_error("lock", &path)(error)),
         }
     }
 }
 
-impl Drop for PlatformLock {
+impl Drop for PlatformSecretFile {
     fn drop(&mut self) {
         // Closing would not release the lock while a concurrent fork shares the descriptor.
-        let _ = self.0.unlock();
+        let _ = self.file.unlock();
     }
 }

@@ -1,0 +1,56 @@
+//! Keeps secrets out of swap: their memory is locked, or the host has no swap.
+
+use std::io;
+
+use memmap2::MmapMut;
+use rustix::mm::{MlockAllFlags, mlockall, munlockall};
+
+/// More than the heap and stack grow by while the enclave serves requests.
+const WORKING_SET_BYTES: usize = 3 << 20;
+
+/// Memory for secrets could not be locked on a host that has swap.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot lock the memory that holds secrets ({0}), and swap is on; raise RLIMIT_MEMLOCK to at least 8 MiB (`ulimit -l 8192`), or turn swap off"
+)]
+pub struct MemoryLockError(io::Error);
+
+/// Returns whether `lock_result` is a success. A failure is an error only if the host has swap.
+pub fn check_memory_lock(lock_result: io::Result<()>) -> Result<bool, MemoryLockError> {
+    require_lock_or_no_swap(lock_result, rustix::system::sysinfo().totalswap > 0)
+}
+
+/// Locks every current and future mapping of the process.
+pub(crate) fn lock_process_memory() -> io::Result<()> {
+    mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?;
+    // An allocation past the limit now fails, which must not first happen during a round.
+    if let Err(error) = MmapMut::map_anon(WORKING_SET_BYTES) {
+        munlockall()?;
+        return Err(error);
+    }
+    Ok(())
+}
+
+fn require_lock_or_no_swap(
+    lock_result: io::Result<()>,
+    has_swap: bool,
+) -> Result<bool, MemoryLockError> {
+    match lock_result {
+        Err(error) if has_swap => Err(MemoryLockError(error)),
+        result => Ok(result.is_ok()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_lock_is_an_error_only_with_swap() {
+        let fail_lock = || Err(io::ErrorKind::OutOfMemory.into());
+        assert!(require_lock_or_no_swap(Ok(()), true).unwrap());
+        assert!(!require_lock_or_no_swap(fail_lock(), false).unwrap());
+        let error = require_lock_or_no_swap(fail_lock(), true).unwrap_err();
+        assert!(error.to_string().contains("RLIMIT_MEMLOCK"));
+    }
+}
