@@ -189,7 +189,7 @@ fn download_published_round(
         panic!("the announcement was refused");
     };
     let request =
-        expect_request(participant.prepare_integers(&round, bytemuck::cast_slice(update)));
+        expect_request(participant.prepare_integers(&round, bytemuck::cast_slice(update), None));
     let entry = support::get_entry(&request);
     let receipt = fixture.sign_receipt(ROUND, &entry).to_bytes();
     participant

@@ -1,14 +1,13 @@
 //! Arrays cross the boundary as borrowed bytes in the machine's byte order, never as lists.
 
-use std::borrow::Cow;
-
 use bytemuck::Pod;
 
 use crate::OnesumError;
 use crate::error::Result;
 
-/// Views `bytes` as elements. Copies them only if the buffer is not aligned for `T`.
-pub(crate) fn cast_elements<'a, T: Pod>(owner: &str, bytes: &'a [u8]) -> Result<Cow<'a, [T]>> {
+/// Copies the elements in `bytes`, which may be misaligned, and which another thread of the app may
+/// write to. An update that changed during its preparation would contradict its commitment.
+pub(crate) fn copy_elements<T: Pod>(owner: &str, bytes: &[u8]) -> Result<Vec<T>> {
     if !bytes.len().is_multiple_of(size_of::<T>()) {
         return Err(OnesumError::InvalidUpdate(format!(
             "{owner} has {} bytes; expected a multiple of the element size, {}",
@@ -16,10 +15,7 @@ pub(crate) fn cast_elements<'a, T: Pod>(owner: &str, bytes: &'a [u8]) -> Result<
             size_of::<T>()
         )));
     }
-    Ok(match bytemuck::try_cast_slice(bytes) {
-        Ok(elements) => Cow::Borrowed(elements),
-        Err(_) => Cow::Owned(bytemuck::pod_collect_to_vec(bytes)),
-    })
+    Ok(bytemuck::pod_collect_to_vec(bytes))
 }
 
 /// Fills the whole of the caller's buffer.

@@ -115,7 +115,7 @@ impl Cursor {
         }
     }
 
-    /// Counts an error, unless it is a verdict on the round or the device, which ends the transfer.
+    /// Counts an error, unless it is a final refusal, which ends the transfer.
     pub(crate) fn record_error(
         &mut self,
         error: RequestError,
@@ -124,7 +124,7 @@ impl Cursor {
     ) -> Result<()> {
         let error = match ClientError::from(error) {
             ClientError::Reply(error) => error,
-            verdict => return Err(verdict.into()),
+            refusal => return Err(refusal.into()),
         };
         if !error.is_retryable() {
             self.invalid_reply_count = self.invalid_reply_count.saturating_add(1);

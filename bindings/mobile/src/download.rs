@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use onesum_client::{
-    RequestError, check_status, compute_list_size, compute_max_sum_size, must_list_receipts,
+    RequestError, check_status, compute_list_size, compute_max_sum_size, requires_inclusion_proof,
     verify_outcome, verify_proof,
 };
 use onesum_protocol::api::{
@@ -212,7 +212,7 @@ impl Participant {
             let path = build_members_path(round);
             return Ok(expect_blob(ResultFile::Members, path, outcome.list_digest));
         }
-        let needs_proof = must_list_receipts(&verified) && is_missing(ResultFile::Proof);
+        let needs_proof = requires_inclusion_proof(&verified) && is_missing(ResultFile::Proof);
         Ok(receipt.filter(|_| needs_proof).map(|receipt| {
             let subject = Box::new((verified, receipt));
             (ResultFile::Proof, Expectation::Proof(subject))

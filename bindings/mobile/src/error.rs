@@ -37,6 +37,10 @@ pub enum OnesumError {
     /// The update was prepared for another round. Compute a new one.
     #[error("{0}")]
     UpdateReused(String),
+    /// The directory was copied or restored, and the update has no training token from afterwards.
+    /// Compute a new one, after `beginTraining`.
+    #[error("{0}")]
+    StaleUpdate(String),
     /// Final: the round closed without this device.
     #[error("{0}")]
     RoundClosed(String),
@@ -85,6 +89,7 @@ impl From<ClientError> for OnesumError {
             }
             ClientError::Submission(SubmissionError::NotSelected(_)) => Self::NotSelected,
             ClientError::UpdateReused { .. } => Self::UpdateReused,
+            ClientError::StaleUpdate => Self::StaleUpdate,
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,

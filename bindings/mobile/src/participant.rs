@@ -26,7 +26,7 @@ const DEVICE_FILE: &str = "device.json";
 /// The settings of a `Participant`.
 #[derive(Clone, Debug, uniffi::Record)]
 pub struct ParticipantConfig {
-    /// A private directory for the key, the history and the transfers. Exclude it from backups.
+    /// A private directory for the key, the history and the transfers.
     pub directory: String,
     /// The text of `trust.toml`.
     pub trust_toml: String,

@@ -7,7 +7,7 @@ use onesum_client::DeviceStore;
 use onesum_tensors::{EncodedUpdate, Schema, Tensor, Values, f16};
 use parking_lot::Mutex;
 
-use crate::buffer::{cast_elements, copy_to_output};
+use crate::buffer::{copy_elements, copy_to_output};
 use crate::error::Result;
 use crate::{OnesumError, Participant, RoundResult};
 
@@ -44,11 +44,11 @@ impl TensorSet {
     ) -> Result<(), OnesumError> {
         let owner = &format!("tensor {name:?}");
         let values: Values<'static> = match data_type {
-            DataType::Float16 => cast_elements::<f16>(owner, elements)?.into_owned().into(),
-            DataType::Float32 => cast_elements::<f32>(owner, elements)?.into_owned().into(),
-            DataType::Float64 => cast_elements::<f64>(owner, elements)?.into_owned().into(),
-            DataType::Int32 => cast_elements::<i32>(owner, elements)?.into_owned().into(),
-            DataType::Int64 => cast_elements::<i64>(owner, elements)?.into_owned().into(),
+            DataType::Float16 => copy_elements::<f16>(owner, elements)?.into(),
+            DataType::Float32 => copy_elements::<f32>(owner, elements)?.into(),
+            DataType::Float64 => copy_elements::<f64>(owner, elements)?.into(),
+            DataType::Int32 => copy_elements::<i32>(owner, elements)?.into(),
+            DataType::Int64 => copy_elements::<i64>(owner, elements)?.into(),
         };
         let shape: Vec<_> = shape.into_iter().map(|length| length as usize).collect();
         self.0.lock().push(Tensor::new(name, shape, values));

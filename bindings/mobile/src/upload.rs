@@ -7,11 +7,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::{
-    ClientError, FileError, RequestError, UploadStep, UploadTicket, prepare_upload, read_file,
+    ClientError, FileError, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
+    read_file,
 };
 use onesum_protocol::{Document, Hashable, Receipt, RoundNumber};
+use zeroize::Zeroizing;
 
-use crate::buffer::cast_elements;
+use crate::buffer::copy_elements;
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
@@ -34,6 +36,9 @@ pub enum UploadStatus {
     Saved,
     /// The update will never be a member. `resumeUpload` throws the reason.
     Refused,
+    /// The round expired before a receipt arrived, so the update may or may not have been a member.
+    /// `resumeUpload` throws `ResultExpired` and deletes the upload.
+    Expired,
 }
 
 /// An upload in the directory.
@@ -47,20 +52,34 @@ pub struct UploadInfo {
 
 #[uniffi::export]
 impl Participant {
+    /// Returns the token for an update whose training starts now. Store it with the update. A
+    /// directory that was copied or restored takes only updates whose token it issued afterwards.
+    pub fn begin_training(&self) -> Result<String, OnesumError> {
+        Ok(self.open_device()?.begin_training()?.0)
+    }
+
     /// Masks the update, ties it to `round` for good, and stores the upload. Starts a transfer that
     /// ends with `Saved`.
+    #[uniffi::method(default(training_token = None))]
     pub fn prepare_update(
         &self,
         round: &OpenRound,
         update: &QuantizedUpdate,
+        training_token: Option<String>,
     ) -> Result<Step, OnesumError> {
-        self.prepare_values(round, &update.0.values)
+        self.prepare_values(round, &update.0.values, training_token)
     }
 
-    /// Like `prepareUpdate`, for 32-bit integers in the machine's byte order. They are not copied,
-    /// and must not change during the call.
-    pub fn prepare_integers(&self, round: &OpenRound, values: &[u8]) -> Result<Step, OnesumError> {
-        self.prepare_values(round, &cast_elements("the update", values)?)
+    /// Like `prepareUpdate`, for 32-bit integers in the machine's byte order, which it copies first.
+    #[uniffi::method(default(training_token = None))]
+    pub fn prepare_integers(
+        &self,
+        round: &OpenRound,
+        values: &[u8],
+        training_token: Option<String>,
+    ) -> Result<Step, OnesumError> {
+        let values = Zeroizing::new(copy_elements("the update", values)?.into_boxed_slice());
+        self.prepare_values(round, &values, training_token)
     }
 
     /// Returns every upload in the directory, in ascending order of round. Call it at each start.
@@ -71,6 +90,7 @@ impl Participant {
                 None => continue,
                 Some(Record::Pending(_)) => UploadStatus::Pending,
                 Some(Record::Saved(_)) => UploadStatus::Saved,
+                Some(Record::Refused(Refusal::ResultExpired, _)) => UploadStatus::Expired,
                 Some(Record::Refused(..)) => UploadStatus::Refused,
             };
             let round = round.0;
@@ -83,13 +103,12 @@ impl Participant {
     /// upload it returns `Saved` or throws the refusal again.
     pub fn resume_upload(&self, round: u64) -> Result<Step, OnesumError> {
         let round = RoundNumber(round);
-        match self.require_record(round)? {
-            Record::Pending(ticket) => {
-                Ok(self.request_lookup(self.create_upload_cursor(&ticket), &ticket))
-            }
-            Record::Saved(receipt) => Ok(report_receipt(&receipt)),
-            Record::Refused(refusal, message) => Err(refusal.to_error(message)),
+        let record = self.require_record(round)?;
+        // An app that resumes every upload other than a refused one must not retry this one forever.
+        if matches!(record, Record::Refused(Refusal::ResultExpired, _)) {
+            self.delete_round(round.0)?;
         }
+        self.report_record(record)
     }
 }
 
@@ -148,8 +167,9 @@ impl Participant {
     ) -> Result<Step> {
         let exchange = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let _lock = self.lock_directory()?;
-        let Record::Pending(ticket) = self.require_record(round)? else {
-            return self.resume_upload(round.0);
+        let record = self.require_record(round)?;
+        let Record::Pending(ticket) = record else {
+            return self.report_record(record);
         };
         let result = self.interpret_exchange(cursor, &ticket, was_lookup, exchange);
         if let Err(error) = &result
@@ -183,7 +203,12 @@ impl Participant {
         Ok(())
     }
 
-    fn prepare_values(&self, round: &OpenRound, values: &[i32]) -> Result<Step> {
+    fn prepare_values(
+        &self,
+        round: &OpenRound,
+        values: &[i32],
+        training_token: Option<String>,
+    ) -> Result<Step> {
         let (round, number) = (&round.0.round, round.0.round.number());
         if round.task().digest() != self.trust.task.digest() {
             return Err(OnesumError::InvalidArgument(format!(
@@ -196,11 +221,23 @@ impl Participant {
                 "round {number} already has an upload of this device; call resumeUpload"
             )));
         }
-        let upload = prepare_upload(&*self.open_device()?, round, values)?;
+        let training_token = training_token.map(TrainingToken).unwrap_or_default();
+        let device = self.open_device()?.with_training_token(training_token);
+        let upload = prepare_upload(&device, round, values)?;
         self.store.write(number, BODY_KIND, &upload.body)?;
         let record = Record::Pending(upload.ticket);
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         self.request_upload(self.create_upload_cursor(&upload.ticket), &upload.ticket, 0)
+    }
+
+    fn report_record(&self, record: Record) -> Result<Step> {
+        match record {
+            Record::Pending(ticket) => {
+                Ok(self.request_lookup(self.create_upload_cursor(&ticket), &ticket))
+            }
+            Record::Saved(receipt) => Ok(report_receipt(&receipt)),
+            Record::Refused(refusal, message) => Err(refusal.to_error(message)),
+        }
     }
 
     fn interpret_exchange(

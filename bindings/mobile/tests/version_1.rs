@@ -62,7 +62,8 @@ fn version_1_directory_keeps_its_uploads_result_and_history() {
         panic!("expected round 2");
     };
     participant.delete_round(2).unwrap();
-    let repeated = participant.prepare_integers(&round, bytemuck::cast_slice(&[10, 20, 30, 40]));
+    let repeated =
+        participant.prepare_integers(&round, bytemuck::cast_slice(&[10, 20, 30, 40]), None);
     assert!(
         matches!(repeated, Err(OnesumError::UpdateReused(_))),
         "{repeated:?}"

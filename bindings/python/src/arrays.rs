@@ -1,67 +1,43 @@
-//! Moves arrays between NumPy and Rust. An aligned array in C order and native byte order is never
-//! copied; NumPy converts any other, so every memory layout gives the same values.
-
-use std::ptr::NonNull;
+//! Moves arrays between NumPy and Rust. An aligned array in C order and native byte order is read
+//! directly; NumPy converts any other, so every memory layout gives the same values.
 
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
 use onesum_crypto::{Layout, UpdateError};
 use onesum_tensors::{DataType, Tensor, Values, f16};
 use pyo3::prelude::*;
+use zeroize::Zeroizing;
 
 use crate::errors::{InvalidUpdateError, TensorError};
 
-/// An update's values, which stay in the memory of the NumPy array that this value keeps alive.
-pub(crate) struct SharedUpdate {
-    _array: Py<PyArrayDyn<i32>>,
-    values: NonNull<[i32]>,
-}
+/// A private copy of an update's values. Preparation reads them three times, and a write by another
+/// thread in between would make the upload contradict its commitment.
+pub(crate) type OwnedUpdate = Zeroizing<Box<[i32]>>;
 
-// SAFETY: `Py` is `Send`, and `values` is only read.
-#[allow(unsafe_code, reason = "see `as_ref`")]
-unsafe impl Send for SharedUpdate {}
-
-impl AsRef<[i32]> for SharedUpdate {
-    #[allow(
-        unsafe_code,
-        reason = "a cancelled submission outlives its caller's borrow, and a copy takes 8 MB at full size"
-    )]
-    fn as_ref(&self) -> &[i32] {
-        // SAFETY: NumPy neither frees nor resizes the memory of an array with a live reference. As
-        // with NumPy's own functions, the caller must not write to the array during the call.
-        unsafe { self.values.as_ref() }
+/// Accepts any integer type and shape, flattened in C order.
+pub(crate) fn copy_update(update: &Bound<'_, PyAny>, layout: &Layout) -> PyResult<OwnedUpdate> {
+    let original = convert_to_array(update)?;
+    let dtype = original.dtype();
+    if !matches!(dtype.kind(), b'i' | b'u') {
+        return Err(InvalidUpdateError::new_err(format!(
+            "the update has type {dtype}; expected integers, or the result of Schema.encode"
+        )));
     }
-}
-
-impl SharedUpdate {
-    /// Accepts any integer type and shape, flattened in C order.
-    pub fn new(update: &Bound<'_, PyAny>, layout: &Layout) -> PyResult<Self> {
-        let original = convert_to_array(update)?;
-        let dtype = original.dtype();
-        if !matches!(dtype.kind(), b'i' | b'u') {
-            return Err(InvalidUpdateError::new_err(format!(
-                "the update has type {dtype}; expected integers, or the result of Schema.encode"
-            )));
+    let array = borrow_array::<i32>(&original)?;
+    let may_wrap = dtype.itemsize() + usize::from(dtype.kind() == b'u') > size_of::<i32>();
+    if may_wrap {
+        let is_wrapped = original.call_method1("__ne__", (&*array,))?;
+        if is_wrapped.call_method0("any")?.is_truthy()? {
+            let minimum = i32::MIN >> (i32::BITS - layout.value_bits());
+            let error = UpdateError::Range {
+                index: is_wrapped.call_method0("argmax")?.extract()?,
+                minimum,
+                maximum: !minimum,
+            };
+            return Err(InvalidUpdateError::new_err(error.to_string()));
         }
-        let array = borrow_array::<i32>(&original)?;
-        let may_wrap = dtype.itemsize() + usize::from(dtype.kind() == b'u') > size_of::<i32>();
-        if may_wrap {
-            let is_wrapped = original.call_method1("__ne__", (&*array,))?;
-            if is_wrapped.call_method0("any")?.is_truthy()? {
-                let minimum = i32::MIN >> (i32::BITS - layout.value_bits());
-                let error = UpdateError::Range {
-                    index: is_wrapped.call_method0("argmax")?.extract()?,
-                    minimum,
-                    maximum: !minimum,
-                };
-                return Err(InvalidUpdateError::new_err(error.to_string()));
-            }
-        }
-        Ok(Self {
-            values: array.as_slice()?.into(),
-            _array: (*array).clone().unbind(),
-        })
     }
+    Ok(Zeroizing::new(array.as_slice()?.into()))
 }
 
 /// A named array of one of the types that a schema supports.

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use url::Url;
 
-use crate::arrays::SharedUpdate;
+use crate::arrays::{OwnedUpdate, copy_update};
 use crate::device::Device;
 use crate::errors::{IntoPyErr, IntoPyResult};
 use crate::follower::{Follower, Item};
@@ -76,8 +76,12 @@ impl Client {
     }
 
     /// Submits `update` to one round, and returns the verified receipt. After any exception it is
-    /// safe to call again with the same update. Do not write to the array during the call.
-    #[pyo3(signature = (device, update, *, round_number = None, pace = false, wait_for_selection = false, timeout = None))]
+    /// safe to call again with the same update.
+    #[pyo3(signature = (device, update, *, round_number = None, pace = false, wait_for_selection = false, training_token = None, timeout = None))]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "they are keyword arguments in Python"
+    )]
     fn submit(
         &self,
         device: &Device,
@@ -85,6 +89,7 @@ impl Client {
         round_number: Option<i64>,
         pace: bool,
         wait_for_selection: bool,
+        training_token: Option<String>,
         timeout: Option<f64>,
     ) -> PyResult<Receipt> {
         let options = SubmitOptions {
@@ -93,27 +98,29 @@ impl Client {
             wait_for_selection,
             ..SubmitOptions::default()
         };
-        let (py, update) = (update.py(), self.share_update(update)?);
+        let (py, update) = (update.py(), self.extract_update(update)?);
         let client = self.get_inner(py)?;
-        let submission = client.submit(device.0.clone(), update, &options);
+        let submission = client.submit(Arc::new(device.to_store(training_token)), update, &options);
         block_on_with_timeout(py, timeout, submission).map(Receipt)
     }
 
     /// The first half of `submit`: masks `update` and ties it to `open_round` for good.
+    #[pyo3(signature = (device, update, open_round, *, training_token = None))]
     fn prepare_upload(
         &self,
         device: &Device,
         update: &Bound<'_, PyAny>,
         open_round: &OpenRound,
+        training_token: Option<String>,
     ) -> PyResult<PreparedUpload> {
-        let (py, update) = (update.py(), self.share_update(update)?);
+        let (py, update) = (update.py(), self.extract_update(update)?);
         if open_round.0.round.task() != &self.trust.task {
             return Err(PyValueError::new_err(
                 "open_round is of another task than the client",
             ));
         }
-        let upload =
-            py.detach(move || prepare_upload(&*device.0, &open_round.0.round, update.as_ref()));
+        let store = device.to_store(training_token);
+        let upload = py.detach(move || prepare_upload(&store, &open_round.0.round, &update));
         upload.into_py_result().map(PreparedUpload)
     }
 
@@ -256,13 +263,13 @@ impl Client {
     }
 
     /// Refuses an encoded update of another model: the server cannot tell once it is masked.
-    fn share_update(&self, update: &Bound<'_, PyAny>) -> PyResult<SharedUpdate> {
+    fn extract_update(&self, update: &Bound<'_, PyAny>) -> PyResult<OwnedUpdate> {
         let task = &self.trust.task;
         let Ok(encoded) = update.cast::<EncodedUpdate>().map(Bound::get) else {
-            return SharedUpdate::new(update, task.layout());
+            return copy_update(update, task.layout());
         };
         encoded.schema.check_task(task).into_py_result()?;
-        SharedUpdate::new(encoded.values.bind(update.py()), task.layout())
+        copy_update(encoded.values.bind(update.py()), task.layout())
     }
 }
 
@@ -289,5 +296,9 @@ fn convert_round_number(round_number: i64) -> PyResult<RoundNumber> {
 }
 
 fn convert_wait(wait: bool) -> Wait {
-    if wait { Wait::UntilFinal } else { Wait::No }
+    if wait {
+        Wait::UntilFinal
+    } else {
+        Wait::NonBlocking
+    }
 }

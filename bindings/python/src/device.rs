@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_client::{DeviceFile, DeviceStore};
+use onesum_client::{DeviceFile, DeviceStore, TrainingToken};
 use onesum_protocol::{Credential, DeviceId, Document};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -45,6 +45,12 @@ impl Device {
         Ok(Self(file.into_py_result()?.into()))
     }
 
+    /// Returns the `training_token` for an update whose training starts now. A device file that
+    /// was copied or restored takes only updates whose token it issued afterwards.
+    fn begin_training(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(py.detach(|| self.0.begin_training()).into_py_result()?.0)
+    }
+
     /// The device's public pseudonym, in hexadecimal.
     #[getter]
     fn id(&self) -> String {
@@ -69,6 +75,11 @@ impl Device {
 impl Device {
     pub fn get_device_id(&self) -> DeviceId {
         self.0.device().id()
+    }
+
+    pub fn to_store(&self, training_token: Option<String>) -> DeviceFile {
+        let training_token = training_token.map(TrainingToken).unwrap_or_default();
+        self.0.with_training_token(training_token)
     }
 }
 

@@ -24,6 +24,7 @@ import_exception!(onesum.errors, RoundAbortedError);
 import_exception!(onesum.errors, RoundClosedError);
 import_exception!(onesum.errors, SchemaError);
 import_exception!(onesum.errors, SchemaMismatchError);
+import_exception!(onesum.errors, StaleUpdateError);
 import_exception!(onesum.errors, TensorError);
 import_exception!(onesum.errors, UnavailableError);
 import_exception!(onesum.errors, UpdateReusedError);
@@ -66,6 +67,7 @@ impl IntoPyErr for ClientError {
                 let receipt = receipt.map(|receipt| Receipt(*receipt));
                 UpdateReusedError::new_err((message, round.0, receipt))
             }
+            Self::StaleUpdate => StaleUpdateError::new_err(message),
             Self::ConflictingUpdate(receipt) => {
                 ConflictingUpdateError::new_err((message, Receipt(*receipt)))
             }

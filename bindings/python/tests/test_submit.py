@@ -1,14 +1,15 @@
 """Enrolment and submission."""
 
 import pickle
+import shutil
 import socket
-import tracemalloc
+import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy.typing import ArrayLike
-from support import DIMENSION, ROUND_SECONDS
+from support import DIMENSION, ROUND_SECONDS, submit_all
 
 import onesum
 
@@ -52,6 +53,20 @@ def test_an_update_never_joins_a_second_round(
     assert str(error).startswith(f"this update was already saved in round {round_number}")
 
 
+def test_a_restored_device_takes_only_updates_trained_afterwards(
+    cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path
+) -> None:
+    client, restored = cluster.client, onesum.Device(shutil.copy(device.path, tmp_path))
+    client.submit(device, UPDATE)
+    cluster.close_round()
+    token = restored.begin_training()
+    for training_token in (None, token):
+        with pytest.raises(onesum.StaleUpdateError, match="restored"):
+            client.submit(restored, UPDATE, training_token=training_token)
+    client.prepare_upload(restored, UPDATE + 1, client.fetch_open_round(), training_token=token)
+    assert client.submit(restored, UPDATE + 2, training_token=token).device_id == device.id
+
+
 def test_a_closed_round_is_refused(cluster: onesum.LocalCluster, device: onesum.Device) -> None:
     client = cluster.client
     upload = client.prepare_upload(device, UPDATE, client.fetch_open_round())
@@ -86,20 +101,21 @@ def test_an_invalid_update_changes_nothing(
     assert device.path.read_bytes() == contents
 
 
-def test_a_contiguous_int32_update_is_not_copied() -> None:
-    update = np.ones(500_000, np.int32)
+def test_an_array_that_another_thread_writes_does_not_abort_the_round() -> None:
+    update, is_finished = np.ones(20_000, np.int32), threading.Event()
 
-    def measure_peak_bytes(array: ArrayLike) -> int:
-        tracemalloc.start()
-        cluster.client.submit(device, array)
-        peak_bytes = tracemalloc.get_traced_memory()[1]
-        tracemalloc.stop()
-        return peak_bytes
+    def write_array() -> None:
+        while not is_finished.wait(0.0001):
+            update[1:] += 1
 
     with onesum.LocalCluster(update.size, round_seconds=ROUND_SECONDS) as cluster:
-        (device,) = cluster.enroll_devices(1)
-        assert measure_peak_bytes(update) < update.nbytes / 10
-        assert measure_peak_bytes(update.astype(">i4")) >= update.nbytes
+        devices = cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)
+        threading.Thread(target=write_array).start()
+        try:
+            submit_all(cluster.client, devices, [update] * len(devices))
+        finally:
+            is_finished.set()
+        assert cluster.client.fetch_result(cluster.close_round()).sum[0] == len(devices)
 
 
 def test_a_device_enrols_a_key_that_it_keeps(cluster: onesum.LocalCluster, tmp_path: Path) -> None:

@@ -42,6 +42,11 @@ pub enum ClientError {
         round: RoundNumber,
         receipt: Option<Box<Receipt>>,
     },
+    /// See [`DeviceFile::begin_training`](crate::DeviceFile::begin_training).
+    #[error(
+        "the device file was copied or restored from a backup, so this update may already be in another round; train a new update (a library caller must also pass a new training token)"
+    )]
+    StaleUpdate,
     /// The receipt is for the other update.
     #[error(
         "this update was not saved: round {} already has a different update of this device",
@@ -53,7 +58,7 @@ pub enum ClientError {
         requested: RoundNumber,
         open: RoundNumber,
     },
-    /// An aggregator's unsigned verdict, which another aggregator would repeat.
+    /// An aggregator's unsigned final refusal, which another aggregator would repeat.
     #[error("{0}")]
     Refused(Problem),
     /// Every URL failed permanently, or the retry timeout elapsed.
@@ -151,7 +156,7 @@ impl RequestError {
     }
 
     /// Returns the problem if it is a fact about the round or the device, not about one URL.
-    pub(crate) fn as_verdict(&self) -> Option<&Problem> {
+    pub(crate) fn as_final_refusal(&self) -> Option<&Problem> {
         use ErrorCode::{ResultExpired, Revoked, RoundClosed, RoundFull};
         match self {
             Self::Problem(problem) => matches!(
@@ -166,7 +171,7 @@ impl RequestError {
 
 impl From<RequestError> for ClientError {
     fn from(error: RequestError) -> Self {
-        match error.as_verdict() {
+        match error.as_final_refusal() {
             Some(problem) => Self::Refused(problem.clone()),
             None => Self::Reply(error),
         }

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::network::Aggregators;
 use crate::reply::check_status;
 use crate::result::{
-    check_receipt, compute_list_size, compute_max_sum_size, get_abort_reason, must_list_receipts,
-    verify_outcome, verify_proof,
+    check_receipt, compute_list_size, compute_max_sum_size, get_abort_reason,
+    requires_inclusion_proof, verify_outcome, verify_proof,
 };
 use crate::{Bundle, Client, ClientError, Progress, RequestError, ResultFiles, RoundResult, Wait};
 
@@ -43,7 +43,7 @@ impl Client {
             .transpose()?;
         let outcome = self.fetch_outcome(round, wait).await?;
         let mut files = self.fetch_common_files(&outcome).await?;
-        if let Some(statement) = statement.filter(|_| must_list_receipts(&outcome)) {
+        if let Some(statement) = statement.filter(|_| requires_inclusion_proof(&outcome)) {
             match self.fetch_inclusion_proof(&outcome, statement).await {
                 Ok(proof) => files.inclusion_proof = Some(proof),
                 // A refusal is unsigned. Only the certified list can prove an omission.
@@ -93,7 +93,7 @@ impl Client {
             Ok(Err(problem)) => ClientError::Refused(problem),
             Err(error) => return Err(error),
         };
-        if wait == Wait::No {
+        if wait == Wait::NonBlocking {
             return Err(pending);
         }
         aggregators.report_progress(Progress::WaitingForOutcome { round });

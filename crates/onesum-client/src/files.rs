@@ -83,11 +83,6 @@ pub fn lock_file(path: &Path) -> Result<File, FileError> {
     lock().map_err(|cause| FileError::new("lock", path, cause))
 }
 
-/// Like [`write_file_atomically`], but fails if `path` exists.
-pub(crate) fn create_file_atomically(path: &Path, contents: &[u8]) -> Result<(), FileError> {
-    onesum_fs::create_new_file(path, contents).map_err(|cause| FileError::new("write", path, cause))
-}
-
 /// Reads at most the first `max_bytes`.
 pub(crate) fn read_prefix(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
     let read = || {
@@ -114,12 +109,12 @@ pub fn read_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
     Ok(bytes)
 }
 
-/// Parses a JSON object once its `version` field is known to be `expected_version`.
+/// Parses a JSON object once its `version` field is known to be from 1 to `max_version`.
 pub(crate) fn parse_versioned_json<T: DeserializeOwned>(
     path: &Path,
     bytes: &[u8],
     format_name: &str,
-    expected_version: u32,
+    max_version: u32,
 ) -> Result<T, FileError> {
     #[derive(Deserialize)]
     struct Header {
@@ -130,7 +125,7 @@ pub(crate) fn parse_versioned_json<T: DeserializeOwned>(
     let reject =
         |error| FileError::from_contents(path, format!("it is not a valid {format_name}: {error}"));
     let Header { version } = serde_json::from_str(text).map_err(reject)?;
-    if version != expected_version {
+    if !(1..=max_version).contains(&version) {
         let reason = format!(
             "it has format version {version}, which this release cannot read; upgrade onesum"
         );

@@ -24,6 +24,7 @@ mod bundle;
 mod device;
 mod error;
 mod files;
+mod hedged_rng;
 pub mod npy;
 mod open_round;
 mod reply;
@@ -32,7 +33,9 @@ mod ticket;
 mod urls;
 
 pub use bundle::{Bundle, BundleError};
-pub use device::{Attempt, DeviceError, DeviceFile, DeviceStore, History, MemoryDevice};
+pub use device::{
+    Attempt, DeviceError, DeviceFile, DeviceStore, History, MemoryDevice, TrainingToken,
+};
 pub use error::{ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, lock_file, read_file, read_receipt_file, read_text_file, read_trust_file,
@@ -42,7 +45,7 @@ pub use open_round::OpenRound;
 pub use reply::check_status;
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, compute_max_sum_size,
-    must_list_receipts, verify_outcome, verify_proof,
+    requires_inclusion_proof, verify_outcome, verify_proof,
 };
 pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
 pub use urls::{check_urls, join_url};

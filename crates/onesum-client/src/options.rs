@@ -68,7 +68,7 @@ impl Default for SubmitOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// Fail with the code `outcome_pending`.
-    No,
+    NonBlocking,
     /// Poll for as long as an aggregator answers.
     UntilFinal,
 }

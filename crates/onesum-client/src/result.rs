@@ -85,7 +85,7 @@ impl ResultFiles {
             .as_ref()
             .map(|bytes| outcome.audit_members(bytes))
             .transpose()?;
-        let receipt = receipt.filter(|_| must_list_receipts(&outcome));
+        let receipt = receipt.filter(|_| requires_inclusion_proof(&outcome));
         if let Some(receipt) = receipt {
             match (&members, &self.inclusion_proof) {
                 (Some(members), _) => outcome.verify_listed(receipt, members)?,
@@ -148,7 +148,7 @@ pub(crate) fn get_abort_reason(outcome: &VerifiedOutcome) -> Option<AbortReason>
 }
 
 /// A round whose storage was lost may have lost entries too, so an omission proves nothing.
-pub fn must_list_receipts(outcome: &VerifiedOutcome) -> bool {
+pub fn requires_inclusion_proof(outcome: &VerifiedOutcome) -> bool {
     get_abort_reason(outcome) != Some(AbortReason::StorageLost)
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
-use onesum_protocol::{DeviceId, Hashable, Receipt, Round, RoundNumber, SubmissionError};
+use onesum_protocol::{
+    DeviceId, Hashable, Receipt, Round, RoundNumber, SELECT_ALL_PPM, SubmissionError,
+};
 use onesum_runtime::run_blocking;
 use tokio::time::sleep;
 
@@ -12,11 +14,15 @@ use crate::reply::{check_status, parse_receipt};
 use crate::ticket::{check_update, prepare_checked_upload};
 use crate::{Client, ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, SubmitOptions};
 
-/// A device that waits for the next round asks between one and two of these after the deadline.
-const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The mean time between the requests of a device that expects to join a coming round. It bounds
+/// how late the device notices an early close.
+const POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Bounds one sleep, since the remaining time is one aggregator's unsigned claim.
-const MAX_ROUND_POLL_DELAY: Duration = Duration::from_secs(60);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Such a device also asks between one and two of these after the deadline.
+const DEADLINE_POLL_DELAY: Duration = Duration::from_millis(250);
 
 /// Any owner of an update's values, such as `Vec<i32>` or `Arc<[i32]>`. The values are not copied,
 /// and must not change during a submission.
@@ -44,7 +50,7 @@ impl Client {
         })
         .await?;
 
-        let round = match history.find_binding(update_hash) {
+        let round = match history.find_first_attempt(update_hash) {
             None => self.choose_round(device_id, options).await?,
             Some(first) if first.task_digest != task_digest => {
                 return Err(ClientError::UpdateReused {
@@ -166,8 +172,7 @@ impl Client {
             };
             let delay = if !is_usable {
                 self.aggregators.rotate_urls();
-                open.remaining.min(MAX_ROUND_POLL_DELAY)
-                    + ROUND_POLL_INTERVAL.mul_f64(1.0 + rand::random::<f64>())
+                draw_poll_delay(&open, options)
             } else if !is_selected {
                 return Err(SubmissionError::NotSelected(round).into());
             } else if std::mem::take(&mut must_pace) {
@@ -180,4 +185,29 @@ impl Client {
             sleep(delay).await;
         }
     }
+}
+
+/// Draws the time to the next request of a device that cannot use `open`.
+///
+/// The devices that wait for selection outnumber a cohort by the inverse of the selection rate, so
+/// their intervals grow by that factor. The whole fleet then makes as many requests as one cohort,
+/// until the intervals reach their limits.
+fn draw_poll_delay(open: &OpenRound, options: &SubmitOptions) -> Duration {
+    let selection_ppm = open.round.task().parameters().selection_ppm;
+    let fleet_factor = match options.wait_for_selection && options.round.is_none() {
+        true => f64::from(SELECT_ALL_PPM) / f64::from(selection_ppm),
+        false => 1.0,
+    };
+    let jitter = rand::random::<f64>();
+    let interval = POLL_INTERVAL
+        .mul_f64(fleet_factor * (0.75 + jitter / 2.0))
+        .min(MAX_POLL_INTERVAL);
+    if interval < open.remaining {
+        return interval;
+    }
+    let window = DEADLINE_POLL_DELAY
+        .mul_f64(fleet_factor)
+        .min(open.duration / 10)
+        .min(MAX_POLL_INTERVAL);
+    open.remaining + DEADLINE_POLL_DELAY + window.mul_f64(jitter)
 }

@@ -11,13 +11,14 @@ use onesum_protocol::api::{
     ENTRY_HEADER, ErrorCode, OFFSET_HEADER, build_update_path, encode_base64,
 };
 use onesum_protocol::{
-    Device, Digest, Document, Entry, Hashable, Receipt, Round, RoundNumber, Submission, Task,
-    Trust, prepare_submission,
+    Device, Digest, Document, Entry, Hashable, Receipt, Round, RoundNumber, Submission,
+    SubmissionError, Task, Trust, prepare_submission,
 };
-use rand::rand_core::UnwrapErr;
+use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
 
 use crate::device::hash_update;
+use crate::hedged_rng::HedgedRng;
 use crate::reply::{check_status, parse_receipt};
 use crate::{Attempt, ClientError, DeviceStore, FileError, RequestError, write_file_atomically};
 
@@ -201,7 +202,9 @@ pub(crate) fn prepare_checked_upload(
     update_hash: Digest,
 ) -> Result<PreparedUpload, ClientError> {
     // A thread-local generator would repeat its output in the children of a process that forks.
-    let submission = prepare_submission(round, store.device(), update, &mut UnwrapErr(SysRng))?;
+    let system_rng = &mut UnwrapErr(SysRng);
+    let submission =
+        prepare_hedged_submission(round, store.device(), update, update_hash, system_rng)?;
     store.record_attempt(Attempt {
         task_digest: round.task().digest(),
         round: round.number(),
@@ -209,4 +212,46 @@ pub(crate) fn prepare_checked_upload(
         entry_digest: submission.entry.digest(),
     })?;
     Ok(PreparedUpload::from_submission(round.number(), submission))
+}
+
+fn prepare_hedged_submission(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    update_hash: Digest,
+    system_rng: &mut impl CryptoRng,
+) -> Result<Submission, SubmissionError> {
+    let rng = &mut HedgedRng::new(system_rng, device, round, update_hash);
+    prepare_submission(round, device, update, rng)
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_protocol::testing::Fixture;
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    #[test]
+    fn an_encapsulation_repeats_only_if_the_randomness_and_every_input_do() {
+        let fixture = Fixture::new(1);
+        let encapsulate = |[seed, device_index, round, value]: [u64; 4]| {
+            let (device, update) = (fixture.derive_device(device_index), [value as i32]);
+            let round = fixture.derive_round(RoundNumber(round));
+            let (hash, rng) = (
+                hash_update(&device, &update),
+                &mut StdRng::seed_from_u64(seed),
+            );
+            let submission = prepare_hedged_submission(&round, &device, &update, hash, rng);
+            submission.unwrap().entry.encapsulation
+        };
+        let first = encapsulate([1; 4]);
+        assert_eq!(encapsulate([1; 4]), first);
+        for changed_index in 0..4 {
+            let mut inputs = [1; 4];
+            inputs[changed_index] = 2;
+            assert_ne!(encapsulate(inputs), first, "{inputs:?}");
+        }
+    }
 }

@@ -91,15 +91,20 @@ pub fn replace_bound_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     ignore_not_found(erase_file(&replaced_path)).map(drop)
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct FileIdentity {
+/// What a rename keeps and a copy does not. A text format embeds it in place of the header, through
+/// [`replace_file_with`](crate::replace_file_with).
+#[derive(
+    Clone, Copy, Debug, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct FileIdentity {
     inode: u64,
     birth_time_nanoseconds: Option<u128>,
 }
 
 impl FileIdentity {
     /// Birth times count only if both are known: a kernel or mount may stop or start reporting them.
-    fn is_same_file(&self, other: &Self) -> bool {
+    pub fn is_same_file(&self, other: &Self) -> bool {
         let birth_times = (self.birth_time_nanoseconds).zip(other.birth_time_nanoseconds);
         self.inode == other.inode && birth_times.is_none_or(|(left, right)| left == right)
     }

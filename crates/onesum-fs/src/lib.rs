@@ -11,17 +11,33 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-pub use binding::{Binding, BoundFile, read_bound_file, replace_bound_file};
+pub use binding::{Binding, BoundFile, FileIdentity, read_bound_file, replace_bound_file};
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    write_temporary_file(path, contents)?.persist(path)?;
+    replace_file_with(path, |_| contents)
+}
+
+/// Like [`replace_file`], for contents that name the identity of the new file.
+pub fn replace_file_with<C: AsRef<[u8]>>(
+    path: &Path,
+    encode: impl FnOnce(FileIdentity) -> C,
+) -> io::Result<()> {
+    write_temporary_file(path, encode)?.persist(path)?;
     sync_parent_directory(path)
 }
 
 /// Like [`replace_file`], but fails with [`ErrorKind::AlreadyExists`] if `path` exists.
 pub fn create_new_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    write_temporary_file(path, contents)?.persist_noclobber(path)?;
+    create_new_file_with(path, |_| contents)
+}
+
+/// Like [`create_new_file`], for contents that name the identity of the new file.
+pub fn create_new_file_with<C: AsRef<[u8]>>(
+    path: &Path,
+    encode: impl FnOnce(FileIdentity) -> C,
+) -> io::Result<()> {
+    write_temporary_file(path, encode)?.persist_noclobber(path)?;
     sync_parent_directory(path)
 }
 
@@ -73,9 +89,13 @@ pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// The file is in the directory of `path`, because a rename cannot cross file systems.
-fn write_temporary_file(path: &Path, contents: &[u8]) -> io::Result<NamedTempFile> {
+fn write_temporary_file<C: AsRef<[u8]>>(
+    path: &Path,
+    encode: impl FnOnce(FileIdentity) -> C,
+) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(get_parent_directory(path))?;
-    file.write_all(contents)?;
+    let contents = encode(FileIdentity::from(&file.as_file().metadata()?));
+    file.write_all(contents.as_ref())?;
     file.as_file().sync_all()?;
     Ok(file)
 }

@@ -25,7 +25,7 @@ fn tensors_come_back_as_their_mean() {
         .add_tensor(TENSOR_NAME.into(), DataType::Float32, shape, elements)
         .unwrap();
     let update = participant.quantize_tensors(&tensors, 50).unwrap();
-    let entry = app.save_upload(participant.prepare_update(&app.find_round(ROUND), &update));
+    let entry = app.save_upload(participant.prepare_update(&app.find_round(ROUND), &update, None));
     let tensors = [onesum_tensors::Tensor::new(
         TENSOR_NAME,
         [ELEMENT_COUNT],

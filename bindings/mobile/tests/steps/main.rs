@@ -89,7 +89,7 @@ impl App {
     fn prepare(&self, round: RoundNumber, update: &[i32]) -> Result<Step, OnesumError> {
         let round = self.find_round(round);
         self.launch()
-            .prepare_integers(&round, bytemuck::cast_slice(update))
+            .prepare_integers(&round, bytemuck::cast_slice(update), None)
     }
 
     /// Answers an upload or a lookup in [`ROUND`] with the receipt of `entry`.

@@ -111,7 +111,7 @@ fn round_and_request_of_another_task_are_refused() {
     let (round, update) = (other_app.find_round(ROUND), generate_update(1));
     let step = app
         .launch()
-        .prepare_integers(&round, bytemuck::cast_slice(&update));
+        .prepare_integers(&round, bytemuck::cast_slice(&update), None);
     assert_error!(step, InvalidArgument, "another task");
     assert_error!(
         app.fail(&expect_request(other_app.prepare(ROUND, &update))),
@@ -182,7 +182,8 @@ fn same_tensors_cannot_join_a_second_round() {
             &buffer[byte_offset..],
         )?;
         let update = app.launch().quantize_tensors(&tensors, 5)?;
-        app.launch().prepare_update(&app.find_round(round), &update)
+        app.launch()
+            .prepare_update(&app.find_round(round), &update, None)
     };
     expect_request(prepare(ROUND, 0));
     assert_error!(prepare(ROUND.next(), 1), UpdateReused, "round 2");

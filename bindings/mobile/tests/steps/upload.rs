@@ -85,11 +85,10 @@ fn upload_gives_up_only_without_progress() {
 #[test]
 fn final_refusal_is_remembered_and_uses_up_the_update() {
     type Variant = fn(String) -> OnesumError;
-    let cases: [(_, Variant); 4] = [
+    let cases: [(_, Variant); 3] = [
         (ErrorCode::RoundClosed, OnesumError::RoundClosed),
         (ErrorCode::RoundFull, OnesumError::RoundFull),
         (ErrorCode::Revoked, OnesumError::Revoked),
-        (ErrorCode::ResultExpired, OnesumError::ResultExpired),
     ];
     for (code, build_error) in cases {
         let (app, expected) = (App::create(), build_error("the server's detail".into()));
@@ -106,6 +105,44 @@ fn final_refusal_is_remembered_and_uses_up_the_update() {
         assert_eq!(app.launch().list_rounds(), Ok(vec![]));
         assert_error!(app.prepare(ROUND.next(), &generate_update(1)), UpdateReused);
     }
+}
+
+#[test]
+fn expired_round_is_not_reported_as_a_refusal() {
+    let app = App::create();
+    let lookup = expect_request(app.fail(&expect_request(app.prepare(ROUND, &generate_update(1)))));
+    for _ in 0..2 {
+        let step = app.reply(&lookup, build_problem(ErrorCode::ResultExpired));
+        assert_error!(step, ResultExpired);
+        assert_status(&app, UploadStatus::Expired);
+    }
+    assert_eq!(app.list_files(), ["2.upload"]);
+    assert_error!(app.launch().resume_upload(ROUND.0), ResultExpired);
+    assert_eq!(app.launch().list_rounds(), Ok(vec![]));
+    assert_error!(app.prepare(ROUND.next(), &generate_update(1)), UpdateReused);
+}
+
+#[test]
+fn restored_phone_takes_only_updates_trained_afterwards() {
+    let (old_phone, new_phone) = (App::create(), App::create_unenrolled());
+    let [old_path, new_path] =
+        [&old_phone, &new_phone].map(|app| format!("{}/device.json", app.config.directory));
+    fs::create_dir_all(&new_phone.config.directory).unwrap();
+    fs::copy(old_path, new_path).unwrap();
+    let prepare = |app: &App, round, seed, token: &str| {
+        let (round, update) = (app.find_round(round), generate_update(seed));
+        app.launch()
+            .prepare_integers(&round, bytemuck::cast_slice(&update), Some(token.into()))
+    };
+    let old_token = old_phone.launch().begin_training().unwrap();
+    old_phone.save_upload(prepare(&old_phone, ROUND, 1, &old_token));
+
+    assert_error!(
+        prepare(&new_phone, ROUND.next(), 1, &old_token),
+        StaleUpdate
+    );
+    let new_token = new_phone.launch().begin_training().unwrap();
+    expect_request(prepare(&new_phone, ROUND.next(), 2, &new_token));
 }
 
 #[test]

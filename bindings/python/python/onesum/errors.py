@@ -52,6 +52,10 @@ class UpdateReusedError(OnesumError):
         self.receipt = receipt
 
 
+class StaleUpdateError(OnesumError):
+    """The device file is a copy, and the update has no `training_token` from after the copy."""
+
+
 class ConflictingUpdateError(OnesumError):
     """The round already has a different update of this device, which `receipt` is for."""
 

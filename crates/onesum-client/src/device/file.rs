@@ -3,52 +3,54 @@
 //! Every change replaces the whole file by a rename, under an exclusive lock. Readers need no lock.
 //! The format is JSON because a truncated copy then fails to parse instead of losing history.
 
-use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{Credential, Device, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Attempt, DeviceError, DeviceStore, History};
-use crate::files::{create_file_atomically, parse_versioned_json, read_file};
-use crate::{ClientError, FileError, lock_file, write_file_atomically};
+use super::binding::{AttemptCounter, Binding, Origin};
+use super::generation::Generation;
+use super::{Attempt, DeviceError, DeviceStore, History, TrainingToken};
+use crate::files::{parse_versioned_json, read_file};
+use crate::{ClientError, FileError, lock_file};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// About 900,000 attempts: one in every 180 s round for five years.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
-/// Upper bounds that let the encoder allocate once, so that no copy of the key is left behind.
-const MAX_FIXED_BYTES: usize = 512;
-const MAX_ATTEMPT_BYTES: usize = 384;
-
 /// A device's state on disk, with mode 0600. Any number of processes may share the file.
 ///
-/// Never restore it from a backup or use a copy: an old history lets an update join a second round.
+/// A file that was copied or restored takes only updates that were trained afterwards: see
+/// [`Self::begin_training`].
 #[derive(Clone, Debug)]
 pub struct DeviceFile {
     path: PathBuf,
     device: Device,
+    training_token: TrainingToken,
 }
 
 impl DeviceFile {
-    /// Writes the file of an enrolled device. Fails if `path` exists.
+    /// Writes the file of an enrolled device, which may be copied to that device until its first use.
+    /// Fails if `path` exists.
     pub fn create(path: impl AsRef<Path>, device: &Device) -> Result<Self, DeviceError> {
-        let contents = Contents::new(device.signing_key(), Some(device.credential()));
-        create_file_atomically(path.as_ref(), &contents.encode())?;
-        Ok(Self {
-            path: resolve_path(path.as_ref())?,
-            device: device.clone(),
-        })
+        let path = path.as_ref();
+        let origin = Origin::new(path).map_err(|cause| FileError::new("write", path, cause))?;
+        Contents::new(device.signing_key(), Some(device.credential()))
+            .create_file(path, Some(origin))?;
+        Self::new(path, device.clone())
     }
 
     /// Generates a key that never leaves the file, and returns the public key to enrol. Fails if
     /// `path` exists.
     pub fn generate_key(path: impl AsRef<Path>) -> Result<PublicKey, DeviceError> {
         let key = SigningKey::generate();
-        create_file_atomically(path.as_ref(), &Contents::new(&key, None).encode())?;
+        Contents::new(&key, None).create_file(path.as_ref(), None)?;
         Ok(key.public_key())
     }
 
@@ -64,26 +66,77 @@ impl DeviceFile {
         credential: Credential,
     ) -> Result<Self, DeviceError> {
         let path = resolve_path(path.as_ref())?;
-        let device = edit_contents(&path, |contents| {
-            contents.credential = Some(encode_base64(&credential));
-            contents.decode_device(&path)
-        })?;
-        Ok(Self { path, device })
+        let mut file = LockedFile::open(&path)?;
+        file.contents.credential = Some(encode_base64(&credential));
+        let device = file.contents.decode_device(&path)?;
+        file.save_contents()?;
+        Self::new(&path, device)
     }
 
     /// Opens the file of an enrolled device.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DeviceError> {
         let path = path.as_ref();
-        let device = Contents::read(path)?.decode_device(path)?;
-        Ok(Self {
-            path: resolve_path(path)?,
-            device,
-        })
+        Self::new(path, Contents::read(path)?.decode_device(path)?)
     }
 
     /// The file's canonical path.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns the token for an update whose training starts now. Keep it with the update, and pass
+    /// it to [`Self::with_training_token`].
+    ///
+    /// The token changes whenever the file is found to be a copy. From then on, an update with an
+    /// older token or with none is [`ClientError::StaleUpdate`].
+    pub fn begin_training(&self) -> Result<TrainingToken, ClientError> {
+        let mut file = self.lock_contents()?;
+        file.save_new_generation()?;
+        Ok(file.contents.generation.training_token)
+    }
+
+    /// Returns the store with which to submit the update that `training_token` was kept with.
+    #[must_use]
+    pub fn with_training_token(&self, training_token: TrainingToken) -> Self {
+        Self {
+            training_token,
+            ..self.clone()
+        }
+    }
+
+    /// Like [`Self::with_training_token`], for an update that another program saved at
+    /// `update_path`. It counts as trained at its modification time. Call this before reading it.
+    pub fn with_update_file(&self, update_path: &Path) -> Result<Self, ClientError> {
+        let mut file = self.lock_contents()?;
+        // After the clock is set back, a start in the future would refuse every update.
+        if file.contents.generation.started_at > Some(SystemTime::now()) {
+            file.start_generation();
+        }
+        file.save_new_generation()?;
+        let generation = file.contents.generation;
+        let Some(started_at) = generation.started_at else {
+            return Ok(self.with_training_token(generation.training_token));
+        };
+        let is_newer = is_modified_since(update_path, started_at)
+            .map_err(|cause| FileError::new("read", update_path, cause))?;
+        Ok(self.with_training_token(match is_newer {
+            true => generation.training_token,
+            false => TrainingToken::default(),
+        }))
+    }
+
+    fn new(path: &Path, device: Device) -> Result<Self, DeviceError> {
+        Ok(Self {
+            path: resolve_path(path)?,
+            device,
+            training_token: TrainingToken::default(),
+        })
+    }
+
+    fn lock_contents(&self) -> Result<LockedFile<'_>, ClientError> {
+        let file = LockedFile::open(&self.path)?;
+        self.check_owner(&file.contents)?;
+        Ok(file)
     }
 
     fn check_owner(&self, contents: &Contents) -> Result<(), DeviceError> {
@@ -106,10 +159,84 @@ impl DeviceStore for DeviceFile {
     }
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
-        edit_contents(&self.path, |contents| {
-            self.check_owner(contents)?;
-            contents.history.push(attempt)
-        })
+        let mut file = self.lock_contents()?;
+        let Contents {
+            history,
+            generation,
+            ..
+        } = &mut file.contents;
+        if history.is_new_update(attempt.update_hash)
+            && let Err(error) = generation.admit_update(attempt.update_hash, &self.training_token)
+        {
+            file.save_contents()?;
+            return Err(error);
+        }
+        history.push(attempt)?;
+        Ok(file.save_contents()?)
+    }
+}
+
+/// A device file under its exclusive lock. If it is a copy, `contents` has a new generation.
+struct LockedFile<'a> {
+    path: &'a Path,
+    lock: fs::File,
+    counter: AttemptCounter<'a>,
+    contents: Contents,
+    has_new_generation: bool,
+}
+
+impl<'a> LockedFile<'a> {
+    fn open(path: &'a Path) -> Result<Self, FileError> {
+        let lock = lock_file(path)?;
+        let contents = Contents::read(path)?;
+        let mut file = Self {
+            path,
+            lock,
+            counter: AttemptCounter::new(path, contents.decode_key(path)?.public_key()),
+            contents,
+            has_new_generation: false,
+        };
+        if file
+            .is_copy()
+            .map_err(|cause| FileError::new("read", path, cause))?
+        {
+            file.start_generation();
+        }
+        Ok(file)
+    }
+
+    fn is_copy(&self) -> io::Result<bool> {
+        if self
+            .counter
+            .is_above(self.contents.history.attempts().len())
+        {
+            return Ok(true);
+        }
+        let binding = self.contents.binding.as_ref();
+        binding.map_or(Ok(false), |binding| binding.is_copy_of_used_file(self.path))
+    }
+
+    fn start_generation(&mut self) {
+        self.contents.generation.start_next();
+        self.has_new_generation = true;
+    }
+
+    fn save_new_generation(&mut self) -> Result<(), FileError> {
+        if self.has_new_generation {
+            self.save_contents()?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the file, and binds it. Other processes can lock the new file at once.
+    fn save_contents(&mut self) -> Result<(), FileError> {
+        let encode = |file| self.contents.encode(Binding { file, origin: None });
+        check_single_link(&self.lock)
+            .and_then(|()| onesum_fs::replace_file_with(self.path, encode))
+            .map_err(|cause| FileError::new("write", self.path, cause))?;
+        self.counter
+            .store_count(self.contents.history.attempts().len());
+        Ok(())
     }
 }
 
@@ -121,6 +248,10 @@ struct Contents {
     private_key: Zeroizing<String>,
     /// The credential, in base64.
     credential: Option<String>,
+    /// Absent from version 1.
+    binding: Option<Binding>,
+    #[serde(default)]
+    generation: Generation,
     history: History,
 }
 
@@ -130,6 +261,8 @@ impl Contents {
             version: VERSION,
             private_key: Zeroizing::new(hex::encode(key.to_seed().as_slice())),
             credential: credential.map(encode_base64),
+            binding: None,
+            generation: Generation::default(),
             history: History::default(),
         }
     }
@@ -139,11 +272,20 @@ impl Contents {
         parse_versioned_json(path, &bytes, "device file", VERSION)
     }
 
-    fn encode(&self) -> Zeroizing<Vec<u8>> {
-        let capacity = MAX_FIXED_BYTES + MAX_ATTEMPT_BYTES * self.history.attempts().len();
-        let mut bytes = Zeroizing::new(Vec::with_capacity(capacity));
-        serde_json::to_writer_pretty(&mut *bytes, self)
-            .expect("every field has a JSON representation");
+    fn create_file(mut self, path: &Path, origin: Option<Origin>) -> Result<(), FileError> {
+        onesum_fs::create_new_file_with(path, |file| self.encode(Binding { file, origin }))
+            .map_err(|cause| FileError::new("write", path, cause))
+    }
+
+    fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
+        const INFALLIBLE: &str = "every field has a JSON representation";
+        (self.version, self.binding) = (VERSION, Some(binding));
+        // A first pass without the key sizes the buffer, since growing it would leave a copy behind.
+        let private_key = std::mem::take(&mut self.private_key);
+        let length = serde_json::to_vec_pretty(self).expect(INFALLIBLE).len() + private_key.len();
+        self.private_key = private_key;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(length + 1));
+        serde_json::to_writer_pretty(&mut *bytes, self).expect(INFALLIBLE);
         bytes.push(b'\n');
         bytes
     }
@@ -173,14 +315,18 @@ fn resolve_path(path: &Path) -> Result<PathBuf, FileError> {
     fs::canonicalize(path).map_err(|cause| FileError::new("read", path, cause))
 }
 
-/// Reads, edits and replaces the file under its lock. An error from `edit` changes nothing.
-fn edit_contents<T, E: From<FileError>>(
-    path: &Path,
-    edit: impl FnOnce(&mut Contents) -> Result<T, E>,
-) -> Result<T, E> {
-    let _lock = lock_file(path)?;
-    let mut contents = Contents::read(path)?;
-    let output = edit(&mut contents)?;
-    write_file_atomically(path, &contents.encode())?;
-    Ok(output)
+/// After a rename, another hard link would keep the old history with a valid binding.
+fn check_single_link(file: &fs::File) -> io::Result<()> {
+    match file.metadata()?.nlink() {
+        ..=1 => Ok(()),
+        link_count => Err(io::Error::other(format!(
+            "it has {link_count} hard links, which would fork its history; remove all but one"
+        ))),
+    }
+}
+
+/// A pipe's time, or one in the future, says nothing about when the contents were computed.
+fn is_modified_since(path: &Path, start: SystemTime) -> io::Result<bool> {
+    let metadata = path.metadata()?;
+    Ok(metadata.is_file() && (start..=SystemTime::now()).contains(&metadata.modified()?))
 }

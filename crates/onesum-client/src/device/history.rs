@@ -42,7 +42,7 @@ impl History {
 
     /// Appends `attempt`, unless its update belongs to another round or task.
     pub fn push(&mut self, attempt: Attempt) -> Result<(), ClientError> {
-        match self.find_binding(attempt.update_hash) {
+        match self.find_first_attempt(attempt.update_hash) {
             Some(first)
                 if (first.task_digest, first.round) != (attempt.task_digest, attempt.round) =>
             {
@@ -59,11 +59,16 @@ impl History {
     }
 
     /// Finds the attempt that tied an update to its round.
-    pub(crate) fn find_binding(&self, update_hash: Digest) -> Option<&Attempt> {
+    pub(crate) fn find_first_attempt(&self, update_hash: Digest) -> Option<&Attempt> {
         let is_exempt = update_hash == Digest::default();
         self.0
             .iter()
             .find(|attempt| !is_exempt && attempt.update_hash == update_hash)
+    }
+
+    /// Whether preparing an update would tie it to a round for the first time.
+    pub(super) fn is_new_update(&self, update_hash: Digest) -> bool {
+        update_hash != Digest::default() && self.find_first_attempt(update_hash).is_none()
     }
 
     /// Returns the hash of the update behind an entry.

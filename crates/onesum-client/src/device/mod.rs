@@ -1,6 +1,8 @@
 //! A device's identity, and the history that ties each of its updates to one round.
 
+mod binding;
 mod file;
+mod generation;
 mod history;
 
 use std::path::PathBuf;
@@ -9,6 +11,7 @@ use onesum_protocol::Device;
 use parking_lot::Mutex;
 
 pub use file::DeviceFile;
+pub use generation::TrainingToken;
 pub(crate) use history::hash_update;
 pub use history::{Attempt, History};
 

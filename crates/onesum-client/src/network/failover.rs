@@ -127,7 +127,7 @@ impl<'a> Failover<'a> {
         error: RequestError,
         retry_after: Option<Duration>,
     ) -> Result<(), ClientError> {
-        if error.as_verdict().is_some() {
+        if error.as_final_refusal().is_some() {
             return Err(error.into());
         }
         self.urls[self.url_index].is_excluded = !error.is_retryable();

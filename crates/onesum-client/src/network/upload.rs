@@ -310,7 +310,7 @@ impl Uploader<'_> {
         let reply = self.look_up_receipt(url_index).await?;
         match self.parse_reply(&reply) {
             Ok(UploadStep::Send { offset }) => Ok(Probe::Received(offset)),
-            Err(error) if error.as_verdict().is_none() => Err(error),
+            Err(error) if error.as_final_refusal().is_none() => Err(error),
             _ => Ok(Probe::Decided(reply)),
         }
     }

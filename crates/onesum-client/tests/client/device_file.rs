@@ -196,8 +196,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 1", "\"version\": 2"))
-            .contains("format version 2")
+        describe_error(&text.replace("\"version\": 2", "\"version\": 3"))
+            .contains("format version 3")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")

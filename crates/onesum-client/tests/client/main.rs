@@ -4,6 +4,7 @@ mod bundle;
 mod device_file;
 mod mock;
 mod npy;
+mod restore;
 mod results;
 mod sockets;
 mod steps;

@@ -24,7 +24,7 @@ async fn check_as_member(mock: &Arc<Mock>, node_count: usize) -> Result<RoundRes
     let receipt = get_published_round().sign_member_receipt(&mock.fixture);
     let result = mock
         .build_client(node_count)
-        .fetch_result(ROUND, Some(&receipt), Wait::No)
+        .fetch_result(ROUND, Some(&receipt), Wait::NonBlocking)
         .await?;
     assert_eq!(
         result.sum.as_ref().unwrap().values(),
@@ -53,7 +53,7 @@ async fn the_phone_check_needs_no_member_list() {
 async fn the_full_audit_returns_the_members() {
     let (result, _) = build_mock()
         .build_client(1)
-        .audit_round(ROUND, None, Wait::No)
+        .audit_round(ROUND, None, Wait::NonBlocking)
         .await
         .unwrap();
     assert_eq!(
@@ -128,7 +128,10 @@ async fn a_download_resumes_at_any_aggregator() {
 async fn an_honest_aggregator_is_not_blamed_for_another_s_prefix() {
     let mock = build_mock();
     let client = mock.build_client(2);
-    let outcome = client.fetch_outcome(ROUND, Wait::No).await.unwrap();
+    let outcome = client
+        .fetch_outcome(ROUND, Wait::NonBlocking)
+        .await
+        .unwrap();
     mock.inject_always("node0 /sum", Fault::CorruptAndCutReply);
     assert_eq!(
         client.fetch_sum(&outcome).await.unwrap().values(),
@@ -156,7 +159,7 @@ async fn an_omitted_or_replaced_update_is_detected() {
         let receipt = get_published_round().sign_omitted_receipt(&mock.fixture, device_index);
         let result = mock
             .build_client(NODE_COUNT)
-            .fetch_result(ROUND, Some(&receipt), Wait::No)
+            .fetch_result(ROUND, Some(&receipt), Wait::NonBlocking)
             .await;
         assert!(matches!(
             result,
@@ -188,7 +191,7 @@ async fn only_an_abort_for_lost_storage_may_omit_a_receipt() {
             .insert(ROUND, (outcome, members, Vec::new()));
         let result = mock
             .build_client(1)
-            .fetch_result(ROUND, Some(&receipt), Wait::No)
+            .fetch_result(ROUND, Some(&receipt), Wait::NonBlocking)
             .await;
         let summary = result
             .ok()
@@ -203,7 +206,7 @@ async fn waiting_outlasts_a_long_round_an_outage_and_an_aggregator_that_withhold
     let client = mock.build_client(2);
     assert_eq!(
         client
-            .fetch_outcome(ROUND, Wait::No)
+            .fetch_outcome(ROUND, Wait::NonBlocking)
             .await
             .unwrap_err()
             .code(),
@@ -249,7 +252,7 @@ async fn the_follower_skips_no_round() {
     let mut follower = mock.build_client(1).follow_outcomes(RoundNumber::FIRST);
     assert_eq!(
         follower
-            .fetch_next_result(Wait::No)
+            .fetch_next_result(Wait::NonBlocking)
             .await
             .unwrap()
             .abort_reason(),
@@ -258,14 +261,18 @@ async fn the_follower_skips_no_round() {
     mock.inject_once("/sum", Fault::Reject(ErrorCode::ResultExpired, None));
     assert_eq!(
         follower
-            .fetch_next_result(Wait::No)
+            .fetch_next_result(Wait::NonBlocking)
             .await
             .unwrap_err()
             .code(),
         Some(ErrorCode::ResultExpired)
     );
     assert_eq!(
-        follower.fetch_next_result(Wait::No).await.unwrap().round(),
+        follower
+            .fetch_next_result(Wait::NonBlocking)
+            .await
+            .unwrap()
+            .round(),
         ROUND
     );
     assert_eq!(follower.next_round(), RoundNumber(3));
@@ -284,7 +291,7 @@ async fn a_fork_in_the_chain_is_detected() {
     let followed = mock
         .build_client(1)
         .follow_outcomes(ROUND)
-        .fetch_next_result(Wait::No)
+        .fetch_next_result(Wait::NonBlocking)
         .await;
     for result in [followed, check_as_member(&mock, 1).await] {
         assert!(matches!(

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use onesum_client::{ClientError, DeviceStore, MemoryDevice, SubmitOptions};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Device, Digest, Receipt, RoundNumber, SigningKey, SubmissionError};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::mock::{Fault, Mock, NODE_COUNT};
 
@@ -225,6 +226,49 @@ async fn a_requested_round_is_awaited_or_refused() {
         scenario.submit(OTHER_UPDATE).await,
         Err(ClientError::RoundPassed { .. })
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_close_is_noticed_within_seconds() {
+    let mut scenario = Scenario::new();
+    scenario.options.round = Some(RoundNumber(2));
+    let close_round = async {
+        sleep(Duration::from_secs(61)).await;
+        scenario.mock.close_round();
+        Instant::now()
+    };
+    let (round, closed_at) = tokio::join!(scenario.submit_for_round(UPDATE), close_round);
+    assert_eq!(round, 2);
+    let delay = closed_at.elapsed();
+    assert!(delay < Duration::from_secs(5), "{delay:?}");
+    assert!(scenario.mock.count_requests("/current") <= 33);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_that_waits_for_selection_polls_rarely_and_not_at_once() {
+    const DEVICE_COUNT: usize = 50;
+    let mock = Mock::with_fixture(Fixture::with_parameters(|task| {
+        (task.dimension, task.selection_ppm) = (3, 13_334)
+    }));
+    mock.set_remaining_time(Duration::from_secs(170));
+    let (client, started_at) = (mock.build_client(NODE_COUNT), Instant::now());
+    let options = SubmitOptions {
+        wait_for_selection: true,
+        ..SubmitOptions::default()
+    };
+    let fleet = (0..DEVICE_COUNT).map(|_| client.submit(mock.build_device(), UPDATE, &options));
+    timeout(Duration::from_secs(200), join_all(fleet))
+        .await
+        .unwrap_err();
+
+    let requests = mock.list_requests("/current");
+    assert_eq!(requests.len(), 4 * DEVICE_COUNT);
+    let mut counts_by_second = [0; 200];
+    for request in &requests[3 * DEVICE_COUNT..] {
+        counts_by_second[(request.sent_at - started_at).as_secs() as usize] += 1;
+    }
+    let peak_count = counts_by_second.into_iter().max().unwrap();
+    assert!(peak_count < DEVICE_COUNT / 2, "{peak_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let wait = if arguments.wait {
         Wait::UntilFinal
     } else {
-        Wait::No
+        Wait::NonBlocking
     };
     let mut follower = range.follow_outcomes(&client)?;
     runtime::block_on_current_thread(async {

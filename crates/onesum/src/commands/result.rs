@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let wait = if arguments.wait {
         Wait::UntilFinal
     } else {
-        Wait::No
+        Wait::NonBlocking
     };
     let bundle = runtime::block_on_current_thread(async {
         match client.fetch_outcome(round, wait).await {

@@ -52,7 +52,8 @@ const BYTES_PER_KBIT: u64 = 125;
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
-    let device = Arc::new(DeviceFile::open(&arguments.device)?);
+    let device =
+        Arc::new(DeviceFile::open(&arguments.device)?.with_update_file(&arguments.update)?);
     let update = npy::read_update(&arguments.update, client.trust().task.layout())?;
     let path = &arguments.receipt;
     check_receipt_path(path)

@@ -68,7 +68,7 @@ async fn survey_rounds(
     let (mut aborted, mut published) = (Vec::new(), Vec::new());
     while let Some(outcome) = arguments
         .range
-        .fetch_next_outcome(&mut follower, Wait::No)
+        .fetch_next_outcome(&mut follower, Wait::NonBlocking)
         .await?
     {
         display.show_step(format!(

@@ -148,7 +148,7 @@ async fn round_without_checkpoints_waits_for_the_operator_to_abort_it() {
     });
     let result = (service
         .build_client()
-        .fetch_outcome(RoundNumber(1), Wait::No))
+        .fetch_outcome(RoundNumber(1), Wait::NonBlocking))
     .await;
     assert_eq!(result.unwrap_err().code(), Some(ErrorCode::OutcomePending));
 
