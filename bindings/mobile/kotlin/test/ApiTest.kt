@@ -10,17 +10,20 @@ import java.io.File
 import java.io.InputStream
 import java.net.ConnectException
 import java.nio.ByteBuffer
+import java.nio.ByteOrder
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
+import onesum.DataType
 import onesum.HttpReply
 import onesum.HttpStack
 import onesum.OnesumException
 import onesum.Participant
 import onesum.ReplyBody
 import onesum.Step
+import onesum.TensorSet
 import onesum.awaitRound
 import onesum.readReply
 
@@ -28,6 +31,7 @@ fun main(arguments: Array<String>) {
     with(ApiTests(File(arguments[0]))) {
         testInvalidConfigIsTyped()
         testInvalidTensorIsNamed()
+        testOtherByteOrderIsRefused()
         testBufferWindowIsTheUpdate()
         testFailuresEndWithTheirCause()
         testInterruptStopsTransfer()
@@ -57,10 +61,16 @@ private class ApiTests(val directory: File) {
         participant.quantizeFloats(elements, 1u).use { assertEquals(mapOf(TENSOR_NAME to 1uL), it.getClippedCounts()) }
     }
 
+    fun testOtherByteOrderIsRefused() {
+        val buffer = ByteBuffer.allocateDirect(participant.getTask().dimension.toInt() * Int.SIZE_BYTES)
+        participant.awaitRound(roundStack).use { assertByteOrderRefused { participant.prepareIntegers(it, buffer) } }
+        TensorSet().use { assertByteOrderRefused { it.addTensor(TENSOR_NAME, DataType.FLOAT32, listOf(1u), buffer) } }
+    }
+
     fun testBufferWindowIsTheUpdate() =
         participant.awaitRound(roundStack).use { round ->
             val byteCount = participant.getTask().dimension.toInt() * Int.SIZE_BYTES
-            assertFailsWith<IllegalArgumentException> { participant.prepareIntegers(round, ByteBuffer.allocate(byteCount)) }
+            assertFailsWith<IllegalArgumentException> { participant.prepareIntegers(round, ByteBuffer.allocate(byteCount).order(ByteOrder.nativeOrder())) }
             val buffer = allocateBuffer(byteCount + 4)
             assertFailsWith<OnesumException.InvalidUpdate> { participant.prepareIntegers(round, buffer) }
 

@@ -66,20 +66,25 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
     fun prepareUpload() =
         participant.awaitRound(stack).use { round ->
             check(participant.isSelected(round))
+            val trainingToken = participant.beginTraining()
             participant.quantizeFloats(readBuffer(directory.resolve("tensor.bin")), weight).use { update ->
                 reachKillPoint("quantized")
                 println("preparing")
-                participant.prepareUpdate(round, update).also { reachKillPoint("prepared") }
+                participant.prepareUpdate(round, update, trainingToken).also { reachKillPoint("prepared") }
             }
         }
 
     fun saveResult(result: RoundResult) {
         if (result.getAbortReason() == null) {
             val sum = allocateBuffer(participant.getTask().dimension.toInt() * Long.SIZE_BYTES)
+            assertByteOrderRefused { result.copySum(sum.slice()) }
             result.copySum(sum)
             writeBuffer(directory.resolve("sum.bin"), sum)
             val mean = allocateBuffer(directory.resolve("tensor.bin").length().toInt())
-            result.decodeMean().use { it.copyTensor(TENSOR_NAME, mean) }
+            result.decodeMean().use {
+                assertByteOrderRefused { it.copyTensor(TENSOR_NAME, mean.slice()) }
+                it.copyTensor(TENSOR_NAME, mean)
+            }
             writeBuffer(directory.resolve("mean.bin"), mean)
         }
         println(

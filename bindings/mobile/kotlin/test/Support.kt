@@ -3,6 +3,8 @@ package onesum.test
 import java.io.File
 import java.nio.ByteBuffer
 import java.nio.ByteOrder
+import kotlin.test.assertContains
+import kotlin.test.assertFailsWith
 import onesum.DataType
 import onesum.Participant
 import onesum.ParticipantConfig
@@ -32,3 +34,6 @@ fun Participant.quantizeFloats(elements: ByteBuffer, weight: UInt): QuantizedUpd
         tensors.addTensor(TENSOR_NAME, DataType.FLOAT32, listOf((elements.remaining() / Float.SIZE_BYTES).toUInt()), elements)
         quantizeTensors(tensors, weight)
     }
+
+fun assertByteOrderRefused(call: () -> Unit) =
+    assertContains(assertFailsWith<IllegalArgumentException>(block = call).message!!, "BIG_ENDIAN")

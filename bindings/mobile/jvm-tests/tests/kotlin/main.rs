@@ -7,20 +7,51 @@ mod support;
 
 use std::fs;
 
+use onesum_crypto::{Commitment, KeySum, unmask_sum, verify_opening};
 use onesum_mobile::Participant;
+use onesum_protocol::Entry;
+use onesum_protocol::api::decode_base64;
+use onesum_protocol::testing::Fixture;
+use support::ROUND;
 use support::jvm::{Jvm, write_inputs};
+use tempfile::TempDir;
 
 #[test]
 #[ignore = "needs a JVM; run make test-mobile"]
 fn kotlin_api_tests_pass() {
-    let (directory, schema) = (tempfile::tempdir().unwrap(), support::build_schema(99));
-    let (directory, fixture) = (directory.path(), support::create_fixture(&schema));
-    let config = support::build_config(directory, &fixture.trust, &schema);
-    write_inputs(directory, &config, &support::generate_tensor(99, 1));
-    let announcement = support::announce_round(&fixture, support::ROUND);
-    fs::write(directory.join("current.json"), announcement).unwrap();
-    support::enrol_participant(&Participant::new(config).unwrap(), &fixture);
-
-    let last_line = Jvm::start("ApiTest", directory, &[]).read_line();
+    let (directory, _) = create_enrolled_directory(99);
+    let last_line = Jvm::start("ApiTest", directory.path(), &[]).read_line();
     assert_eq!(last_line.as_deref(), Some("passed"));
+}
+
+#[test]
+#[ignore = "needs a JVM; run make test-mobile"]
+fn upload_matches_its_commitment_although_another_thread_writes_the_buffer() {
+    let (directory, fixture) = create_enrolled_directory(200_000);
+    let mut jvm = Jvm::start("ConcurrentWriter", directory.path(), &[]);
+    let entry: Entry = decode_base64(jvm.read_line().unwrap()).unwrap();
+    let body = fs::read(jvm.read_line().unwrap()).unwrap();
+
+    let (round, round_key) = (fixture.derive_round(ROUND), fixture.derive_round_key(ROUND));
+    let secrets = round_key.decapsulate(&round, entry.device_id(), &entry.encapsulation);
+    let (secrets, layout) = (secrets.unwrap(), round.task().layout());
+    let mut key_sum = KeySum::default();
+    key_sum.add_seed(&secrets.mask_seed);
+    let update = unmask_sum(layout, &round.descriptor_digest().0, &key_sum, 1, &body).unwrap();
+    let commitment = Commitment::from_bytes(&entry.commitment).unwrap();
+    verify_opening(layout, 1, &update, &secrets.blinding, &commitment).unwrap();
+}
+
+fn create_enrolled_directory(element_count: usize) -> (TempDir, Fixture) {
+    let (directory, schema) = (
+        TempDir::new().unwrap(),
+        support::build_schema(element_count),
+    );
+    let (path, fixture) = (directory.path(), support::create_fixture(&schema));
+    let config = support::build_config(path, &fixture.trust, &schema);
+    write_inputs(path, &config, &support::generate_tensor(element_count, 1));
+    let announcement = support::announce_round(&fixture, ROUND);
+    fs::write(path.join("current.json"), announcement).unwrap();
+    support::enrol_participant(&Participant::new(config).unwrap(), &fixture);
+    (directory, fixture)
 }
