@@ -62,7 +62,11 @@ class Simulation:
     replies: list[Message] = field(default_factory=list)
 
     def create_mod(self) -> OnesumMod:
-        return OnesumMod(self.cluster.client, lambda context: self.device_paths[get_index(context)])
+        return OnesumMod(
+            self.cluster.client,
+            lambda context: self.device_paths[get_index(context)],
+            public_metrics=["loss"],
+        )
 
     def run(
         self, client_app: ClientApp, main: Callable[[Grid, Context], None], node_count: int
@@ -210,7 +214,7 @@ def test_a_server_does_not_learn_why_an_update_is_invalid(
 
     simulation.run(create_message_api_app(simulation.create_mod()), main, node_count=5)
     reasons = [str(reply.error) for reply in simulation.replies]
-    assert sum("the node's log has the reason" in reason for reason in reasons) == 4
+    assert sum("the node's log has the reason" in reason for reason in reasons) == 5
     assert not any("index" in reason for reason in reasons)
     assert "NaN or infinite at flat index 4" in caplog.text
 

@@ -2,21 +2,24 @@
 
 import logging
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from flwr.app import ArrayRecord, ConfigRecord, Context, Message, MessageType, RecordDict
 from flwr.clientapp.typing import ClientAppCallable
-from flwr.common import Code
 
-from onesum import Client, Device, InvalidUpdateError, OnesumError, Receipt, UpdateReusedError
+from onesum import Client, Device, InvalidUpdateError, OnesumError
+from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
+from onesum.flower._reply import FIT_STATUS_KEY, check_success, select_public_content
 from onesum.flower._tensors import name_tensors
 
 DEVICE_CONFIG_KEY = "onesum-device"
 
-# Where a `FitRes` has its status and its weight.
-FIT_STATUS_RECORD_KEY = "fitres.status"
-FIT_WEIGHT_KEY = "num_examples"
+# Names in the messages of a `Client` or a `NumPyClient`.
+LEGACY_WEIGHT_KEY = "num_examples"
+LEGACY_EVALUATE_CONFIG_KEY = "evaluateins.config"
+LEGACY_EVALUATE_METRICS = {"loss", LEGACY_WEIGHT_KEY}
 
 logger = logging.getLogger(__name__)
 
@@ -34,14 +37,18 @@ def get_configured_device_path(context: Context) -> str:
 class OnesumMod:
     """Submits the arrays and the weight of each train reply to onesum, and removes them from it.
 
-    List it first, so that it sees the reply after every other mod. It stores the latest receipt in
-    `context.state["onesum"]["receipt"]`. Any failure raises, and Flower then reports a dropout.
+    No reply of any type reaches the server with arrays, with the app's error text, or with a value
+    that `public_metrics` does not name. The mod must be first in `mods`. It stores the latest
+    receipt in `context.state["onesum"]["receipt"]`. Any failure raises, and Flower then reports a
+    dropout.
 
     Args:
         client: A client with the node's own copy of the trust file.
         get_device_path: Returns a node's device file. The default reads the node config's
             `onesum-device`.
         weighted_by_key: The metric that holds the weight, in apps on the Message API.
+        public_metrics: The names of the metrics and config values that the server may read. The
+            weight of a train reply is never sent.
     """
 
     def __init__(
@@ -50,50 +57,71 @@ class OnesumMod:
         get_device_path: Callable[[Context], str | os.PathLike[str]] = get_configured_device_path,
         *,
         weighted_by_key: str = "num-examples",
+        public_metrics: Iterable[str] = (),
     ) -> None:
+        if isinstance(public_metrics, str):
+            raise TypeError(f"public_metrics is {public_metrics!r}; expected a list of names")
         self._client = client
         self._get_device_path = get_device_path
         self._weighted_by_key = weighted_by_key
+        self._public_metrics = frozenset(public_metrics)
 
     def __call__(self, message: Message, context: Context, call_next: ClientAppCallable) -> Message:
-        if message.metadata.message_type.partition(".")[0] != MessageType.TRAIN:
-            return call_next(message, context)
+        # These checks run before the app, so their messages cannot depend on the node's data.
+        check_outermost_mod()
+        category = message.metadata.message_type.partition(".")[0]
+        handle_message = call_next
+        if category == MessageType.TRAIN:
+            instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
+            instruction.schema.check_task(self._client.trust)
+            handle_message = partial(self._train_and_submit, instruction, call_next)
+        elif category == MessageType.EVALUATE:
+            self._check_evaluation_metrics(message)
 
-        instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
-        instruction.schema.check_task(self._client.trust)
+        try:
+            reply = handle_message(message, context)
+            check_success(reply)
+            content = select_public_content(reply.content, self._public_metrics)
+            return Message(content, reply_to=message)
+        except Exception:
+            logger.exception("the %s message failed", category)
+        # Flower sends an exception's text to the server, and with Ray also that of its context, so
+        # this is outside the handler.
+        raise OnesumError(f"the {category} message failed; the node's log has the reason")
+
+    def _check_evaluation_metrics(self, message: Message) -> None:
+        """Flower's server skips a failed evaluation, but ends the run at an incomplete one."""
+        is_legacy = LEGACY_EVALUATE_CONFIG_KEY in message.content
+        required_names = LEGACY_EVALUATE_METRICS if is_legacy else {self._weighted_by_key}
+        if missing_names := required_names - self._public_metrics:
+            raise OnesumError(
+                f"evaluation reveals the node's {sorted(missing_names)}; list them in the "
+                "public_metrics of OnesumMod, or set fraction_evaluate=0"
+            )
+
+    def _train_and_submit(
+        self, instruction: Instruction, train: ClientAppCallable, message: Message, context: Context
+    ) -> Message:
+        """Returns the app's reply without its arrays and its weight."""
         device = Device(self._get_device_path(context))
+        training_token = device.begin_training()
         # Flower's other mods expect a single ConfigRecord.
         message.content = RecordDict(
             {key: record for key, record in message.content.items() if key != RECORD_KEY}
         )
-        reply = call_next(message, context)
-        if reply.has_error():
-            return reply
+        reply = train(message, context)
+        check_success(reply)
 
-        fit_status = reply.content.config_records.get(FIT_STATUS_RECORD_KEY)
-        if fit_status is not None and fit_status["code"] != Code.OK.value:
-            raise OnesumError(f"fit failed: {fit_status['message']!s}")
-        weight_key = self._weighted_by_key if fit_status is None else FIT_WEIGHT_KEY
+        weight_key = LEGACY_WEIGHT_KEY if FIT_STATUS_KEY in reply.content else self._weighted_by_key
         arrays, weight = remove_arrays(reply.content), remove_weight(reply.content, weight_key)
-        receipt = self._submit_arrays(instruction, device, arrays, weight)
+        update = instruction.schema.encode(name_tensors(arrays), weight=weight, device=device)
+        if update.clipped_counts:
+            logger.warning("values beyond the schema's clip, by tensor: %s", update.clipped_counts)
+        receipt = self._client.submit(
+            device, update, round_number=instruction.round_number, training_token=training_token
+        )
         context.state[RECORD_KEY] = ConfigRecord({"receipt": bytes(receipt)})
         return reply
-
-    def _submit_arrays(
-        self, instruction: Instruction, device: Device, arrays: ArrayRecord, weight: int
-    ) -> Receipt:
-        try:
-            update = instruction.schema.encode(name_tensors(arrays), weight=weight, device=device)
-            if update.clipped_counts:
-                logger.warning(
-                    "values beyond the schema's clip, by tensor: %s", update.clipped_counts
-                )
-            return self._client.submit(device, update, round_number=instruction.round_number)
-        except (InvalidUpdateError, UpdateReusedError) as error:
-            logger.error("the update was not submitted: %s", error)
-        # Flower sends an exception's text to the server, and with Ray also its context. Those two
-        # describe the update, for example by the index of a NaN, so this is outside the handler.
-        raise OnesumError("the update was not submitted; the node's log has the reason")
 
 
 def remove_arrays(content: RecordDict) -> ArrayRecord:

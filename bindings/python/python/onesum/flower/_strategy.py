@@ -1,18 +1,23 @@
 """The server's side for apps on Flower's Message API."""
 
 from collections.abc import Iterable
+from typing import Any
 
 from flwr.app import ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
 from flwr.serverapp import Grid
-from flwr.serverapp.strategy import Strategy
+from flwr.serverapp.strategy import Result, Strategy
 
 from onesum import Client, Schema
 from onesum.flower._averager import Averager, average_metrics
+from onesum.flower._guarantees import check_strategy
 from onesum.flower._tensors import build_array_record, name_tensors, restore_types
 
 
 class OnesumStrategy(Strategy):
     """Wraps a strategy, which then receives each round's weighted mean as a single reply.
+
+    It runs only through its own `start`. A wrapper around it would see replies without arrays, and
+    would add its noise after the mean is public.
 
     Args:
         strategy: A strategy that needs only the weighted mean, such as FedAvg or FedAdam.
@@ -21,6 +26,9 @@ class OnesumStrategy(Strategy):
         train_seconds: The time that nodes need to train and upload. A onesum round with less time
             left is skipped. The default is half a round.
         weighted_by_key: The metric in which `strategy` expects the weight.
+
+    Raises:
+        ValueError: `strategy` adds differential privacy on the server, or needs single updates.
     """
 
     def __init__(
@@ -32,14 +40,30 @@ class OnesumStrategy(Strategy):
         train_seconds: float | None = None,
         weighted_by_key: str = "num-examples",
     ) -> None:
+        check_strategy(strategy)
         self._strategy = strategy
         self._averager = Averager(client, schema, train_seconds)
         self._weighted_by_key = weighted_by_key
         self._first_message: Message | None = None
+        self._is_started = False
+
+    def start(self, *args: Any, **kwargs: Any) -> Result:
+        """Runs `Strategy.start`, with the same arguments."""
+        check_strategy(self)
+        self._is_started = True
+        try:
+            return super().start(*args, **kwargs)
+        finally:
+            self._is_started = False
 
     def configure_train(
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
+        if not self._is_started:
+            raise ValueError(
+                "OnesumStrategy must be the outermost strategy, and be run by its own start(): a "
+                "wrapper can neither clip single updates nor add noise before the mean is published"
+            )
         messages = list(self._strategy.configure_train(server_round, arrays, config, grid))
         self._first_message = next(iter(messages), None)
         self._averager.assign_round(messages)

@@ -11,6 +11,7 @@ from flwr.serverapp import Grid
 
 from onesum import Client, Schema
 from onesum.flower._averager import Averager, average_metrics
+from onesum.flower._guarantees import check_strategy
 from onesum.flower._tensors import name_tensors, restore_types
 
 FIT_METRICS_RECORD_KEY = "fitres.metrics"
@@ -19,7 +20,8 @@ FIT_METRICS_RECORD_KEY = "fitres.metrics"
 class OnesumWorkflow:
     """A `fit_workflow` in place of `SecAggPlusWorkflow`.
 
-    The context's strategy receives each round's weighted mean as a single result.
+    The context's strategy receives each round's weighted mean as a single result. One that adds
+    differential privacy on the server, or needs single updates, raises ValueError.
 
     Args:
         client: A client of the task.
@@ -42,9 +44,15 @@ class OnesumWorkflow:
     def __call__(self, grid: Grid, context: Context) -> None:
         if not isinstance(context, LegacyContext):
             raise TypeError(f"context is a {type(context).__name__}; expected a LegacyContext")
+        check_strategy(context.strategy)
         records = context.state
         server_round = cast(int, records.config_records[MAIN_CONFIGS_RECORD][Key.CURRENT_ROUND])
         model = records.array_records[MAIN_PARAMS_RECORD]
+        if not any(array.data for array in model.values()):
+            raise ValueError(
+                "the initial model is empty; give the strategy initial_parameters, since OnesumMod "
+                "does not answer get_parameters"
+            )
         parameters = recorddict_compat.arrayrecord_to_parameters(model, keep_input=True)
         tasks = context.strategy.configure_fit(server_round, parameters, context.client_manager)
         if not tasks:

@@ -1,0 +1,85 @@
+"""Refuses Flower features whose guarantee would be lost without notice."""
+
+import gc
+import inspect
+import traceback
+from collections.abc import Iterator
+from types import FrameType, FunctionType, ModuleType
+
+from flwr.client.mod.utils import make_ffn
+from flwr.server import strategy as legacy_strategies
+from flwr.serverapp import strategy as strategies
+from flwr.serverapp.strategy.dp_adaptive_clipping import DifferentialPrivacyAdaptiveBase
+from flwr.serverapp.strategy.dp_fixed_clipping import DifferentialPrivacyFixedClippingBase
+
+from onesum import OnesumError
+
+CENTRAL_PRIVACY_CLASSES = (
+    DifferentialPrivacyAdaptiveBase,
+    DifferentialPrivacyFixedClippingBase,
+    legacy_strategies.DifferentialPrivacyClientSideAdaptiveClipping,
+    legacy_strategies.DifferentialPrivacyClientSideFixedClipping,
+    legacy_strategies.DifferentialPrivacyServerSideAdaptiveClipping,
+    legacy_strategies.DifferentialPrivacyServerSideFixedClipping,
+    legacy_strategies.DPFedAvgFixed,
+)
+
+SINGLE_UPDATE_CLASSES = (
+    strategies.Bulyan,
+    strategies.FedMedian,
+    strategies.FedTrimmedAvg,
+    strategies.MultiKrum,
+    strategies.QFedAvg,
+    legacy_strategies.Bulyan,
+    legacy_strategies.FedMedian,
+    legacy_strategies.FedTrimmedAvg,
+    legacy_strategies.Krum,
+    legacy_strategies.QFedAvg,
+)
+
+REFUSAL_REASONS = {
+    CENTRAL_PRIVACY_CLASSES: (
+        "gives no differential privacy with onesum, which publishes the mean before the server "
+        "adds noise; add noise on the nodes, with LocalDpMod after OnesumMod"
+    ),
+    SINGLE_UPDATE_CLASSES: (
+        "needs each node's update, but onesum reveals only their mean; use a strategy such as "
+        "FedAvg or FedAdam"
+    ),
+}
+
+
+def check_strategy(strategy: object) -> None:
+    """Raises ValueError if `strategy` is, or holds, one that cannot work on a published mean."""
+    for value_type in set(walk_referenced_types(strategy)):
+        for classes, reason in REFUSAL_REASONS.items():
+            if issubclass(value_type, classes):
+                raise ValueError(f"{value_type.__name__} {reason}")  # noqa: TRY004 (it is a Strategy)
+
+
+def walk_referenced_types(root: object) -> Iterator[type]:
+    """Yields the type of `root` and of each object in its attributes and containers, at any depth."""
+    pending, visited_ids = [root], set()
+    while pending:
+        value = pending.pop()
+        # These types lead to global variables, and so to strategies that `root` does not use.
+        is_scope = issubclass(type(value), type | ModuleType | FunctionType | FrameType)
+        if not is_scope and id(value) not in visited_ids:
+            visited_ids.add(id(value))
+            yield type(value)
+            pending += filter(gc.is_tracked, gc.get_referents(value))
+
+
+def check_outermost_mod() -> None:
+    """Raises if the calling mod runs inside another, which would clip or add noise too late.
+
+    Flower does not tell a mod its position, but calls each one from a frame in one module.
+    """
+    file_names = [
+        frame.f_code.co_filename for frame, _ in traceback.walk_stack(inspect.currentframe())
+    ]
+    if file_names.count(make_ffn.__code__.co_filename) > 1:
+        raise OnesumError(
+            "OnesumMod must be first in mods: an earlier mod sees the reply only after the update "
+            "has been submitted"
+        )

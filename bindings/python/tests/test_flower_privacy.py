@@ -1,0 +1,298 @@
+"""What a node's replies reveal, and Flower's privacy and robustness features around onesum."""
+
+import shutil
+import traceback
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import MagicMock
+
+import numpy as np
+import pytest
+from flwr.app import (
+    ArrayRecord,
+    ConfigRecord,
+    Context,
+    Error,
+    Message,
+    MetricRecord,
+    RecordDict,
+)
+from flwr.client import Client, NumPyClient
+from flwr.clientapp import ClientApp
+from flwr.clientapp.mod import LocalDpMod
+from flwr.common import (
+    Code,
+    EvaluateIns,
+    FitIns,
+    FitRes,
+    GetParametersIns,
+    Status,
+    ndarrays_to_parameters,
+)
+from flwr.compat.common import recorddict_compat
+from flwr.server import LegacyContext
+from flwr.server import strategy as legacy_strategies
+from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
+from flwr.serverapp import Grid
+from flwr.serverapp import strategy as strategies
+from flwr.supercore.task_identity import TaskIdentity
+from support import ROUND_SECONDS
+
+import onesum
+from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
+from onesum.flower._instruction import RECORD_KEY, Instruction
+
+MODEL = [np.zeros(4, np.float32)]
+TRAINED_MODEL = [np.ones(4, np.float32)]
+PARAMETERS = ndarrays_to_parameters(MODEL)
+SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000)
+SECRET = "a typed word"
+
+Handler = Callable[[Message, Context], Message]
+
+# The arguments that follow the wrapped strategy.
+WRAPPER_ARGUMENTS = {
+    "DifferentialPrivacyServerSideFixedClipping": (1.0, 0.1, 1_000),
+    "DifferentialPrivacyClientSideFixedClipping": (1.0, 0.1, 1_000),
+    "DifferentialPrivacyServerSideAdaptiveClipping": (1.0, 1_000),
+    "DifferentialPrivacyClientSideAdaptiveClipping": (1.0, 1_000),
+}
+LEGACY_WRAPPER_ARGUMENTS = {
+    **WRAPPER_ARGUMENTS,
+    "DPFedAvgFixed": (1_000, 0.1),
+    "DPFedAvgAdaptive": (1_000,),
+}
+COMPARING_STRATEGY_NAMES = ["Krum", "FedMedian", "FedTrimmedAvg", "Bulyan"]
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[onesum.LocalCluster]:
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def set_task_identity() -> None:
+    """Flower's runtime sets these before an app creates a message."""
+    TaskIdentity.task_id = TaskIdentity.run_id = TaskIdentity.node_id = 1
+
+
+@pytest.fixture
+def context(device: onesum.Device) -> Context:
+    return Context(1, 1, {"onesum-device": str(device.path)}, RecordDict(), {})
+
+
+@pytest.fixture
+def grid() -> Any:
+    """A grid with two nodes, which fails the test if a message is sent."""
+    grid = MagicMock(Grid)
+    grid.get_node_ids.return_value = [1, 2]
+    grid.send_and_receive.side_effect = AssertionError("nodes were told to train")
+    return grid
+
+
+def build_message(message_type: str, content: RecordDict | None = None) -> Message:
+    content = content or RecordDict({"arrays": ArrayRecord(MODEL), "config": ConfigRecord()})
+    if message_type == "train":
+        content[RECORD_KEY] = Instruction(1, SCHEMA).to_record()
+    return Message(content, 1, message_type)
+
+
+def build_app(handler: Handler, *mods: Any) -> ClientApp:
+    app = ClientApp(mods=list(mods))
+    for register in (app.train, app.evaluate, app.query):
+        register()(handler)
+    return app
+
+
+def reply_with_metrics(message: Message, context: Context) -> Message:
+    metrics = MetricRecord({"num-examples": 7, "loss": 0.25, "gradient": [0.5, 1.5]})
+    content = RecordDict({"metrics": metrics, "notes": ConfigRecord({"word": SECRET})})
+    return Message(content, reply_to=message)
+
+
+def reply_with_model(message: Message, context: Context) -> Message:
+    reply = reply_with_metrics(message, context)
+    reply.content["arrays"] = ArrayRecord(TRAINED_MODEL)
+    return reply
+
+
+def reply_with_error(message: Message, context: Context) -> Message:
+    return Message(Error(2, SECRET), reply_to=message)
+
+
+def raise_error(message: Message, context: Context) -> Message:
+    raise KeyError(SECRET)
+
+
+def collect_values(reply: Message) -> dict[str, object]:
+    return {key: value for record in reply.content.values() for key, value in record.items()}
+
+
+def check_fixed_error(app: ClientApp, message: Message, context: Context) -> None:
+    with pytest.raises(onesum.OnesumError, match="the node's log has the reason") as raised:
+        app(message, context)
+    assert raised.value.__context__ is None
+    assert SECRET not in "".join(traceback.format_exception(raised.value))
+
+
+def test_a_train_reply_is_empty_by_default(
+    client: onesum.Client, context: Context, device: onesum.Device
+) -> None:
+    reply = build_app(reply_with_model, OnesumMod(client))(build_message("train"), context)
+    assert collect_values(reply) == {}
+    assert client.fetch_receipt(1, device)
+
+
+def test_other_replies_have_no_metrics_by_default(client: onesum.Client, context: Context) -> None:
+    app = build_app(reply_with_metrics, OnesumMod(client))
+    assert collect_values(app(build_message("query"), context)) == {}
+    with pytest.raises(onesum.OnesumError, match=r"num-examples.*public_metrics"):
+        app(build_message("evaluate"), context)
+
+
+def test_only_listed_metrics_are_sent_and_never_the_training_weight(
+    client: onesum.Client, context: Context
+) -> None:
+    mod = OnesumMod(client, public_metrics=["loss", "num-examples"])
+    reply = build_app(reply_with_model, mod)(build_message("train"), context)
+    assert collect_values(reply) == {"loss": 0.25}
+    reply = build_app(reply_with_metrics, mod)(build_message("evaluate"), context)
+    assert collect_values(reply) == {"loss": 0.25, "num-examples": 7}
+    assert strategies.FedAvg().aggregate_evaluate(1, [reply]) == {"loss": 0.25}
+
+
+@pytest.mark.parametrize("message_type", ["train", "evaluate", "query"])
+@pytest.mark.parametrize("handler", [reply_with_error, raise_error])
+def test_error_text_stays_on_the_node(
+    client: onesum.Client,
+    context: Context,
+    caplog: pytest.LogCaptureFixture,
+    handler: Handler,
+    message_type: str,
+) -> None:
+    app = build_app(handler, OnesumMod(client, public_metrics=["num-examples"]))
+    check_fixed_error(app, build_message(message_type), context)
+    assert SECRET in caplog.text
+
+
+def test_a_query_reply_with_arrays_is_refused(client: onesum.Client, context: Context) -> None:
+    app = build_app(reply_with_model, OnesumMod(client))
+    check_fixed_error(app, build_message("query"), context)
+
+
+def test_a_legacy_client_sends_no_model_and_only_listed_metrics(
+    client: onesum.Client, context: Context
+) -> None:
+    class Trainer(NumPyClient):
+        def get_parameters(self, config: Any) -> list[Any]:
+            return TRAINED_MODEL
+
+        def evaluate(self, parameters: Any, config: Any) -> tuple[float, int, dict[str, Any]]:
+            return 0.25, 7, {"word": SECRET}
+
+    def create_client(context: Context) -> Client:
+        return Trainer().to_client()
+
+    app = ClientApp(create_client, mods=[OnesumMod(client)])
+    content = recorddict_compat.getparametersins_to_recorddict(GetParametersIns({}))
+    check_fixed_error(app, build_message("get_parameters", content), context)
+    content = recorddict_compat.evaluateins_to_recorddict(EvaluateIns(PARAMETERS, {}), True)
+    with pytest.raises(onesum.OnesumError, match=r"loss.*num_examples.*public_metrics"):
+        app(build_message("evaluate", content), context)
+
+    mod = OnesumMod(client, public_metrics=["loss", "num_examples"])
+    reply = ClientApp(create_client, mods=[mod])(build_message("evaluate", content), context)
+    result = recorddict_compat.recorddict_to_evaluateres(reply.content)
+    assert (result.loss, result.num_examples, result.metrics) == (0.25, 7, {})
+
+
+def test_a_legacy_status_message_stays_on_the_node(client: onesum.Client, context: Context) -> None:
+    class Trainer(Client):
+        def fit(self, ins: FitIns) -> FitRes:
+            status = Status(Code(ins.config["code"]), SECRET)
+            return FitRes(status, ndarrays_to_parameters(TRAINED_MODEL), 7, {})
+
+    def create_client(context: Context) -> Client:
+        return Trainer()
+
+    def build_fit_message(code: Code) -> Message:
+        instruction = FitIns(PARAMETERS, {"code": code.value})
+        return build_message("train", recorddict_compat.fitins_to_recorddict(instruction, True))
+
+    app = ClientApp(create_client, mods=[OnesumMod(client)])
+    check_fixed_error(app, build_fit_message(Code.FIT_NOT_IMPLEMENTED), context)
+    assert collect_values(app(build_fit_message(Code.OK), context)) == {"code": 0, "message": ""}
+
+
+def test_local_noise_is_added_before_the_upload_or_nothing_is_uploaded(
+    client: onesum.Client, context: Context, device: onesum.Device
+) -> None:
+    mods = [LocalDpMod(1.0, 1.0, 10.0, 0.01), OnesumMod(client)]
+    with pytest.raises(onesum.OnesumError, match="first"):
+        build_app(reply_with_model, *mods)(build_message("train"), context)
+    assert client.fetch_receipt(1, device) is None
+
+    build_app(reply_with_model, *reversed(mods))(build_message("train"), context)
+    with pytest.raises(onesum.ConflictingUpdateError):
+        client.submit(device, SCHEMA.encode(name_tensors(TRAINED_MODEL), weight=7, device=device))
+
+
+def test_a_node_with_a_restored_device_file_takes_part(
+    client: onesum.Client, context: Context, device: onesum.Device, tmp_path: Path
+) -> None:
+    update = SCHEMA.encode(name_tensors(MODEL), weight=1, device=device)
+    client.prepare_upload(device, update, client.fetch_open_round())
+    context.node_config["onesum-device"] = str(shutil.copy(device.path, tmp_path))
+    build_app(reply_with_model, OnesumMod(client))(build_message("train"), context)
+    assert client.fetch_receipt(1, device)
+
+
+def build_strategy(module: Any, name: str) -> Any:
+    if name in LEGACY_WRAPPER_ARGUMENTS:
+        return getattr(module, name)(module.FedAvg(), *LEGACY_WRAPPER_ARGUMENTS[name])
+    return getattr(module, name)()
+
+
+def nest_strategy(module: Any, strategy: Any) -> Any:
+    """Returns an app's own wrapper, which holds `strategy` in an object in a list."""
+    wrapper = module.FedAvg()
+    wrapper.stages = [SimpleNamespace(aggregate=strategy.aggregate_evaluate, parent=wrapper)]
+    return wrapper
+
+
+@pytest.mark.parametrize("name", [*WRAPPER_ARGUMENTS, *COMPARING_STRATEGY_NAMES, "MultiKrum"])
+def test_a_strategy_whose_guarantee_would_be_lost_is_refused(
+    client: onesum.Client, name: str
+) -> None:
+    strategy = build_strategy(strategies, name)
+    for inner in (strategy, nest_strategy(strategies, strategy)):
+        with pytest.raises(ValueError, match=name):
+            OnesumStrategy(inner, client, SCHEMA)
+
+
+@pytest.mark.parametrize("name", WRAPPER_ARGUMENTS)
+def test_a_wrapper_around_the_strategy_sends_nothing(
+    client: onesum.Client, grid: Grid, name: str
+) -> None:
+    strategy = OnesumStrategy(strategies.FedAvg(), client, SCHEMA)
+    for _ in range(2):
+        strategy = getattr(strategies, name)(strategy, *WRAPPER_ARGUMENTS[name])
+        with pytest.raises(ValueError, match="outermost"):
+            strategy.start(grid, ArrayRecord(MODEL))
+
+
+@pytest.mark.parametrize("name", [*LEGACY_WRAPPER_ARGUMENTS, *COMPARING_STRATEGY_NAMES, "QFedAvg"])
+def test_the_workflow_refuses_those_strategies(
+    client: onesum.Client, context: Context, grid: Grid, name: str
+) -> None:
+    context.state[MAIN_CONFIGS_RECORD] = ConfigRecord({Key.CURRENT_ROUND: 1})
+    context.state[MAIN_PARAMS_RECORD] = ArrayRecord(MODEL)
+    manager = MagicMock(**{"num_available.return_value": 2})
+    manager.sample.return_value = [SimpleNamespace(node_id=1)]
+    strategy = build_strategy(legacy_strategies, name)
+    for outer in (strategy, nest_strategy(legacy_strategies, strategy)):
+        with pytest.raises(ValueError, match=name):
+            OnesumWorkflow(client, SCHEMA)(grid, LegacyContext(context, None, outer, manager))
