@@ -4,33 +4,53 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::burst_socket::ExpectedBytes;
-use crate::eviction::EvictionReason::{NotUploading, WaitingForPeer};
-use crate::eviction::{EvictionGuard, Evictor};
+use crate::eviction::ConnectionClass::{
+    self, LongResponse, Opening, Requesting, Silent, Uploading, WaitingForPeer,
+};
+use crate::eviction::{ClassGuard, Evictor};
 
-/// How long an idle connection is safe from eviction: enough for a new one to send its request.
-pub(crate) const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long a connection may be idle before it is the first to be evicted.
+const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// How long a busy connection is safe from eviction without an upload. A download resumes by range.
-pub(crate) const DOWNLOAD_GRACE_PERIOD: Duration = Duration::from_secs(10);
+pub(crate) const BUSY_GRACE_PERIOD: Duration = Duration::from_secs(10);
+
+/// The connection of a request. The server adds it to every request's extensions.
+#[derive(Clone)]
+pub struct ConnectionHandle(pub(crate) Arc<Activity>);
+
+impl ConnectionHandle {
+    /// Reserves the connection for a long poll or a download, until that response ends. Returns
+    /// `false` if that would leave too few connections for uploads; then refuse the request.
+    #[must_use]
+    pub fn try_start_long_response(&self) -> bool {
+        let has_room = self.0.evictor.has_room_for_long_response();
+        if has_room {
+            self.0.set_class(LongResponse);
+        }
+        has_room
+    }
+
+    /// Returns a token whose cancellation closes the connection at once.
+    pub fn get_close_token(&self) -> CancellationToken {
+        self.0.evictor.evicted.clone()
+    }
+}
 
 /// The request state of one connection.
 pub(crate) struct Activity {
     pub(crate) evictor: Evictor,
     pub(crate) expected_bytes: ExpectedBytes,
-    state: Mutex<State>,
-}
-
-struct State {
-    phase: Phase,
-    /// Outlasts every request but an upload, so that a series of short ones does not renew it.
-    download_eviction: Option<EvictionGuard>,
+    phase: Mutex<Phase>,
+    class_guard: Mutex<ClassGuard>,
 }
 
 enum Phase {
     Idle {
-        _eviction: EvictionGuard,
+        _guard: ClassGuard,
     },
     Handling,
     /// hyper has the whole response, but has not yet written all of it to the socket.
@@ -39,42 +59,64 @@ enum Phase {
 
 impl Activity {
     pub(crate) fn new(evictor: Evictor, expected_bytes: ExpectedBytes) -> Arc<Self> {
-        let _eviction = evictor.allow_eviction(WaitingForPeer, IDLE_GRACE_PERIOD);
+        let _guard = evictor.join_class(WaitingForPeer, IDLE_GRACE_PERIOD);
         Arc::new(Self {
+            phase: Mutex::new(Phase::Idle { _guard }),
+            class_guard: Mutex::new(evictor.join_class(Silent, Duration::ZERO)),
             evictor,
             expected_bytes,
-            state: Mutex::new(State {
-                phase: Phase::Idle { _eviction },
-                download_eviction: None,
-            }),
         })
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        matches!(self.state.lock().phase, Phase::Idle { .. })
+        matches!(*self.phase.lock(), Phase::Idle { .. })
+    }
+
+    pub(crate) fn get_class(&self) -> ConnectionClass {
+        self.class_guard.lock().class
+    }
+
+    pub(crate) fn record_first_read(&self) {
+        self.set_class(Opening);
     }
 
     /// Marks the connection as handling a request until the guard is dropped.
     pub(crate) fn start_request(self: &Arc<Self>) -> RequestGuard {
-        let mut state = self.state.lock();
-        state.phase = Phase::Handling;
-        state.download_eviction.get_or_insert_with(|| {
-            (self.evictor).allow_eviction(NotUploading, DOWNLOAD_GRACE_PERIOD)
-        });
+        // A pipelined request can start before the previous response is flushed.
+        if matches!(*self.phase.lock(), Phase::Flushing) {
+            self.end_request_class();
+        }
+        *self.phase.lock() = Phase::Handling;
         RequestGuard(Arc::clone(self))
     }
 
     /// Records that the handler has accepted the current request's body.
     pub(crate) fn record_upload(&self) {
-        self.state.lock().download_eviction = None;
+        self.set_class(Uploading);
     }
 
     pub(crate) fn record_flush(&self) {
-        let mut state = self.state.lock();
-        if matches!(state.phase, Phase::Flushing) {
-            let _eviction = (self.evictor).allow_eviction(WaitingForPeer, IDLE_GRACE_PERIOD);
-            state.phase = Phase::Idle { _eviction };
+        if matches!(*self.phase.lock(), Phase::Flushing) {
+            self.record_idle();
         }
+    }
+
+    /// Records that the connection has no request, and waits for its peer to send one or to close.
+    pub(crate) fn record_idle(&self) {
+        let _guard = self.evictor.join_class(WaitingForPeer, IDLE_GRACE_PERIOD);
+        *self.phase.lock() = Phase::Idle { _guard };
+        self.end_request_class();
+    }
+
+    /// A series of short requests does not renew the grace period.
+    fn end_request_class(&self) {
+        if self.get_class() != Requesting {
+            self.set_class(Requesting);
+        }
+    }
+
+    fn set_class(&self, class: ConnectionClass) {
+        *self.class_guard.lock() = self.evictor.join_class(class, BUSY_GRACE_PERIOD);
     }
 }
 
@@ -83,6 +125,6 @@ pub(crate) struct RequestGuard(Arc<Activity>);
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        self.0.state.lock().phase = Phase::Flushing;
+        *self.0.phase.lock() = Phase::Flushing;
     }
 }

@@ -1,12 +1,14 @@
 //! Serves one accepted connection, from its TLS handshake to its lingering close.
 
 use std::convert::Infallible;
+use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::{BoxError, Router};
+use futures::TryFutureExt;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
@@ -17,20 +19,29 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
-use crate::activity::{Activity, IDLE_GRACE_PERIOD};
+use crate::activity::{Activity, ConnectionHandle};
 use crate::burst_socket::ExpectedBytes;
-use crate::eviction::{EvictionReason, Evictor};
+use crate::eviction::ConnectionClass::{LongResponse, Requesting};
+use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
+use crate::low_priority::LowPriorityQueue;
 use crate::self_wake::absorb_self_wakes;
+
+/// The memory to allow for one connection: 64 KiB of TLS records that its peer has not yet taken,
+/// a record of input in each of rustls and hyper, and its task. A long poll uses about a quarter.
+pub const CONNECTION_MEMORY_BYTES: u64 = 112 << 10;
 
 /// Bounds the wait for a request's headers, including the idle time since the last response.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_HEADER_BYTES: usize = 16 << 10;
-/// Bounds the read buffer: 10,000 connections that all upload at full speed hold 640 MiB.
+/// Bounds hyper's read buffer, which never shrinks.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// TLS delivers records of at most 16 KiB, so a larger buffer saves no work.
+const MAX_BUFFER_BYTES_WITH_TLS: usize = 17 << 10;
 /// Long enough to receive a 12.8 MB body at 1 Mbit/s.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(120);
 const LINGER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +53,7 @@ const LINGER_BUFFER_BYTES: usize = 4 << 10;
 pub(crate) struct ConnectionHandler {
     pub(crate) router: Router,
     pub(crate) acceptor: Option<TlsAcceptor>,
+    pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
 }
 
@@ -53,39 +65,47 @@ impl ConnectionHandler {
         evictor: Evictor,
         expected_bytes: ExpectedBytes,
     ) {
+        let activity = Activity::new(evictor.clone(), expected_bytes.clone());
         let serving = async {
+            let mut is_silent = true;
+            let observed_socket = InspectReader::new(&mut socket, |_| {
+                if mem::take(&mut is_silent) {
+                    activity.record_first_read();
+                }
+            });
             if let Err(error) = self
-                .serve_requests(
-                    &mut socket,
-                    Activity::new(evictor.clone(), expected_bytes.clone()),
-                )
+                .serve_requests(observed_socket, Arc::clone(&activity))
                 .await
             {
                 tracing::debug!(%error, "connection failed");
             }
-            let _eviction =
-                evictor.allow_eviction(EvictionReason::WaitingForPeer, IDLE_GRACE_PERIOD);
+            activity.record_idle();
             // Nothing waits for discarded bytes, so they are read in whole bursts.
             expected_bytes.set(MAX_LINGER_BYTES);
             self.close_with_linger(&mut socket).await;
         };
         tokio::select! {
             () = serving => {}
-            () = evictor.wait_for_eviction() => tracing::debug!("connection evicted"),
+            () = evictor.evicted.cancelled() => tracing::debug!("connection evicted"),
         }
     }
 
+    /// The large states are boxed. A future has room for a copy of each value that it moves, so an
+    /// idle connection would otherwise take 22 KB.
     async fn serve_requests(
         &self,
         socket: impl Socket,
         activity: Arc<Activity>,
     ) -> Result<(), BoxError> {
         let Some(acceptor) = &self.acceptor else {
-            return self.serve_http(socket, activity).await;
+            return Box::pin(self.serve_http(socket, activity)).await;
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket));
+        let handshake = timeout(
+            HANDSHAKE_TIMEOUT,
+            Box::pin(acceptor.accept(socket).map_ok(Box::new)),
+        );
         match self.shutdown.run_until_cancelled(handshake).await {
-            Some(stream) => self.serve_http(stream??, activity).await,
+            Some(stream) => Box::pin(self.serve_http(stream??, activity)).await,
             None => Ok(()),
         }
     }
@@ -96,7 +116,11 @@ impl ConnectionHandler {
         activity: Arc<Activity>,
     ) -> Result<(), BoxError> {
         let stream = TokioIo::new(GuardedStream::new(stream, Arc::clone(&activity)));
-        let service = service_fn(|request| handle_request(self.router.clone(), &activity, request));
+        let service = service_fn(|request| self.handle_request(&activity, request));
+        let max_buffer_bytes = match self.acceptor {
+            Some(_) => MAX_BUFFER_BYTES_WITH_TLS,
+            None => MAX_BUFFER_BYTES,
+        };
         // A child token has its own lock, so connections do not contend when they poll it.
         let shutdown = self.shutdown.child_token();
         let mut connection = pin!(
@@ -104,7 +128,7 @@ impl ConnectionHandler {
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)
                 .max_header_size(MAX_HEADER_BYTES)
-                .max_buf_size(MAX_BUFFER_BYTES)
+                .max_buf_size(max_buffer_bytes)
                 .serve_connection(stream, service)
         );
         tokio::select! {
@@ -118,6 +142,37 @@ impl ConnectionHandler {
         }
         connection.as_mut().graceful_shutdown();
         Ok(connection.await?)
+    }
+
+    fn handle_request(
+        &self,
+        activity: &Arc<Activity>,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Result<Response<ResponseBody>, Infallible>> + use<> {
+        let _request = activity.start_request();
+        let mut request = request.map(|body| RequestBody::new(body, activity));
+        (request.extensions_mut()).insert(ConnectionHandle(Arc::clone(activity)));
+        let is_consumed = request.body().get_consumed_flag();
+        let responding = TowerToHyperService::new(self.router.clone()).call(request);
+        let (activity, queue) = (Arc::clone(activity), self.low_priority_queue.clone());
+        async move {
+            let mut response = responding.await?;
+            // A device asks for the open round before it uploads, so a first response never waits.
+            let class = activity.get_class();
+            if matches!(class, Requesting | LongResponse) {
+                queue.wait_for_turn().await;
+            }
+            if class == LongResponse {
+                response = response.map(|body| queue.queue_chunks(body));
+            }
+            // hyper closes a connection with an unread body; the header stops the client reusing it.
+            if !is_consumed.load(Ordering::Relaxed) {
+                response
+                    .headers_mut()
+                    .insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok(response.map(|body| ResponseBody { body, _request }))
+        }
     }
 
     /// Discards input until the peer closes. Closing a socket with unread input sends a reset,
@@ -148,59 +203,179 @@ impl ConnectionHandler {
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 
-fn handle_request(
-    router: Router,
-    activity: &Arc<Activity>,
-    request: Request<Incoming>,
-) -> impl Future<Output = Result<Response<ResponseBody>, Infallible>> + use<> {
-    let _request = activity.start_request();
-    let request = request.map(|body| RequestBody::new(body, activity));
-    let is_consumed = request.body().get_consumed_flag();
-    async move {
-        let mut response = TowerToHyperService::new(router).call(request).await?;
-        // hyper closes a connection with an unread body; the header stops the client reusing it.
-        if !is_consumed.load(Ordering::Relaxed) {
-            response
-                .headers_mut()
-                .insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        Ok(response.map(|body| ResponseBody { body, _request }))
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use axum::Extension;
     use axum::routing::{get, put};
     use bytes::Bytes;
+    use futures::FutureExt;
+    use http::StatusCode;
     use tokio::io::{DuplexStream, duplex};
     use tokio::task::JoinHandle;
     use tokio::time::Instant;
 
     use super::*;
-    use crate::activity::DOWNLOAD_GRACE_PERIOD;
+    use crate::activity::BUSY_GRACE_PERIOD;
     use crate::eviction::EvictionQueue;
     use crate::guarded_io::STALL_TIMEOUT;
 
-    /// Serves one connection, and returns the client's end of it.
-    fn connect(
-        queue: &Arc<EvictionQueue>,
-        expected_bytes: ExpectedBytes,
-    ) -> (DuplexStream, JoinHandle<()>) {
-        let handler = ConnectionHandler {
-            router: Router::new()
-                .route("/upload", put(async |_body: Bytes| ()))
-                .route("/download", get(async || vec![0u8; 1 << 20])),
-            acceptor: None,
-            shutdown: CancellationToken::new(),
+    const MAX_CONNECTIONS: usize = 2_000;
+    const UPLOAD_HEAD: &[u8] = b"PUT /upload HTTP/1.1\r\ncontent-length: 1\r\n\r\n";
+    const LONG_POLL: &[u8] = b"GET /poll HTTP/1.1\r\n\r\n";
+
+    /// The client's end of a connection, and the task that serves the other.
+    type TestConnection = (DuplexStream, JoinHandle<()>);
+
+    struct TestServer {
+        handler: Arc<ConnectionHandler>,
+        queue: Arc<EvictionQueue>,
+        /// Ends every long poll.
+        poll_event: CancellationToken,
+    }
+
+    impl TestServer {
+        fn new() -> Self {
+            let poll_event = CancellationToken::new();
+            let event = poll_event.clone();
+            let wait_for_event = async move |Extension(connection): Extension<ConnectionHandle>| {
+                if !connection.try_start_long_response() {
+                    return StatusCode::SERVICE_UNAVAILABLE;
+                }
+                event.cancelled().await;
+                StatusCode::OK
+            };
+            let handler = Arc::new(ConnectionHandler {
+                router: Router::new()
+                    .route("/upload", put(async |_body: Bytes| ()))
+                    .route("/poll", get(wait_for_event))
+                    .route("/download", get(async || vec![0u8; 1 << 20])),
+                acceptor: None,
+                low_priority_queue: LowPriorityQueue::new(),
+                shutdown: CancellationToken::new(),
+            });
+            let queue = Arc::new(EvictionQueue::new(MAX_CONNECTIONS));
+            Self {
+                handler,
+                queue,
+                poll_event,
+            }
+        }
+
+        fn connect(&self, expected_bytes: ExpectedBytes) -> TestConnection {
+            let (handler, evictor) = (
+                Arc::clone(&self.handler),
+                Evictor::new(Arc::clone(&self.queue)),
+            );
+            let (client, server) = duplex(1 << 18);
+            let serving =
+                async move { handler.serve_socket(server, evictor, expected_bytes).await };
+            (client, tokio::spawn(serving))
+        }
+
+        /// Opens `count` connections that each send `input`, and lets the server read it.
+        async fn open_connections(&self, count: usize, input: &[u8]) -> Vec<TestConnection> {
+            let mut connections = Vec::new();
+            for _ in 0..count {
+                let mut connection = self.connect(ExpectedBytes::default());
+                connection.0.write_all(input).await.unwrap();
+                connections.push(connection);
+            }
+            sleep(Duration::from_millis(1)).await;
+            connections
+        }
+
+        async fn evict_connections(&self, count: usize) {
+            (0..count).for_each(|_| self.queue.evict_connection());
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    fn count_closed(connections: &[TestConnection]) -> usize {
+        connections
+            .iter()
+            .filter(|(_, task)| task.is_finished())
+            .count()
+    }
+
+    /// Takes the replies that have already arrived, and counts those with `status`.
+    fn count_replies(connections: &mut [TestConnection], status: StatusCode) -> usize {
+        let has_reply = |(client, _): &mut TestConnection| {
+            let mut reply = Vec::with_capacity(1024);
+            tokio::task::unconstrained(client.read_buf(&mut reply)).now_or_never();
+            usize::from(reply.starts_with(format!("HTTP/1.1 {status}").as_bytes()))
         };
-        let ((client, server), evictor) = (duplex(1 << 18), Evictor::new(Arc::clone(queue)));
-        let serving = async move { handler.serve_socket(server, evictor, expected_bytes).await };
-        (client, tokio::spawn(serving))
+        connections.iter_mut().map(has_reply).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_has_no_grace_period_and_displaces_only_its_own_class() {
+        let inputs: [&[u8]; 3] = [
+            b"",
+            b"GET / HT",
+            b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n",
+        ];
+        for flood_input in inputs {
+            let server = TestServer::new();
+            let mut others = Vec::new();
+            for input in inputs.into_iter().chain([UPLOAD_HEAD, LONG_POLL]) {
+                if input != flood_input {
+                    others.extend(server.open_connections(200, input).await);
+                }
+            }
+            let flood = server.open_connections(1_200, flood_input).await;
+            server.evict_connections(500).await;
+            assert_eq!(
+                (count_closed(&flood[..500]), count_closed(&others)),
+                (500, 0)
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_polls_leave_room_for_uploads_but_keep_a_quarter_of_the_slots() {
+        for (upload_count, expected_poll_count) in [(0, 1_500), (600, 900), (1_400, 500)] {
+            let server = TestServer::new();
+            let uploads = server.open_connections(upload_count, UPLOAD_HEAD).await;
+            let mut polls = server
+                .open_connections(expected_poll_count + 10, LONG_POLL)
+                .await;
+            assert_eq!(
+                count_replies(&mut polls, StatusCode::SERVICE_UNAVAILABLE),
+                10
+            );
+            server.evict_connections(MAX_CONNECTIONS).await;
+            assert_eq!(
+                (count_closed(&polls), count_closed(&uploads)),
+                (expected_poll_count - 500, 0)
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_is_answered_before_long_polls_that_ended_earlier() {
+        let server = TestServer::new();
+        let mut polls = server.open_connections(1_400, LONG_POLL).await;
+        let (mut upload, _task) = server.open_connections(1, UPLOAD_HEAD).await.remove(0);
+        server.poll_event.cancel();
+        let mut earlier_count = 0;
+        while earlier_count == 0 {
+            tokio::task::yield_now().await;
+            earlier_count = count_replies(&mut polls, StatusCode::OK);
+        }
+        upload.write_u8(0).await.unwrap();
+        upload.read_u8().await.unwrap();
+        earlier_count += count_replies(&mut polls, StatusCode::OK);
+        assert!(earlier_count < polls.len() / 4, "{earlier_count}");
+        sleep(Duration::from_millis(1)).await;
+        assert_eq!(
+            earlier_count + count_replies(&mut polls, StatusCode::OK),
+            1_400
+        );
     }
 
     /// Sends `input`, then neither sends nor reads. Returns how long the server kept the connection.
     async fn measure_connection_lifetime(input: &[u8]) -> Duration {
-        let (mut client, serving) = connect(&Arc::default(), ExpectedBytes::default());
+        let (mut client, serving) = TestServer::new().connect(ExpectedBytes::default());
         client.write_all(input).await.unwrap();
         let start = Instant::now();
         serving.await.unwrap();
@@ -210,7 +385,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_burst_never_waits_for_more_than_the_rest_of_the_body() {
         let expected_bytes = ExpectedBytes::default();
-        let (mut client, _serving) = connect(&Arc::default(), expected_bytes.clone());
+        let (mut client, _serving) = TestServer::new().connect(expected_bytes.clone());
         let body = vec![0; 1_500_000];
         let head = format!(
             "PUT /upload HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
@@ -231,14 +406,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn idle_connections_are_evicted_first_then_downloads_and_polls_but_no_upload() {
-        let queue = Arc::default();
+        let server = TestServer::new();
         let [mut upload, mut download, mut poll, idle] =
-            [(); 4].map(|()| connect(&queue, ExpectedBytes::default()));
+            [(); 4].map(|()| server.connect(ExpectedBytes::default()));
         let upload_head = b"PUT /upload HTTP/1.1\r\ncontent-length: 100\r\n\r\n";
         upload.0.write_all(upload_head).await.unwrap();
         let download_head = b"GET /download HTTP/1.1\r\n\r\n";
         download.0.write_all(download_head).await.unwrap();
-        for _ in 0..=DOWNLOAD_GRACE_PERIOD.as_secs() {
+        for _ in 0..=BUSY_GRACE_PERIOD.as_secs() {
             sleep(Duration::from_secs(1)).await;
             upload.0.write_u8(0).await.unwrap();
             download.0.read_exact(&mut [0; 1024]).await.unwrap();
@@ -246,7 +421,7 @@ mod tests {
         }
         sleep(Duration::from_secs(1)).await;
         for expected_count in [1, 2, 3, 3] {
-            queue.evict_oldest();
+            server.queue.evict_connection();
             sleep(Duration::from_millis(1)).await;
             let is_closed = [&idle, &download, &poll, &upload].map(|(_, task)| task.is_finished());
             assert_eq!(is_closed, [0, 1, 2, 3].map(|index| index < expected_count));

@@ -1,7 +1,8 @@
 //! Chooses the connection to close when the server is at `max_connections`.
 //!
-//! Only a request whose handler reads its body, which takes a credential, is safe from eviction, and
-//! only while it makes progress. Connections that wait for their peer are closed before all others.
+//! The listen queue is first in, first out, so a server that stops accepting delays uploads along
+//! with everything else. It therefore stops only while uploads hold most of its slots. A flood
+//! of any other class of connection displaces the oldest of its own class.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,39 +13,94 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// Why a connection may be evicted, in order of preference.
-#[derive(Clone, Copy)]
-pub(crate) enum EvictionReason {
-    /// It is idle, or its transfer has stalled.
+use ConnectionClass::{LongResponse, Opening, Requesting, Silent, Uploading, WaitingForPeer};
+
+/// So few connections of one class are no flood, however small the server.
+const MIN_FLOOD_SIZE: usize = 16;
+
+/// What a connection is doing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConnectionClass {
+    /// It is idle, or its transfer has stalled. Such a connection is also in one other class.
     WaitingForPeer,
-    /// It only downloads or polls, which needs no credential and has no time limit.
-    NotUploading,
+    /// It has sent nothing.
+    Silent,
+    /// It is between its first byte and its first response.
+    Opening,
+    /// It makes short requests.
+    Requesting,
+    /// Its request is a long poll or a download, which needs no credential.
+    LongResponse,
+    /// Its handler reads the request's body, which takes a credential. This class is never evicted.
+    Uploading,
 }
 
-/// Connections, ordered by the time from which each may be evicted.
+/// Connections, ordered by the end of their grace periods.
 type Candidates = BTreeMap<(Instant, u64), CancellationToken>;
 
-/// The candidates of one server, for each [`EvictionReason`].
-#[derive(Default)]
+/// The connections of one server, by [`ConnectionClass`].
 pub(crate) struct EvictionQueue {
-    candidates: [Mutex<Candidates>; 2],
+    max_connections: usize,
+    classes: [Mutex<Candidates>; Uploading as usize + 1],
     next_sequence_number: AtomicU64,
 }
 
 impl EvictionQueue {
-    /// Evicts the first candidate whose grace period has ended, if there is one.
-    pub(crate) fn evict_oldest(&self) {
-        for candidates in &self.candidates {
-            if let Some(oldest) = candidates.lock().first_entry()
-                && oldest.key().0 <= Instant::now()
-            {
-                return oldest.remove().cancel();
-            }
+    pub(crate) fn new(max_connections: usize) -> Self {
+        Self {
+            max_connections,
+            classes: Default::default(),
+            next_sequence_number: AtomicU64::default(),
         }
     }
 
-    fn lock_candidates(&self, reason: EvictionReason) -> MutexGuard<'_, Candidates> {
-        self.candidates[reason as usize].lock()
+    /// Evicts one connection, if any may be.
+    pub(crate) fn evict_connection(&self) {
+        if let Some(class) = self.select_class()
+            && let Some((_, evicted)) = self.lock_class(class).pop_first()
+        {
+            evicted.cancel();
+        }
+    }
+
+    /// A grace period protects a connection only while its class is small.
+    fn select_class(&self) -> Option<ConnectionClass> {
+        let count_connections = |&class: &ConnectionClass| self.lock_class(class).len();
+        let has_overdue = |&class: &ConnectionClass| {
+            (self.lock_class(class).keys().next()).is_some_and(|key| key.0 <= Instant::now())
+        };
+        if has_overdue(&WaitingForPeer) {
+            return Some(WaitingForPeer);
+        }
+        let largest = [Opening, Requesting, Silent]
+            .into_iter()
+            .max_by_key(count_connections)?;
+        if count_connections(&largest) > MIN_FLOOD_SIZE.max(self.max_connections / 16) {
+            return Some(largest);
+        }
+        if count_connections(&LongResponse) > self.count_protected_long_responses() {
+            return Some(LongResponse);
+        }
+        [Opening, Requesting, LongResponse]
+            .into_iter()
+            .find(has_overdue)
+    }
+
+    /// Long responses always get a quarter of the slots. They get more while, with the uploads, they
+    /// leave a quarter for new connections.
+    fn has_room_for_long_response(&self) -> bool {
+        let response_count = self.lock_class(LongResponse).len();
+        let upload_count = self.lock_class(Uploading).len();
+        response_count < self.count_protected_long_responses()
+            || response_count + upload_count < self.max_connections - self.max_connections / 4
+    }
+
+    fn count_protected_long_responses(&self) -> usize {
+        self.max_connections.div_ceil(4)
+    }
+
+    fn lock_class(&self, class: ConnectionClass) -> MutexGuard<'_, Candidates> {
+        self.classes[class as usize].lock()
     }
 }
 
@@ -52,7 +108,7 @@ impl EvictionQueue {
 #[derive(Clone)]
 pub(crate) struct Evictor {
     queue: Arc<EvictionQueue>,
-    evicted: CancellationToken,
+    pub(crate) evicted: CancellationToken,
 }
 
 impl Evictor {
@@ -63,41 +119,37 @@ impl Evictor {
         }
     }
 
-    /// Makes the connection a candidate from the end of `grace_period` until the guard is dropped.
-    pub(crate) fn allow_eviction(
-        &self,
-        reason: EvictionReason,
-        grace_period: Duration,
-    ) -> EvictionGuard {
+    /// Lists the connection in `class` until the guard is dropped.
+    pub(crate) fn join_class(&self, class: ConnectionClass, grace_period: Duration) -> ClassGuard {
         let sequence_number = self
             .queue
             .next_sequence_number
             .fetch_add(1, Ordering::Relaxed);
         let key = (Instant::now() + grace_period, sequence_number);
         self.queue
-            .lock_candidates(reason)
+            .lock_class(class)
             .insert(key, self.evicted.clone());
-        EvictionGuard {
+        ClassGuard {
             queue: Arc::clone(&self.queue),
-            reason,
+            class,
             key,
         }
     }
 
-    pub(crate) async fn wait_for_eviction(&self) {
-        self.evicted.cancelled().await;
+    pub(crate) fn has_room_for_long_response(&self) -> bool {
+        self.queue.has_room_for_long_response()
     }
 }
 
-/// Keeps a connection in the queue.
-pub(crate) struct EvictionGuard {
+/// Keeps a connection in a class.
+pub(crate) struct ClassGuard {
     queue: Arc<EvictionQueue>,
-    reason: EvictionReason,
+    pub(crate) class: ConnectionClass,
     key: (Instant, u64),
 }
 
-impl Drop for EvictionGuard {
+impl Drop for ClassGuard {
     fn drop(&mut self) {
-        self.queue.lock_candidates(self.reason).remove(&self.key);
+        self.queue.lock_class(self.class).remove(&self.key);
     }
 }

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::activity::{Activity, RequestGuard};
-use crate::eviction::{EvictionGuard, EvictionReason, Evictor};
+use crate::eviction::{ClassGuard, ConnectionClass, Evictor};
 
 /// How long a stalled transfer is safe from eviction.
 const STALL_GRACE_PERIOD: Duration = Duration::from_secs(10);
@@ -183,7 +183,7 @@ struct StallTimer {
     evictor: Evictor,
     timer: Pin<Box<Sleep>>,
     is_waiting: bool,
-    eviction: Option<EvictionGuard>,
+    eviction: Option<ClassGuard>,
 }
 
 impl StallTimer {
@@ -215,7 +215,7 @@ impl StallTimer {
             ready!(self.timer.as_mut().poll(context));
             self.eviction = Some(
                 self.evictor
-                    .allow_eviction(EvictionReason::WaitingForPeer, Duration::ZERO),
+                    .join_class(ConnectionClass::WaitingForPeer, Duration::ZERO),
             );
             self.timer
                 .as_mut()

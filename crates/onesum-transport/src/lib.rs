@@ -12,15 +12,18 @@ mod error;
 mod error_chain;
 mod eviction;
 mod guarded_io;
+mod low_priority;
 mod open_files;
 pub mod pki;
 mod self_wake;
 mod server;
 mod tls;
 
+pub use activity::ConnectionHandle;
 pub use burst_socket::{BurstSocket, ExpectedBytes};
 pub use client::build_client;
 pub use config_path::deserialize_file_path;
+pub use connection::CONNECTION_MEMORY_BYTES;
 pub use error::TransportError;
 pub use error_chain::format_error_chain;
 pub use open_files::raise_open_file_limit;

@@ -18,6 +18,7 @@ use tokio_util::task::TaskTracker;
 use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::connection::ConnectionHandler;
 use crate::eviction::{EvictionQueue, Evictor};
+use crate::low_priority::LowPriorityQueue;
 use crate::{ServerTls, TransportError};
 
 /// The default of [`ServerConfig::max_connections`].
@@ -27,6 +28,9 @@ pub const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
 const LISTEN_BACKLOG: u32 = 65_535;
 /// The delay before another attempt to find a free slot or file descriptor.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Eviction starts while this many slots are still free. An evicted connection returns its slot only
+/// when its task next runs, and waiting for that would allow one accept per pass over the run queue.
+const MAX_SPARE_SLOT_COUNT: usize = 256;
 
 /// How long an idle thread for blocking work lives. Tokio wakes idle threads in rotation, so at its
 /// default of 10 s, a few calls a second keep every thread of the largest burst alive.
@@ -62,6 +66,7 @@ pub struct Server {
     local_address: SocketAddr,
     acceptor: Option<TlsAcceptor>,
     slots: Arc<Semaphore>,
+    spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
 }
 
@@ -84,7 +89,8 @@ impl Server {
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
-            eviction_queue: Arc::default(),
+            eviction_queue: Arc::new(EvictionQueue::new(config.max_connections)),
+            spare_slot_count: MAX_SPARE_SLOT_COUNT.min(config.max_connections / 16),
         })
     }
 
@@ -103,6 +109,7 @@ impl Server {
             // Builds the routes once, instead of on every request.
             router: router.with_state(()),
             acceptor: self.acceptor.clone(),
+            low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });
         let connections = TaskTracker::new();
@@ -111,13 +118,14 @@ impl Server {
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {
             let handler = Arc::clone(&handler);
             let evictor = Evictor::new(Arc::clone(&self.eviction_queue));
-            // A child token has its own lock, so connections do not contend when they poll it.
-            connections.spawn(aborted.child_token().run_until_cancelled_owned(async move {
+            let serving = Box::pin(async move {
                 let expected_bytes = ExpectedBytes::default();
                 let socket = BurstSocket::new(socket, expected_bytes.clone());
                 handler.serve_socket(socket, evictor, expected_bytes).await;
                 drop(slot);
-            }));
+            });
+            // A child token has its own lock, so connections do not contend when they poll it.
+            connections.spawn(aborted.child_token().run_until_cancelled_owned(serving));
         }
         drop(self.listener);
         connections.close();
@@ -160,7 +168,7 @@ impl Server {
                 // The usual cause is the open-file limit, which an eviction relieves.
                 Err(error) => {
                     tracing::warn!(%error, address = %self.local_address, "accept failed");
-                    self.eviction_queue.evict_oldest();
+                    self.eviction_queue.evict_connection();
                     sleep(ACCEPT_RETRY_INTERVAL).await;
                 }
             }
@@ -169,8 +177,8 @@ impl Server {
 
     async fn acquire_slot(&self) -> OwnedSemaphorePermit {
         loop {
-            if self.slots.available_permits() == 0 {
-                self.eviction_queue.evict_oldest();
+            if self.slots.available_permits() <= self.spare_slot_count {
+                self.eviction_queue.evict_connection();
             }
             let acquisition = Arc::clone(&self.slots).acquire_owned();
             if let Ok(slot) = timeout(ACCEPT_RETRY_INTERVAL, acquisition).await {
