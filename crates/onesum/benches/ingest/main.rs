@@ -9,6 +9,8 @@
 //! has its own device and connection, but all share one random body: no round is finalized here.
 
 mod bare;
+#[path = "../support/mod.rs"]
+mod support;
 mod traffic;
 
 use std::path::{Path, PathBuf};
@@ -24,6 +26,7 @@ use onesum_crypto::Layout;
 use onesum_protocol::{Digest, Entry, api, prepare_submission};
 
 use bare::BareServer;
+use support::Installation;
 use traffic::{Target, Traffic};
 
 #[derive(Parser)]
@@ -100,21 +103,14 @@ async fn compare_servers(arguments: &Arguments, upload_size: usize) -> anyhow::R
 struct Aggregator {
     target: Target,
     _cluster: Cluster,
-    _directory: tempfile::TempDir,
+    _installation: Installation,
 }
 
 impl Aggregator {
     async fn start(binary: &Path, dimension: u32, body: &[u8]) -> anyhow::Result<Self> {
-        let directory = tempfile::tempdir()?;
-        let options = InitOptions {
-            dimension,
-            round_seconds: 3_600,
-            tls: true,
-            aggregator_count: 1,
-            staging_memory_bytes: Some(16 << 30),
-            ..InitOptions::default()
-        };
-        let mut cluster = Cluster::create(directory.path(), binary, options)?;
+        let options = format!("--dimension {dimension} --staging-memory-mib 16384");
+        let installation = Installation::create(binary, &options)?;
+        let mut cluster = installation.open_cluster()?;
         cluster.start_all()?;
         cluster.wait_until_ready(Duration::from_secs(60)).await?;
         let (trust, urls) = (cluster.get_trust().clone(), cluster.get_aggregator_urls());
@@ -123,7 +119,7 @@ impl Aggregator {
             .await?
             .round;
 
-        let enroller = Enroller::open(directory.path())?;
+        let enroller = Enroller::open(cluster.get_directory())?;
         let template = prepare_submission(
             &round,
             &enroller.enroll_device(),
@@ -166,7 +162,7 @@ impl Aggregator {
         Ok(Self {
             target,
             _cluster: cluster,
-            _directory: directory,
+            _installation: installation,
         })
     }
 }
