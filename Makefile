@@ -4,6 +4,7 @@ export PATH := $(PATH):$(TOOLS)/bin:/usr/sbin
 LINT_ENVIRONMENT := $(TOOLS)/python-lint
 PYTHON_LINTERS := mypy==2.5.0 ruff==0.17.8
 TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
+INSTALL_ROOT := $(or $(CARGO_INSTALL_ROOT),$(CARGO_HOME),$(HOME)/.cargo)
 PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**')
 PEERS_MANIFEST := benchmarks/peers/Cargo.toml
 PYTHON_ENVIRONMENT := $(TOOLS)/python
@@ -11,11 +12,17 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build demo test build-tests test-rust test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
 	cargo build --release --locked --package onesum
+	enclave="$$(scripts/build-enclave)" && install "$$enclave" $(TARGET_DIRECTORY)/release
+
+# Installs both in $(INSTALL_ROOT)/bin.
+install: build
+	cargo install --locked --path crates/onesum --root "$(INSTALL_ROOT)"
+	install $(TARGET_DIRECTORY)/release/onesum-enclave "$(INSTALL_ROOT)/bin"
 
 # Runs a round with dropouts on a temporary local cluster, and shows the verified result.
 demo: build
@@ -42,6 +49,10 @@ test-python: build-tests $(PYTHON_ENVIRONMENT)/installed
 	bindings/python/install-development-build $(PYTHON_ENVIRONMENT)
 	$(PYTHON_ENVIRONMENT)/bin/pytest bindings/python --numprocesses auto --maxprocesses 4 --dist loadfile
 	$(PYTHON_ENVIRONMENT)/bin/python -m mypy.stubtest onesum._native
+
+# Checks the enclave's dependencies, and that two clean builds give one measurement.
+test-enclave-build:
+	scripts/check-enclave-build
 
 # Checks the alert rules, and the status page in a browser. Needs Chromium.
 test-monitoring: build-tests

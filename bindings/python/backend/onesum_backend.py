@@ -1,7 +1,8 @@
 """A PEP 517 backend that adds the `onesum` and `onesum-enclave` executables to maturin's wheel.
 
 maturin builds one Cargo package, and packs either its library or its executables. The setting
-`profile` selects the Cargo profile of both builds: `pip install -C profile=dev .`.
+`profile` selects the Cargo profile of the library and of `onesum`: `pip install -C profile=dev .`.
+The enclave always gets its reproducible build.
 """
 
 import json
@@ -15,6 +16,7 @@ from pathlib import Path
 import maturin
 
 EXECUTABLE_DIRECTORY = Path("python/onesum/bin")
+ENCLAVE_BUILD_SCRIPT = Path("../../scripts/build-enclave")
 
 ConfigSettings = Mapping[str, str] | None
 
@@ -52,11 +54,12 @@ def build_sdist(sdist_directory: str, config_settings: ConfigSettings = None) ->
 
 
 def build_executables(profile_arguments: list[str]) -> list[str]:
-    """Builds the executables of the Cargo package `onesum`, and returns their paths."""
+    """Builds `onesum` and `onesum-enclave`, and returns their paths."""
     if shutil.which("cargo") is None:
         raise SystemExit("building onesum needs cargo on PATH; install Rust from https://rustup.rs")
     command = ["cargo", "build", "--locked", "--package", "onesum", *profile_arguments]
     command.append("--message-format=json-render-diagnostics")
     output = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     messages = map(json.loads, output.splitlines())
-    return [message["executable"] for message in messages if message.get("executable")]
+    paths = [message["executable"] for message in messages if message.get("executable")]
+    return [*paths, subprocess.check_output([ENCLAVE_BUILD_SCRIPT], text=True).strip()]

@@ -1,7 +1,7 @@
 //! 256-bit secrets, and the keys that a replica derives from its root secret.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{SigningKey, generate_secret};
+use onesum_protocol::SigningKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 const VOTING_KEY_CONTEXT: &str = "onesum v1 voting key";
@@ -11,9 +11,11 @@ const VOTING_KEY_CONTEXT: &str = "onesum v1 voting key";
 pub struct Secret([u8; 32]);
 
 impl Secret {
-    /// Draws a secret from the operating system.
+    /// Draws a secret from the operating system. Inside the enclave, only a platform calls this.
     pub fn generate() -> Self {
-        Self(*generate_secret())
+        let mut secret = Self([0; 32]);
+        getrandom::fill(&mut secret.0).expect("the operating system provides random bytes");
+        secret
     }
 
     /// Wraps uniformly random bytes.

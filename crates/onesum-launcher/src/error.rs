@@ -31,7 +31,7 @@ pub enum LauncherError {
     )]
     AlreadyRunning(PathBuf),
     #[error(
-        "the enclave binary {} does not exist; install onesum-enclave beside onesum, or set `binary` in the config file",
+        "the enclave binary {} does not exist; install it from the source checkout with `make install` or `cargo install --locked --path crates/onesum-enclave`",
         .0.display()
     )]
     BinaryNotFound(PathBuf),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::signing::SignatureClaim;
-use crate::{DeviceId, Document, Hashable, PublicKey, Signature, SigningKey, generate_secret};
+use crate::{DeviceId, Document, Hashable, PublicKey, Signature, SigningKey};
 
 /// What the enrolment authority signs. It names no task, so it outlives a change of model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,8 +34,9 @@ impl Document for Credential {
 
 impl Credential {
     /// Enrols `device_key` under a fresh random id.
+    #[cfg(feature = "os-rng")]
     pub fn issue(enrolment_key: &SigningKey, device_key: PublicKey) -> Self {
-        let random = generate_secret();
+        let random = crate::generate_secret();
         let device_id = DeviceId(std::array::from_fn(|index| random[index]));
         Self::sign(
             enrolment_key,
@@ -81,6 +82,7 @@ impl Device {
     }
 
     /// Generates a key and enrols it.
+    #[cfg(feature = "os-rng")]
     pub fn enroll(enrolment_key: &SigningKey) -> Self {
         let signing_key = SigningKey::generate();
         Self {

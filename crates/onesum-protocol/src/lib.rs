@@ -9,6 +9,7 @@
 //! 5. The enclave replicas certify one [`Release`] and one [`Outcome`].
 //! 6. A [`VerifiedOutcome`] checks the sum, a member's inclusion and the whole list.
 
+#[cfg(feature = "api")]
 pub mod api;
 mod certificate;
 mod codec;
@@ -29,6 +30,8 @@ mod task;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod trust;
+#[cfg(feature = "toml")]
+mod trust_file;
 mod verification;
 
 pub use certificate::{Certificate, CertificateError, Statement, Vote};
@@ -43,12 +46,16 @@ pub use merkle::{MerkleFrontier, MerkleTree};
 pub use outcome::{AbortReason, Outcome, Release, Verdict, hash_blinding_sum};
 pub use receipt::{Receipt, ReceiptError, ReceiptStatement};
 pub use round::{Announcement, AnnouncementError, Descriptor, EnclaveIdentity, Round};
-pub use signing::{PublicKey, Signature, SignatureError, Signed, SigningKey, generate_secret};
+#[cfg(feature = "os-rng")]
+pub use signing::generate_secret;
+pub use signing::{PublicKey, Signature, SignatureError, Signed, SigningKey};
 pub use submission::{Submission, SubmissionError, prepare_submission};
 pub use sum::{decode_sum, encode_sum};
 pub use task::{
     DESCRIPTOR_LOOKAHEAD, ENCLAVE_MEMORY_CAP_BYTES, MIN_MEMBER_COUNT, QUORUM_SIZE, REPLICA_COUNT,
     SELECT_ALL_PPM, Task, TaskError, TaskParameters,
 };
-pub use trust::{Trust, TrustError};
+pub use trust::Trust;
+#[cfg(feature = "toml")]
+pub use trust_file::TrustError;
 pub use verification::{VerificationError, VerifiedOutcome, VerifiedSum};

@@ -7,15 +7,20 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::codec::define_byte_string;
 use crate::{DecodeError, Digest, Document, Hashable};
 
+const BATCH_SEED_CONTEXT: &str = "onesum v1 signature batch seed";
+
 /// Draws 256 bits from the operating system.
 ///
 /// # Panics
 /// If the operating system has no random source, since no key can then be made safely.
+#[cfg(feature = "os-rng")]
 pub fn generate_secret() -> Zeroizing<[u8; 32]> {
     let mut secret = Zeroizing::new([0; 32]);
     getrandom::fill(secret.as_mut()).expect("the operating system provides random bytes");
@@ -28,6 +33,7 @@ pub struct SigningKey(ed25519_zebra::SigningKey);
 
 impl SigningKey {
     /// Generates a random key.
+    #[cfg(feature = "os-rng")]
     pub fn generate() -> Self {
         Self::from_seed(&generate_secret())
     }
@@ -187,11 +193,20 @@ impl SignatureClaim {
             .map_err(|_| SignatureError::Mismatch)
     }
 
+    /// The coefficients are expanded from a hash of the whole batch, so no signer can know them
+    /// before it has chosen its signatures, and the check needs no random source.
     pub(crate) fn verify_batch(claims: impl Iterator<Item = Self>) -> Result<(), SignatureError> {
         let mut verifier = ed25519_zebra::batch::Verifier::new();
-        claims.for_each(|claim| verifier.queue(claim.to_item()));
+        let mut transcript = blake3::Hasher::new_derive_key(BATCH_SEED_CONTEXT);
+        for claim in claims {
+            transcript
+                .update(&claim.key.0)
+                .update(&claim.digest.0)
+                .update(&claim.signature.0);
+            verifier.queue(claim.to_item());
+        }
         verifier
-            .verify(rand::rng())
+            .verify(StdRng::from_seed(transcript.finalize().into()))
             .map_err(|_| SignatureError::Mismatch)
     }
 

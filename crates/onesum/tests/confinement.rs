@@ -1,6 +1,9 @@
 //! What a confined aggregator can reach. The test changes the working directory, so it has a
 //! process of its own.
 
+#[path = "support/program.rs"]
+mod program;
+
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
@@ -8,6 +11,7 @@ use std::{fs, thread};
 
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{Cluster, Confinement, InitOptions, confine_aggregator, read_toml};
+use program::get_program;
 
 #[tokio::test]
 async fn aggregator_reaches_only_its_own_files() {
@@ -17,12 +21,7 @@ async fn aggregator_reaches_only_its_own_files() {
         aggregator_count: 2,
         ..InitOptions::default()
     };
-    let mut cluster = Cluster::create(
-        directory.path(),
-        Path::new(env!("CARGO_BIN_EXE_onesum")),
-        options,
-    )
-    .unwrap();
+    let mut cluster = Cluster::create(directory.path(), Path::new(get_program()), options).unwrap();
     cluster.start_all().unwrap();
     cluster
         .wait_until_ready(Duration::from_secs(120))

@@ -2,6 +2,9 @@
 //!
 //! Every phone starts as its round opens, so a slow machine has the whole round for the load.
 
+#[path = "support/program.rs"]
+mod program;
+
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -12,8 +15,7 @@ use onesum_protocol::AbortReason;
 use onesum_sim::Behavior;
 use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
 use onesum_sim::report::{Component, Report};
-
-const PROGRAM: &str = env!("CARGO_BIN_EXE_onesum");
+use program::get_program;
 
 const SCENARIO: &str = r"
 phone_count = 1400
@@ -45,7 +47,7 @@ fn create_directory() -> tempfile::TempDir {
 
 /// Starts the command in `directory`. `arguments` are separated by spaces.
 fn start_simulate(directory: &Path, arguments: &str) -> Child {
-    let mut command = Command::new(PROGRAM);
+    let mut command = Command::new(get_program());
     command
         .arg("simulate")
         .args(arguments.split(' '))
@@ -156,7 +158,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
         ..InitOptions::default()
     };
     let mut cluster =
-        Cluster::create(&directory.join("cluster"), PROGRAM.as_ref(), options).unwrap();
+        Cluster::create(&directory.join("cluster"), get_program().as_ref(), options).unwrap();
     cluster.start_all().unwrap();
     cluster
         .wait_until_ready(Duration::from_secs(120))

@@ -8,6 +8,9 @@
 //! noisy machine. A first pass warms each server's memory, and the second is measured. Every upload
 //! has its own device and connection, but all share one random body: no round is finalized here.
 
+#[path = "../../tests/support/program.rs"]
+mod program;
+
 mod bare;
 #[path = "../support/mod.rs"]
 mod support;
@@ -24,6 +27,7 @@ use onesum_client::Client;
 use onesum_cluster::{Cluster, Enroller, InitOptions};
 use onesum_crypto::Layout;
 use onesum_protocol::{Digest, Entry, api, prepare_submission};
+use program::get_program;
 
 use bare::BareServer;
 use support::Installation;
@@ -63,7 +67,7 @@ fn main() -> anyhow::Result<()> {
 async fn compare_servers(arguments: &Arguments, upload_size: usize) -> anyhow::Result<()> {
     let body: Bytes = rand::random_iter().take(upload_size).collect();
     let bare_server = BareServer::start(arguments.dimension)?;
-    let this_binary = PathBuf::from(env!("CARGO_BIN_EXE_onesum"));
+    let this_binary = PathBuf::from(get_program());
     let binaries: Vec<_> = arguments.binary.iter().chain([&this_binary]).collect();
     let aggregators = try_join_all(
         binaries

@@ -9,6 +9,8 @@
 
 mod deployment;
 mod load;
+#[path = "../../tests/support/program.rs"]
+mod program;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -84,7 +86,7 @@ async fn main() -> anyhow::Result<()> {
             .await;
     }
     let cores = Cores::split(arguments.core_count)?;
-    let this_binary = PathBuf::from(env!("CARGO_BIN_EXE_onesum"));
+    let this_binary = PathBuf::from(program::get_program());
     for _ in 0..arguments.run_count {
         for binary in arguments.binary.iter().chain([&this_binary]) {
             println!("{}", binary.display());

@@ -14,7 +14,7 @@ use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method};
 use tokio::time::{sleep, timeout};
 
-use crate::support::{ChildGuard, PROGRAM, TIMEOUT, Workspace, build_http_client, get_mode};
+use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_mode, get_program};
 
 const SAMPLE_CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy.cfg");
 const CONCURRENT_DEVICE_COUNT: usize = 250;
@@ -36,8 +36,12 @@ impl BalancedCluster {
             tls: true,
             ..options
         };
-        let mut cluster =
-            Cluster::create(&workspace.resolve("task"), Path::new(PROGRAM), options).unwrap();
+        let mut cluster = Cluster::create(
+            &workspace.resolve("task"),
+            Path::new(get_program()),
+            options,
+        )
+        .unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_ready(TIMEOUT).await.unwrap();
         let url = format!("https://127.0.0.1:{}", workspace.get_base_port());

@@ -11,7 +11,7 @@ use onesum_testing::{wait_until, wait_until_async};
 use rustix::process::{Pid, Resource, getrlimit, prlimit};
 
 use crate::support::{
-    ChildGuard, PROGRAM, TIMEOUT, Workspace, build_http_client, is_alive, read_process_field,
+    ChildGuard, TIMEOUT, Workspace, build_http_client, get_program, is_alive, read_process_field,
 };
 
 fn build_options(backend: Backend) -> InitOptions {
@@ -26,7 +26,7 @@ fn build_options(backend: Backend) -> InitOptions {
 async fn start_local_cluster(workspace: &Workspace) -> Cluster {
     let mut cluster = Cluster::create(
         &workspace.resolve("task"),
-        Path::new(PROGRAM),
+        Path::new(get_program()),
         build_options(Backend::Local),
     )
     .unwrap();
@@ -106,7 +106,7 @@ async fn nodes_accept_crlf_and_a_byte_order_mark_and_exit_cleanly_on_sigterm() {
     let workspace = Workspace::new();
     let mut cluster = Cluster::create(
         &workspace.resolve("task"),
-        Path::new(PROGRAM),
+        Path::new(get_program()),
         build_options(Backend::Cluster),
     )
     .unwrap();
@@ -171,7 +171,7 @@ async fn aggregator_that_starts_on_a_full_disk_waits_for_space() {
     // With this soft limit and SIGXFSZ ignored, every write to a file fails.
     let script = r#"trap '' XFSZ; ulimit -S -f 0; exec "$0" aggregator --config "$1""#;
     let aggregator = Command::new("sh")
-        .args(["-c", script, PROGRAM])
+        .args(["-c", script, get_program()])
         .arg(cluster.get_config_path("aggregator-0"))
         .stderr(Stdio::piped())
         .spawn();
@@ -199,7 +199,7 @@ fn route_hook_redirects_every_link() {
     let mut proxies = Vec::new();
     let cluster = Cluster::create_with_routes(
         &workspace.resolve("task"),
-        Path::new(PROGRAM),
+        Path::new(get_program()),
         build_options(Backend::Cluster),
         |link| {
             let proxy = SocketAddr::new(link.address.ip(), link.address.port() + 32);

@@ -1,5 +1,8 @@
 //! Runs `onesum simulate` in a temporary directory, alone on the machine's cores.
 
+#[path = "../support/program.rs"]
+mod program;
+
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::process::Stdio;
@@ -10,12 +13,12 @@ use onesum_cluster::{Cluster, InitOptions};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_sim::checker::{CheckReport, Promise};
 use onesum_sim::history::{Event, read_history};
+use program::get_program;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use url::Url;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_onesum");
 /// Generous, because it only turns a hang into a failure.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -51,7 +54,7 @@ impl Workspace {
 
     /// `arguments` are separated by spaces.
     pub fn start_simulate(&self, arguments: &str) -> Run {
-        let child = Command::new(PROGRAM)
+        let child = Command::new(get_program())
             .arg("simulate")
             .args(arguments.split(' '))
             .current_dir(&self.directory)
@@ -97,7 +100,7 @@ impl Deployment {
             ..InitOptions::default()
         };
         let directory = workspace.directory.path().join("cluster");
-        let mut cluster = Cluster::create(&directory, PROGRAM.as_ref(), options).unwrap();
+        let mut cluster = Cluster::create(&directory, get_program().as_ref(), options).unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_ready(WAIT_TIMEOUT).await.unwrap();
         Self { cluster }

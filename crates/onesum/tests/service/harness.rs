@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use url::Url;
 
 use crate::phones::{Cohort, Phone, prepare_phones};
-use crate::support::{PROGRAM, TIMEOUT, Workspace, build_http_client};
+use crate::support::{TIMEOUT, Workspace, build_http_client, get_program};
 
 pub const FLOOR: usize = MIN_MEMBER_COUNT as usize;
 pub const AGGREGATORS: [&str; 3] = ["aggregator-0", "aggregator-1", "aggregator-2"];
@@ -47,7 +47,11 @@ impl Service {
     /// Creates the deployment `task`, without starting a node.
     pub fn create(options: InitOptions) -> Self {
         let workspace = Workspace::new();
-        let cluster = Cluster::create(&workspace.resolve("task"), Path::new(PROGRAM), options);
+        let cluster = Cluster::create(
+            &workspace.resolve("task"),
+            Path::new(get_program()),
+            options,
+        );
         Self::new(workspace, cluster.unwrap())
     }
 

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::{AGGREGATORS, Service, apply_timeout, build_options};
 use crate::phones::format_upload_head;
-use crate::support::{PROGRAM, Workspace, list_files, read_process_field};
+use crate::support::{Workspace, get_program, list_files, read_process_field};
 
 /// Bounds the writable memory that a process may map, beyond what a ready aggregator already has.
 const MEMORY_CAP_BYTES: u64 = 256 << 20;
@@ -208,7 +208,7 @@ fn oversized_files_are_refused_under_a_memory_cap() {
     ] {
         let script = format!(r#"ulimit -d {} && exec "$0" "$@""#, MEMORY_CAP_BYTES >> 10);
         let output = Command::new("sh")
-            .args(["-c", &script, PROGRAM])
+            .args(["-c", &script, get_program()])
             .args(arguments.split(' '))
             .current_dir(workspace.resolve(""))
             .output()

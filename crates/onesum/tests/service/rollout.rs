@@ -12,11 +12,11 @@ use onesum_testing::{wait_until, wait_until_async};
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{format_upload_head, start_upload};
-use crate::support::{PROGRAM, Workspace, list_files};
+use crate::support::{Workspace, get_program, list_files};
 
 /// Writes a working enclave binary with another measurement, and returns that.
 fn write_new_binary(workspace: &Workspace) -> Digest {
-    let path = Path::new(PROGRAM).with_file_name(layout::ENCLAVE_BINARY_FILE);
+    let path = Path::new(get_program()).with_file_name(layout::ENCLAVE_BINARY_FILE);
     let contents = [fs::read(path).unwrap(), b"next release".to_vec()].concat();
     workspace.write_file("new-enclave", &contents);
     Digest::hash_bytes(&contents)

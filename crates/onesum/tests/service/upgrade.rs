@@ -9,7 +9,7 @@ use onesum_cluster::{Backend, Cluster, PortReservation};
 use onesum_testing::extract_fixture;
 
 use crate::harness::{FLOOR, Service, empty_directory, restore_etcd_snapshot};
-use crate::support::{PROGRAM, Workspace, list_files};
+use crate::support::{Workspace, get_program, list_files};
 
 type Sum = [i64; 4];
 
@@ -96,7 +96,7 @@ fn upgrade_fixture(backend: Backend, name: &str) -> Service {
     workspace.expect_success("upgrade-enclave task");
     workspace.expect_success("upgrade-enclave task --activate");
 
-    let cluster = Cluster::open(&directory, Path::new(PROGRAM)).unwrap();
+    let cluster = Cluster::open(&directory, Path::new(get_program())).unwrap();
     if backend == Backend::Cluster {
         restore_etcd_snapshot(&cluster);
     }

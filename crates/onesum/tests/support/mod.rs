@@ -1,5 +1,7 @@
 //! Runs the `onesum` binary in a temporary directory, on reserved ports.
 
+mod program;
+
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -9,10 +11,10 @@ use std::time::Duration;
 use onesum_cluster::{PortReservation, ProcessEntry};
 use onesum_protocol::Trust;
 use onesum_testing::wait_until;
+pub use program::get_program;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-pub const PROGRAM: &str = env!("CARGO_BIN_EXE_onesum");
 /// Bounds every wait, with slack for a loaded machine.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -66,7 +68,7 @@ impl Workspace {
 
     /// `arguments` are separated by spaces.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(get_program());
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.directory);
