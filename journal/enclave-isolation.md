@@ -30,7 +30,7 @@ resident and swapped memory together. Its usual drawback, address space reserved
 does not arise with one thread: the address space was at most 1.5 MB above the resident peak.
 
 `mlockall` with the usual 8 MB `RLIMIT_MEMLOCK` would succeed and then make allocations fail at 8 MB, in the middle
-of a large round. The enclave locks memory only when the limit covers the cap or does not apply.
+of a large round. [secrets-and-swap.md](secrets-and-swap.md) solves that, and replaces the B-trees below.
 
 Only the set of seen device ids grows. By calculation, two hash tables of 500,000 ids take 36 MB, and 9 MB more
 while one resizes. B-trees have no such step. Measured with ascending ids, their worst case:

@@ -1,0 +1,40 @@
+# Telling a restored state from the current one
+
+## Problem
+
+Restoring a copy of a one-host deployment rolled all four replicas back. A round was then published twice, and the
+difference was one device's update. A host has no monotonic counter that an ordinary user can rely on.
+
+## Options
+
+| Bind to | Result |
+|---|---|
+| The device id | It can change at a reboot, which would empty all four replicas at once. |
+| The directory's inode and birth time | Misses a restore into the existing directory. |
+| One file that is overwritten in place | The cheapest store, but it misses `cp -a backup/. data`, which keeps the inode. |
+| The change time | It is not known before the write, and `chmod` changes it. |
+| A new inode for each version | Chosen. An old version names an old inode, however it comes back. |
+
+A backup of hard links keeps the old inode itself, so each replaced version is overwritten before the reply leaves. It has a
+second name until then. Without that name, a crash after the rename would leave the backup valid for good.
+
+Files from `onesum init` must be copied to their hosts, so they are unbound. That would let a copy of the fresh directory
+over a used one pass, hence the marker file.
+
+## Cost
+
+`cargo bench --profile dev -p onesum-launcher --bench store`: 4,000 bytes on ext4 on a virtual disk, AMD EPYC at a load
+average of about 20 on 32 cores. Three runs, with the methods interleaved.
+
+| Store | Median latency | CPU |
+|---|---|---|
+| One synced write in place | 0.58 to 0.61 ms | 0.23 to 0.24 ms |
+| An atomic replacement | 1.7 to 2.3 ms | 0.73 to 1.31 ms |
+| Bound, with the erasure | 2.0 to 2.7 ms | 0.90 to 1.49 ms |
+
+Erasing after the reply would save at most 0.35 ms, and a power loss could then leave a valid backup of a superseded state.
+
+## What passes
+
+Snapshots below the file system; an unbound copy restored into a directory without the marker; a directory that is renamed away
+and back; and an in-place restore of a version that got the current one's inode number within the same tick of the kernel's clock.
