@@ -226,10 +226,7 @@ impl Cluster {
         configure(&mut command);
         let program = command.get_program().into();
         let process =
-            NodeProcess::spawn(command).map_err(|cause| match (node.role, cause.kind()) {
-                (Role::Etcd, std::io::ErrorKind::NotFound) => ClusterError::EtcdNotFound,
-                _ => ClusterError::Spawn { program, cause },
-            })?;
+            NodeProcess::spawn(command).map_err(|cause| ClusterError::Spawn { program, cause })?;
         self.processes.insert(name.to_owned(), process);
         Ok(())
     }
@@ -325,15 +322,7 @@ impl Cluster {
     }
 
     fn build_command(&self, node: &Node) -> Result<Command, ClusterError> {
-        let mut command = Command::new(if node.role == Role::Etcd {
-            Path::new("etcd")
-        } else {
-            &self.program
-        });
-        match node.role {
-            Role::Etcd => command.arg("--config-file"),
-            role => command.arg(role.to_string()).arg("--config"),
-        };
+        let mut command = Command::new(&self.program);
         let log_path = self.get_log_path(&node.name);
         let (stdout, stderr) = logs::open_log(&log_path)
             .and_then(|log| Ok((log.try_clone()?, log)))
@@ -342,6 +331,7 @@ impl Cluster {
         // Without this, the error of a missing directory would blame the program.
         fs::metadata(&directory).map_err(files::map_io_error("read", &directory))?;
         command
+            .args([&node.role.to_string(), "--config"])
             .arg(self.get_config_path(&node.name))
             .current_dir(directory)
             .envs(&self.environment)

@@ -7,7 +7,7 @@ use onesum_protocol::{Credential, Device, DeviceId, Document, PublicKey, Signing
 use rayon::prelude::*;
 
 use crate::deployment::find_authority_directory;
-use crate::{ClusterError, files, layout};
+use crate::{ClusterError, files, layout, secrets};
 
 /// Issues credentials with a deployment's enrolment key.
 #[derive(Clone)]
@@ -17,7 +17,13 @@ pub struct Enroller {
 
 impl Enroller {
     /// Reads the enrolment key of the deployment in `directory`, and checks it against the task.
+    ///
+    /// Fails while `directory` still holds a separate host's platform secret, so that no device
+    /// can upload before the key ceremony is complete.
     pub fn open(directory: &Path) -> Result<Self, ClusterError> {
+        if let Some(path) = secrets::list_original_secrets(directory).next() {
+            return Err(ClusterError::OriginalSecretRemains(path));
+        }
         let path = find_authority_directory(directory)?.join(layout::ENROLMENT_KEY_FILE);
         let key = files::read_key(&path)?;
         if key.public_key()

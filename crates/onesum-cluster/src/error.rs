@@ -65,8 +65,22 @@ pub enum ClusterError {
     DeviceFile(#[from] onesum_client::DeviceError),
     #[error(transparent)]
     File(#[from] onesum_client::FileError),
-    #[error("cannot confine the aggregator: {0}")]
-    Confinement(landlock::RulesetError),
+    #[error("cannot apply the Landlock ruleset: {0}")]
+    Landlock(landlock::RulesetError),
+    #[error("cannot install the seccomp filter; the kernel needs CONFIG_SECCOMP_FILTER: {0}")]
+    Seccomp(seccompiler::Error),
+    #[error(
+        "this node can read the secret {0}, and the kernel has no Landlock (Linux 5.13 or later) to confine it; enable Landlock, or run each role as its own user. For a trial without private data, set ONESUM_ALLOW_UNCONFINED=true"
+    )]
+    SecretWithoutLandlock(PathBuf),
+    #[error(
+        "this node can read the secret {0} despite its confinement; move that out of /etc, the system's library directories and the directories that the node's config names"
+    )]
+    SecretInReadableDirectory(PathBuf),
+    #[error(
+        "{0} is still on this machine, and can decrypt every update; copy its host's directory to that host, and delete it here"
+    )]
+    OriginalSecretRemains(PathBuf),
 }
 
 impl ClusterError {

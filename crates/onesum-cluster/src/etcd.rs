@@ -1,10 +1,12 @@
-//! The config file of an etcd member, for etcd 3.4 and later.
+//! The program and the config file of an etcd member, for etcd 3.4 and later.
+
+use std::path::PathBuf;
 
 use onesum_protocol::Digest;
 use onesum_transport::ServerTls;
 use url::Url;
 
-use crate::{Node, layout};
+use crate::{ClusterError, Node, files, layout};
 
 /// etcd's suggested maximum. Aggregators compact after each round, so the ledger stays far below it.
 const QUOTA_BYTES: u64 = 8 << 30;
@@ -12,6 +14,12 @@ const QUOTA_BYTES: u64 = 8 << 30;
 /// followers. This count lets that memory vary by 5%. A snapshot is a small file: the records are
 /// in the database already.
 const SNAPSHOT_ENTRY_COUNT: u32 = 250;
+
+/// Returns the absolute path of the `etcd` on `PATH`.
+pub fn find_etcd_program() -> Result<PathBuf, ClusterError> {
+    let path = which::which("etcd").map_err(|_| ClusterError::EtcdNotFound)?;
+    std::path::absolute(&path).map_err(files::map_io_error("resolve", &path))
+}
 
 pub(crate) struct EtcdMember<'a> {
     /// The member. It listens for clients on its first address and for peers on its second.

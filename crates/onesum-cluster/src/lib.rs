@@ -7,6 +7,7 @@
 //! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
+//! | Keep a node from the host's secrets | [`confine_node`] |
 //!
 //! ```no_run
 //! # use std::{path::Path, time::Duration};
@@ -37,15 +38,17 @@ mod ports;
 mod process;
 mod readiness;
 mod rollout;
+mod secrets;
 mod staging_budget;
 mod supervisor;
 mod topology;
 
 pub use cluster::Cluster;
-pub use confinement::{Confinement, confine_aggregator};
+pub use confinement::{AccessPolicy, Confinement, confine_node};
 pub use deployment::Deployment;
 pub use enrolment::Enroller;
 pub use error::ClusterError;
+pub use etcd::find_etcd_program;
 pub use files::read_toml;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;

@@ -144,6 +144,29 @@ impl Location {
         }
     }
 
+    /// Whether both have one DNS name or IP address, in any spelling, or one binds the other's
+    /// address. Names are not resolved: the machine that runs `init` may be offline.
+    fn is_same_machine(&self, other: &Self) -> bool {
+        let is_reached_at = |host: &Self, address: String| {
+            host.normalize_address() == address || host.listen.to_canonical().to_string() == address
+        };
+        is_reached_at(self, other.normalize_address())
+            || is_reached_at(other, self.normalize_address())
+    }
+
+    fn normalize_address(&self) -> String {
+        let name = self.address.trim_end_matches('.').to_ascii_lowercase();
+        match name.parse::<IpAddr>() {
+            Ok(ip_address) => ip_address.to_canonical().to_string(),
+            Err(_) if name == "localhost" => Ipv4Addr::LOCALHOST.to_string(),
+            Err(_) => name,
+        }
+    }
+
+    fn is_separate_host(&self) -> bool {
+        self.directory.starts_with(HOSTS_DIRECTORY)
+    }
+
     pub fn resolve_directory(&self, deployment_directory: &Path) -> PathBuf {
         deployment_directory
             .components()
@@ -252,7 +275,7 @@ impl Topology {
     /// Adds a node on the next unused ports of its host's address.
     pub fn add_node(&mut self, role: Role, host: Location) -> Result<Placement, ClusterError> {
         let first_port = (self.nodes.iter())
-            .filter(|node| node.host.address == host.address)
+            .filter(|node| node.host.is_same_machine(&host))
             .map(|node| u32::from(node.peer_port.unwrap_or(node.port)) + 1)
             .fold(u32::from(self.base_port), u32::max);
         let convert_port = |port: u32| {
@@ -275,6 +298,7 @@ impl Topology {
                 .transpose()?,
             host,
         };
+        self.check_replica_isolation(&node)?;
         self.nodes.push(node.clone());
         Ok(node)
     }
@@ -284,9 +308,27 @@ impl Topology {
     }
 
     pub fn has_separate_hosts(&self) -> bool {
-        self.nodes
-            .iter()
-            .any(|node| node.host.directory.starts_with(HOSTS_DIRECTORY))
+        self.nodes.iter().any(|node| node.host.is_separate_host())
+    }
+
+    /// One replica's secret exposes every later update, and two replicas on one disk roll back together.
+    fn check_replica_isolation(&self, node: &Placement) -> Result<(), ClusterError> {
+        let conflict = self.nodes.iter().find(|other| {
+            [node.role, other.role].contains(&Role::Enclave)
+                && other.host.is_same_machine(&node.host)
+        });
+        match conflict {
+            Some(other) if node.host.is_separate_host() => {
+                Err(ClusterError::InvalidOption(format!(
+                    "{} at {} would share a machine with {} at {}; each enclave replica needs a machine that runs no other node",
+                    node.get_name(),
+                    node.host.address,
+                    other.get_name(),
+                    other.host.address
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn plan(

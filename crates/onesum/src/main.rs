@@ -61,11 +61,13 @@ enum Command {
     /// Copy a backup into the stores and the ledger
     Restore(commands::backup::Arguments),
     /// Run one aggregator
-    Aggregator(commands::node::Arguments),
+    Aggregator(commands::node::ConfinedArguments),
     /// Run one enclave replica under its launcher
     Enclave(commands::node::Arguments),
     /// Run one blob store
-    Store(commands::node::Arguments),
+    Store(commands::node::ConfinedArguments),
+    /// Run one etcd member, confined to its directory
+    Etcd(commands::node::ConfinedArguments),
     /// Time the client, the verifier and the kernels beside their baselines
     Bench(commands::bench::Arguments),
     /// Upload one update and save its receipt
@@ -118,6 +120,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Aggregator(arguments) => commands::node::run_aggregator(arguments),
         Command::Enclave(arguments) => commands::node::run_enclave(arguments),
         Command::Store(arguments) => commands::node::run_store(arguments),
+        Command::Etcd(arguments) => commands::node::run_etcd(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
         Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Result(arguments) => commands::result::run(arguments),

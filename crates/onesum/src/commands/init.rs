@@ -101,7 +101,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         show_path(layout::AUTHORITY_DIRECTORY)
     ))?;
     if options.hosts.is_some() {
-        print_line("Copy each host's directory to that host, and delete it here.")?;
+        print_line(
+            "Copy each host's directory to that host, and delete it here before enrolling devices.",
+        )?;
     }
     for (host_directory, nodes) in hosts {
         print_line(format_args!(

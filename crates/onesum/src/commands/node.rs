@@ -1,11 +1,14 @@
-//! `onesum aggregator`, `onesum enclave` and `onesum store`: one node in the foreground.
+//! `onesum aggregator`, `enclave`, `store` and `etcd`: one node in the foreground.
 
+use std::os::unix::process::CommandExt;
 use std::path::{self, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
-use onesum_cluster::{Confinement, confine_aggregator, read_toml};
+use onesum_cluster::{
+    AccessPolicy, ClusterError, Confinement, confine_node, find_etcd_program, read_toml,
+};
 use onesum_launcher::LauncherConfig;
 use onesum_storage::StoreConfig;
 use onesum_transport::{ServerConfig, raise_open_file_limit};
@@ -25,16 +28,20 @@ pub struct Arguments {
     config: PathBuf,
 }
 
-pub fn run_aggregator(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut config: AggregatorConfig = arguments.load_config()?;
+/// The arguments of a node that is not trusted with the enclave's secrets.
+#[derive(clap::Args)]
+pub struct ConfinedArguments {
+    #[command(flatten)]
+    node: Arguments,
+    /// Run without Landlock even where the node can read the enclave's secrets; only for trials
+    #[arg(long, env = "ONESUM_ALLOW_UNCONFINED")]
+    allow_unconfined: bool,
+}
+
+pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let mut config: AggregatorConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
-    // Landlock covers only threads that start afterwards, so this precedes the runtime.
-    if confine_aggregator(&config)? == Confinement::Unsupported {
-        tracing::warn!(
-            "the kernel has no Landlock (Linux 5.13 or later), so this aggregator is not confined; \
-             run it as a user that cannot read the enclaves' or the authority's directories"
-        );
-    }
+    arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
     serve_node(config, onesum_aggregator::run_aggregator)
 }
 
@@ -46,24 +53,60 @@ pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
     serve_node(config, onesum_launcher::run_launcher)
 }
 
-pub fn run_store(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut config: StoreConfig = arguments.load_config()?;
+pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let mut config: StoreConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
+    arguments.confine_process(&AccessPolicy::for_store(&config))?;
     // One thread serves every connection, while up to hundreds do file I/O and allocate little.
     heap::use_single_arena();
     serve_node(config, onesum_storage::run_store)
+}
+
+/// Replaces this process with etcd, which inherits its confinement.
+pub fn run_etcd(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
+    let program = find_etcd_program()?;
+    let config_path = arguments.node.enter_directory()?;
+    raise_open_file_limit();
+    arguments.confine_process(&AccessPolicy::for_etcd(&program))?;
+    let error = Command::new(&program)
+        .arg("--config-file")
+        .arg(config_path)
+        .exec();
+    Err(error).with_context(|| format!("cannot start {}", program.display()))
 }
 
 impl Arguments {
     /// Reads the config file, and makes its directory the working directory.
     pub fn load_config<T: DeserializeOwned>(&self) -> anyhow::Result<T> {
         let config = read_toml(&self.config)?;
-        let mut directory =
-            path::absolute(&self.config).context("cannot read the working directory")?;
-        directory.pop();
+        self.enter_directory()?;
+        Ok(config)
+    }
+
+    /// Makes the config file's directory the working directory, and returns the file's absolute path.
+    fn enter_directory(&self) -> anyhow::Result<PathBuf> {
+        let path = path::absolute(&self.config).context("cannot read the working directory")?;
+        let directory = path.with_file_name("");
         std::env::set_current_dir(&directory)
             .with_context(|| format!("cannot enter {}", directory.display()))?;
-        Ok(config)
+        Ok(path)
+    }
+}
+
+impl ConfinedArguments {
+    /// Confinement covers only threads that start afterwards, so this must precede the runtime.
+    fn confine_process(&self, policy: &AccessPolicy) -> Result<(), ClusterError> {
+        match confine_node(policy) {
+            Ok(Confinement::Enforced) => {}
+            Ok(Confinement::Unsupported) => {
+                tracing::info!("the kernel has no Landlock, so only file modes confine this node");
+            }
+            Err(ClusterError::SecretWithoutLandlock(path)) if self.allow_unconfined => {
+                tracing::warn!("this node is not confined, and can read {}", path.display());
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 }
 

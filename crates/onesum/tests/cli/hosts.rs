@@ -8,7 +8,9 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 use crate::support::{Workspace, list_files, probe_url};
 
 const SAMPLE_HOSTS: &str = include_str!("../../../../deploy/hosts.toml");
-const HOST_NAMES: [&str; 4] = ["host-a", "host-b", "host-c", "host-d"];
+const HOST_NAMES: [&str; 7] = [
+    "host-a", "host-b", "host-c", "host-d", "host-e", "host-f", "host-g",
+];
 
 fn create_hosts() -> Workspace {
     let workspace = Workspace::new();
@@ -47,7 +49,7 @@ fn hosts_share_no_secret_but_the_aggregators_receipt_key() {
             );
         }
     }
-    let entries = fs::read_dir(workspace.resolve("task/hosts/host-d")).unwrap();
+    let entries = fs::read_dir(workspace.resolve("task/hosts/host-g")).unwrap();
     let names: BTreeSet<_> = entries.map(|entry| entry.unwrap().file_name()).collect();
     assert!(
         names.iter().eq(["enclave-3", "nodes.toml", "trust.toml"]),
@@ -76,7 +78,7 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
     let process_counts = supervisors
         .each_mut()
         .map(|supervisor| supervisor.wait_until_ready().len());
-    assert_eq!(process_counts, [4, 4, 4, 1]);
+    assert_eq!(process_counts, [3, 3, 3, 1, 1, 1, 1]);
 
     workspace.expect_failure("add-aggregator task", 2, "separate hosts");
     workspace.expect_failure(
@@ -84,12 +86,12 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         2,
         "127.0.1.1",
     );
-    workspace.expect_success("add-aggregator task --host host-e --address 127.0.1.5");
-    let mut added = start_host("host-e");
+    workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8");
+    let mut added = start_host("host-h");
     let url = added.wait_until_ready().remove(0).url;
     assert_eq!(
         url,
-        format!("https://127.0.1.5:{}", workspace.get_base_port())
+        format!("https://127.0.1.8:{}", workspace.get_base_port())
     );
     assert!(probe_url(
         &workspace.read_trust(),
@@ -107,12 +109,7 @@ fn invalid_hosts_files_write_nothing() {
             2,
             "3 enclave nodes; expected exactly 4",
         ),
-        (
-            "[\"enclave\"]",
-            "[\"enclave\", \"etcd\"]",
-            2,
-            "4 etcd nodes",
-        ),
+        ("\"etcd\"", "\"etcd\", \"etcd\"", 2, "4 etcd nodes"),
         ("host-d", "host-c", 2, "two hosts are named host-c"),
         ("host-d", "../d", 2, "host name"),
         ("192.0.2.4", "192.0.2.4:80", 2, "without a scheme or port"),
@@ -123,7 +120,10 @@ fn invalid_hosts_files_write_nothing() {
             "unknown field `role`",
         ),
     ] {
-        workspace.write_file("hosts.toml", SAMPLE_HOSTS.replace(original, replacement));
+        workspace.write_file(
+            "hosts.toml",
+            SAMPLE_HOSTS.replacen(original, replacement, 1),
+        );
         workspace.expect_failure(
             "init task --hosts hosts.toml",
             expected_code,
@@ -131,4 +131,62 @@ fn invalid_hosts_files_write_nothing() {
         );
         assert!(!workspace.resolve("task").exists());
     }
+}
+
+#[test]
+fn replica_that_shares_a_machine_is_refused() {
+    let workspace = Workspace::new();
+    let expect_refusal = |hosts: String| {
+        workspace.write_file("hosts.toml", hosts);
+        workspace.expect_failure("init task --hosts hosts.toml", 2, "would share a machine");
+        assert!(!workspace.resolve("task").exists());
+    };
+    for roles in [
+        "aggregator",
+        r#"store", "store"#,
+        r#"etcd", "etcd"#,
+        "enclave",
+    ] {
+        let roles = format!(r#"["enclave", "{roles}"]"#);
+        expect_refusal(SAMPLE_HOSTS.replacen(r#"["enclave"]"#, &roles, 1));
+    }
+    for (first, second) in [
+        ("192.0.2.9", "192.0.2.9"),
+        ("192.0.2.9", "::ffff:192.0.2.9"),
+        ("2001:db8::1", "2001:DB8:0::1"),
+        ("a.test", "A.test."),
+        ("localhost", "127.0.0.1"),
+        ("192.0.2.9", "a.test\"\nlisten = \"192.0.2.9"),
+    ] {
+        // The address of an aggregator's host, and that of another replica's.
+        for other_address in ["192.0.2.1", "192.0.2.5"] {
+            expect_refusal(
+                SAMPLE_HOSTS
+                    .replace(other_address, first)
+                    .replace("192.0.2.4", second),
+            );
+        }
+    }
+}
+
+#[test]
+fn aggregator_is_not_added_to_a_replicas_machine() {
+    let workspace = create_hosts();
+    let files = list_files(&workspace.resolve("task/hosts"));
+    for name in ["host-d", "host-h"] {
+        let command = format!("add-aggregator task --host {name} --address 127.0.1.4");
+        workspace.expect_failure(&command, 2, "would share a machine with enclave-0");
+    }
+    assert_eq!(list_files(&workspace.resolve("task/hosts")), files);
+}
+
+#[test]
+fn no_device_is_enrolled_until_the_original_platform_secrets_are_deleted() {
+    let workspace = create_hosts();
+    let command = "enroll task --count 1 --output devices";
+    for name in HOST_NAMES {
+        workspace.expect_failure(command, 1, "platform.key is still on this machine");
+        fs::remove_dir_all(workspace.resolve("task/hosts").join(name)).unwrap();
+    }
+    workspace.expect_success(command);
 }

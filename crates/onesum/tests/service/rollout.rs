@@ -98,16 +98,21 @@ fn rollout_on_separate_hosts_writes_only_the_files_to_copy() {
             "upgrade-enclave task --binary new-enclave {suffix}"
         ));
     }
-    let host = workspace.resolve("task/hosts/host-a");
-    let expected = [
-        ("aggregator-0/receipt.key", "task/authority/receipt.key"),
-        ("enclave-0/onesum-enclave", "new-enclave"),
-        ("trust.toml", "task/trust.toml"),
-    ];
-    assert_eq!(list_files(&host), expected.map(|(path, _)| host.join(path)));
-    for (copy, original) in expected {
-        let original = fs::read(workspace.resolve(original)).unwrap();
-        assert!(fs::read(host.join(copy)).unwrap() == original, "{copy}");
+    for (host, copy, original) in [
+        (
+            "host-a",
+            "aggregator-0/receipt.key",
+            "task/authority/receipt.key",
+        ),
+        ("host-d", "enclave-0/onesum-enclave", "new-enclave"),
+    ] {
+        let host = workspace.resolve("task/hosts").join(host);
+        let expected = [(copy, original), ("trust.toml", "task/trust.toml")];
+        assert_eq!(list_files(&host), expected.map(|(path, _)| host.join(path)));
+        for (copy, original) in expected {
+            let original = fs::read(workspace.resolve(original)).unwrap();
+            assert!(fs::read(host.join(copy)).unwrap() == original, "{copy}");
+        }
     }
 }
 

@@ -108,9 +108,13 @@ impl Workspace {
 
     /// Starts `onesum up host_directory`, without waiting until it is ready.
     pub fn start_supervisor(&self, host_directory: &str) -> Supervisor {
+        let command = self.build_command(&format!("up {host_directory}"));
+        self.spawn_supervisor(host_directory, command)
+    }
+
+    pub fn spawn_supervisor(&self, host_directory: &str, mut command: Command) -> Supervisor {
         let directory = self.resolve(host_directory);
         let log = File::create(directory.join("up.log")).unwrap();
-        let mut command = self.build_command(&format!("up {host_directory}"));
         command.stdout(log.try_clone().unwrap()).stderr(log);
         Supervisor {
             process: ChildGuard(command.spawn().unwrap()),

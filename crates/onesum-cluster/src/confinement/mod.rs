@@ -1,0 +1,58 @@
+//! Keeps aggregators, stores and etcd members from the secrets on their host.
+//!
+//! These nodes are not trusted with privacy, and under `onesum up` they run as the enclaves' user.
+//! Landlock limits each to its own files, and keeps it from tracing other processes. A seccomp
+//! filter denies what Landlock covers only in recent kernels, or not at all.
+
+mod file_rules;
+mod policy;
+mod syscall_filter;
+
+use std::fs::File;
+
+pub use policy::AccessPolicy;
+
+use crate::{ClusterError, files, secrets};
+
+/// The result of [`confine_node`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Confinement {
+    /// The kernel enforces the policy.
+    Enforced,
+    /// The kernel is older than Linux 5.13 or has Landlock disabled, so only file modes limit
+    /// which files the node can open.
+    Unsupported,
+}
+
+/// Restricts the calling thread, and the threads and programs that it starts later, permanently.
+/// Call it before starting any thread, with the node's directory as the working directory.
+///
+/// Fails if the thread can then still read a platform secret or a key of the authority. The
+/// restrictions are in force after that error too.
+pub fn confine_node(policy: &AccessPolicy) -> Result<Confinement, ClusterError> {
+    let secret_paths = secrets::list_host_secrets()?;
+    for directory in &policy.writable_directories {
+        // A rule needs an existing directory, and a confined node cannot synchronize its ancestors.
+        let result = files::create_private_directory(directory).and_then(|()| {
+            onesum_fs::create_durable_directory(directory)
+                .map_err(files::map_io_error("sync", directory))
+        });
+        // An aggregator can run while one store's disk is lost.
+        if let Err(error) = result {
+            tracing::warn!("{error}");
+        }
+    }
+    let confinement = file_rules::apply_file_rules(policy).map_err(ClusterError::Landlock)?;
+    syscall_filter::apply_syscall_filter().map_err(ClusterError::Seccomp)?;
+
+    // Opening each secret takes every cause into account: kernel, user, modes, links and mounts.
+    let readable_secret = secret_paths
+        .into_iter()
+        .find(|path| File::open(path).is_ok());
+    match (readable_secret, confinement) {
+        (None, _) => Ok(confinement),
+        (Some(path), Confinement::Enforced) => Err(ClusterError::SecretInReadableDirectory(path)),
+        (Some(path), Confinement::Unsupported) => Err(ClusterError::SecretWithoutLandlock(path)),
+    }
+}

@@ -1,0 +1,49 @@
+//! Finds a deployment's most valuable secrets on this machine. One platform secret exposes every
+//! later update, and the authority's keys defeat the member floor and the links' authentication.
+//!
+//! A directory that the process cannot list or enter, such as another user's, counts as empty.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::{ClusterError, files, layout};
+
+/// Lists the secrets of the deployment whose node directory is the working directory.
+pub(crate) fn list_host_secrets() -> Result<Vec<PathBuf>, ClusterError> {
+    let parent = Path::new("..");
+    let host_directory =
+        fs::canonicalize(parent).map_err(files::map_io_error("resolve", parent))?;
+    // A separate host's directory may still be where `init` wrote it.
+    let deployment_directory = (host_directory.parent())
+        .filter(|parent| parent.ends_with(layout::HOSTS_DIRECTORY))
+        .and_then(Path::parent)
+        .unwrap_or(&host_directory);
+    let authority_keys = [layout::ENROLMENT_KEY_FILE, layout::TLS_AUTHORITY_KEY_FILE].map(|name| {
+        deployment_directory
+            .join(layout::AUTHORITY_DIRECTORY)
+            .join(name)
+    });
+    Ok(list_platform_secrets(&host_directory)
+        .chain(list_original_secrets(deployment_directory))
+        .chain(authority_keys.into_iter().filter(|path| path.exists()))
+        .collect())
+}
+
+/// Lists the platform secrets of separate hosts that are still where `init` wrote them.
+pub(crate) fn list_original_secrets(
+    deployment_directory: &Path,
+) -> impl Iterator<Item = PathBuf> + use<> {
+    list_entries(&deployment_directory.join(layout::HOSTS_DIRECTORY))
+        .flat_map(|host_directory| list_platform_secrets(&host_directory))
+}
+
+fn list_platform_secrets(host_directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    list_entries(host_directory)
+        .map(|node_directory| node_directory.join(layout::PLATFORM_SECRET_FILE))
+        .filter(|path| path.exists())
+}
+
+fn list_entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path())
+}
