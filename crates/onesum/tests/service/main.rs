@@ -10,6 +10,7 @@ mod limits;
 mod monitoring;
 mod phones;
 mod replacement;
+mod restores;
 mod rollout;
 mod rounds;
 mod s3;

@@ -1,0 +1,252 @@
+//! Directories that return to an earlier copy, or are emptied, while their nodes are stopped.
+//!
+//! A round that lost receipts must end in a public abort without an operator's command, and a round
+//! that has an outcome must get neither another receipt nor another outcome.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_client::Wait;
+use onesum_cluster::{Backend, Role, layout};
+use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_testing::{wait_for_value, wait_until, wait_until_async};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::time::timeout;
+
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
+use crate::phones::{Cohort, Phone};
+use crate::support::{TIMEOUT, list_files};
+
+/// How long a request that must not succeed is retried. A node that starts answers within 3 s.
+const REFUSAL_DURATION: Duration = Duration::from_secs(10);
+const STORAGE_ROLES: &[Role] = &[Role::Aggregator, Role::Store, Role::Etcd];
+const ALL_ROLES: &[Role] = &[Role::Aggregator, Role::Store, Role::Etcd, Role::Enclave];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_storage_aborts_the_round_while_the_replicas_run() {
+    check_restored_storage(Backend::Local, STORAGE_ROLES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_storage_aborts_the_round_after_every_node_restarts() {
+    check_restored_storage(Backend::Local, ALL_ROLES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_etcd_and_stores_abort_the_round_after_every_node_restarts() {
+    check_restored_storage(Backend::Cluster, ALL_ROLES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_storage_aborts_a_round_whose_release_is_certified() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.fill_round(1, FLOOR).await;
+    let directories = list_storage_directories(&service, Backend::Local);
+    let snapshot = Snapshot::take(&mut service, STORAGE_ROLES, directories).await;
+    service.fill_round(1, 5).await;
+
+    // Opening a FIFO blocks, as a read from a failing disk does.
+    service.kill_nodes(&AGGREGATORS);
+    for path in list_files(&snapshot.directories[0]) {
+        if path.iter().any(|name| name == "checkpoints") {
+            fs::remove_file(&path).unwrap();
+            mkfifoat(CWD, &path, Mode::RUSR).unwrap();
+        }
+    }
+    service.start_nodes().await;
+    service.run_operator_command("close 1");
+    let quorum = service.connect_quorum(service.workspace.read_trust());
+    wait_until_async("the replicas hold the release", async || {
+        let survey = quorum.survey().await;
+        survey.is_ok_and(|survey| survey.release.is_some())
+    })
+    .await;
+
+    snapshot.restore(&mut service);
+    assert_only_round_1_is_lost(&mut service).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn storage_that_is_emptied_in_round_1_aborts_the_round() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.fill_round(1, 5).await;
+    kill_roles(&mut service, ALL_ROLES);
+    empty_directory(&service.workspace.resolve("task/storage"));
+    assert_only_round_1_is_lost(&mut service).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finished_round_gets_no_receipt_while_the_replicas_are_stopped() {
+    check_start_without_replicas(|service, name| service.kill_nodes(&[name])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finished_round_gets_no_receipt_while_the_replicas_are_paused() {
+    check_start_without_replicas(|service, name| service.cluster.pause(name).unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_deployment_directory_gives_no_receipt_and_no_second_outcome() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let directories = vec![service.workspace.resolve("task")];
+    let (_, late_phone) = publish_and_restore(&mut service, ALL_ROLES, directories).await;
+    service.cluster.start_all().unwrap();
+
+    assert_no_receipt(&service, &late_phone).await;
+    service.run_operator_command("close 1");
+    let client = service.build_client();
+    let outcome = client.fetch_outcome(RoundNumber(1), Wait::UntilFinal);
+    let outcome = timeout(REFUSAL_DURATION, outcome).await;
+    assert!(
+        !matches!(outcome, Ok(Ok(_))),
+        "round 1 has a second outcome"
+    );
+
+    wait_until("the status reports every replica's state as lost", || {
+        let status = service.run_client_command("status");
+        let replicas = status.lines().filter(|line| line.starts_with("replica"));
+        replicas.filter(|line| line.contains("no state")).count() == ENCLAVES.len()
+    });
+}
+
+async fn check_restored_storage(backend: Backend, stopped_roles: &'static [Role]) {
+    let mut service = Service::start(build_options(backend)).await;
+    service.fill_round(1, FLOOR).await;
+    let directories = list_storage_directories(&service, backend);
+    let snapshot = Snapshot::take(&mut service, stopped_roles, directories).await;
+    service.fill_round(1, 5).await;
+    snapshot.restore(&mut service);
+    assert_only_round_1_is_lost(&mut service).await;
+}
+
+async fn check_start_without_replicas(disable_replica: impl Fn(&mut Service, &str)) {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let directories = list_storage_directories(&service, Backend::Local);
+    let (cohort, late_phone) = publish_and_restore(&mut service, STORAGE_ROLES, directories).await;
+    for name in ENCLAVES {
+        disable_replica(&mut service, name);
+    }
+    for name in AGGREGATORS {
+        service.cluster.start(name).unwrap();
+    }
+    assert_no_receipt(&service, &late_phone).await;
+
+    for name in ENCLAVES {
+        service.cluster.start(name).unwrap();
+        service.cluster.resume(name).unwrap();
+    }
+    service.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_no_receipt(&service, &late_phone).await;
+    // The result's files were lost with the stores, but the replicas hold its certificate.
+    let outcome = wait_for_value(async || {
+        let mut outcomes = service.fetch_status().await.outcomes.into_iter();
+        outcomes.find(|outcome| outcome.round == RoundNumber(1))
+    })
+    .await;
+    assert_eq!(outcome.abort_reason, None);
+    assert_eq!(outcome.member_count as usize, cohort.receipts.len());
+    let cohort = service.fill_round(2, FLOOR).await;
+    service.publish_round(&cohort).await;
+}
+
+/// Publishes round 1, and restores a snapshot that lacks one of its members. Returns the members,
+/// and an upload for that round that has not been sent.
+async fn publish_and_restore(
+    service: &mut Service,
+    stopped_roles: &'static [Role],
+    directories: Vec<PathBuf>,
+) -> (Cohort, Arc<Phone>) {
+    let mut cohort = service.fill_round(1, FLOOR).await;
+    let snapshot = Snapshot::take(service, stopped_roles, directories).await;
+    let mut phones = service.prepare_phones(&cohort.round, 2);
+    let late_phone = phones.pop().unwrap();
+    cohort.upload_all(&service.build_client(), &phones).await;
+    service.publish_round(&cohort).await;
+    snapshot.restore(service);
+    (cohort, late_phone)
+}
+
+async fn assert_only_round_1_is_lost(service: &mut Service) {
+    service.start_nodes().await;
+    service.expect_abort(1, AbortReason::StorageLost).await;
+    let cohort = service.fill_round(2, FLOOR).await;
+    service.publish_round(&cohort).await;
+}
+
+async fn assert_no_receipt(service: &Service, phone: &Phone) {
+    let client = service.build_client();
+    let result = timeout(REFUSAL_DURATION, client.upload(&phone.upload)).await;
+    assert!(
+        !matches!(result, Ok(Ok(_))),
+        "a finished round gave a receipt"
+    );
+}
+
+/// Copies of directories, taken and restored while the nodes of `stopped_roles` are stopped.
+struct Snapshot {
+    stopped_roles: &'static [Role],
+    directories: Vec<PathBuf>,
+}
+
+impl Snapshot {
+    /// Starts the nodes again afterwards.
+    async fn take(
+        service: &mut Service,
+        stopped_roles: &'static [Role],
+        directories: Vec<PathBuf>,
+    ) -> Self {
+        kill_roles(service, stopped_roles);
+        for (index, directory) in directories.iter().enumerate() {
+            copy_directory(directory, &Self::build_copy_path(service, index));
+        }
+        service.start_nodes().await;
+        Self {
+            stopped_roles,
+            directories,
+        }
+    }
+
+    /// Leaves the nodes stopped.
+    fn restore(self, service: &mut Service) {
+        kill_roles(service, self.stopped_roles);
+        for (index, directory) in self.directories.iter().enumerate() {
+            fs::remove_dir_all(directory).unwrap();
+            copy_directory(&Self::build_copy_path(service, index), directory);
+        }
+    }
+
+    fn build_copy_path(service: &Service, index: usize) -> PathBuf {
+        service.workspace.resolve(format!("copy-{index}"))
+    }
+}
+
+/// Lists the directories that hold the ledger and the blobs.
+fn list_storage_directories(service: &Service, backend: Backend) -> Vec<PathBuf> {
+    let cluster = &service.cluster;
+    match backend {
+        Backend::Local => vec![cluster.get_directory().join(layout::STORAGE_DIRECTORY)],
+        Backend::Cluster => (cluster.get_nodes().iter())
+            .filter(|node| matches!(node.role, Role::Store | Role::Etcd))
+            .map(|node| cluster.get_data_directory(&node.name))
+            .collect(),
+    }
+}
+
+fn kill_roles(service: &mut Service, roles: &[Role]) {
+    for node in service.cluster.get_nodes().to_vec() {
+        if roles.contains(&node.role) {
+            service.kill_nodes(&[&node.name]);
+        }
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let status = Command::new("cp")
+        .arg("-a")
+        .args([source, destination])
+        .status();
+    assert!(status.unwrap().success());
+}
