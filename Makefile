@@ -12,7 +12,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-seeds test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -38,6 +38,11 @@ build-tests:
 
 test-rust: build-tests
 	cargo test --workspace --all-features --locked --no-fail-fast
+
+# Runs SEEDS in the deterministic simulation, on every core.
+SEEDS := 0..2000
+test-seeds:
+	cargo run --release --locked --package onesum-dst -- run $(SEEDS)
 
 # Tests the independent verifier against the test vectors, and against the debug build of onesum.
 test-verifier: export ONESUM_BINARY ?= $(TARGET_DIRECTORY)/debug/onesum

@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{RoundNumber, Task, Verdict};
+use onesum_protocol::{AbortReason, RoundNumber, Task, Verdict};
 
 pub use self::files::{HistoryError, check_history_files};
 use self::finality::FinalityEvidence;
@@ -150,8 +150,10 @@ impl Checker {
             coverage.exact_sum_count += u64::from(evidence.is_sum_exact);
             let outcome = evidence.outcome.clone();
             if let Some(outcome) = &outcome {
-                let is_aborted = matches!(outcome.outcome().verdict, Verdict::Aborted(_));
-                coverage.abort_count += u64::from(is_aborted);
+                if let Verdict::Aborted(reason) = outcome.outcome().verdict {
+                    coverage.abort_count += 1;
+                    coverage.storage_lost_count += u64::from(reason == AbortReason::StorageLost);
+                }
                 if (previous.is_some() || round == RoundNumber::FIRST)
                     && let Err(error) = outcome.verify_chain(previous.as_ref())
                 {

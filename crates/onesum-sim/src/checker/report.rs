@@ -34,6 +34,9 @@ pub struct Coverage {
     pub exact_sum_count: u64,
     /// Those that were aborted.
     pub abort_count: u64,
+    /// Those that were aborted as `storage_lost`.
+    #[serde(default)]
+    pub storage_lost_count: u64,
     /// Requests of phones and observers.
     pub request_count: u64,
     /// Replies that were receipts.

@@ -1,0 +1,274 @@
+//! An aggregator's connections to the ledger, the stores and the replicas, over the network.
+
+use std::fmt::{self, Debug, Display, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use onesum_aggregator::Dependencies;
+use onesum_enclave::message::{Reply, Request};
+use onesum_protocol::Document;
+use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
+use onesum_sim::history::{Event, ReplicaExchange};
+use onesum_storage::testing::{MemoryBackend, list_written_keys};
+use onesum_storage::{
+    Backend, BackendError, BlobName, BlobStore, CommitStatus, Ledger, LedgerError, Record,
+    Transaction,
+};
+use rand::seq::IndexedRandom;
+use tokio::time::timeout;
+
+use super::Cluster;
+use super::process::Process;
+use crate::network::{ConnectionError, Host, HostFault};
+use crate::plan::STORE_COUNT;
+use crate::trace;
+
+/// The timeout of a ledger call, as in the etcd client.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout of a silent store, as in the client of a store server.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const FULL_DISK_MESSAGE: &str = "no space left on device";
+
+pub(super) fn connect_dependencies(cluster: &Arc<Cluster>, process: &Process) -> Dependencies {
+    let connect = |target| {
+        Arc::new(Link {
+            cluster: cluster.clone(),
+            process: process.clone(),
+            target,
+        })
+    };
+    let connect_store = |index| {
+        Arc::new(StoreLink(
+            connect(Host::Store(index)),
+            cluster.stores[index].clone(),
+        )) as _
+    };
+    let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
+    Dependencies {
+        ledger: Arc::new(LedgerLink(connect(Host::Ledger))),
+        blobs: BlobStore::from_backends((0..STORE_COUNT).map(connect_store).collect())
+            .expect("the stores have distinct names"),
+        quorum: Quorum::with_links(
+            (*cluster.trust).clone(),
+            std::array::from_fn(connect_replica),
+        ),
+        rng: rand::make_rng(),
+    }
+}
+
+struct Link {
+    cluster: Arc<Cluster>,
+    process: Process,
+    target: Host,
+}
+
+struct LedgerLink(Arc<Link>);
+
+struct StoreLink(Arc<Link>, MemoryBackend);
+
+/// A link with the index of its replica.
+struct EnclaveLink(Arc<Link>, usize);
+
+impl Link {
+    /// Runs `effect` at the target, and records `request` with the output in the trace.
+    async fn send_request<T: Debug + Send + 'static, E: Display + Send + 'static>(
+        &self,
+        request: String,
+        effect: impl Future<Output = Result<T, E>> + Send + 'static,
+    ) -> Result<Result<T, E>, ConnectionError> {
+        let (source, target) = (self.process.host, self.target);
+        let traced_effect = async move {
+            let result = effect.await;
+            let reply = result
+                .as_ref()
+                .map_or_else(E::to_string, format_variant_name);
+            trace::record_request(format_args!("{source:?} -> {target:?}: {request}: {reply}"));
+            result
+        };
+        self.process.send_request(target, traced_effect).await
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.cluster
+            .network
+            .has_fault(self.target, HostFault::FullDisk)
+    }
+}
+
+impl LedgerLink {
+    async fn call_ledger<T: Debug + Send + 'static>(
+        &self,
+        request: String,
+        effect: impl Future<Output = Result<T, LedgerError>> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        (timeout(LEDGER_TIMEOUT, self.0.send_request(request, effect)).await)
+            .map_err(|_| LedgerError::Timeout(LEDGER_TIMEOUT))?
+            .map_err(|error| LedgerError::Unavailable(error.to_string()))?
+    }
+}
+
+#[async_trait]
+impl Ledger for LedgerLink {
+    async fn get(&self, key: &str) -> Result<Option<Record>, LedgerError> {
+        let (ledger, key) = (self.0.cluster.ledger.clone(), key.to_owned());
+        self.call_ledger(format!("get {key}"), async move { ledger.get(&key).await })
+            .await
+    }
+
+    async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
+        let ledger = self.0.cluster.ledger.clone();
+        let (prefix, start) = (prefix.to_owned(), start.to_owned());
+        self.call_ledger(format!("scan {prefix}"), async move {
+            ledger.scan(&prefix, &start).await
+        })
+        .await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
+        let link = self.0.clone();
+        let request = format!("commit {}", list_written_keys(&transaction).join(" "));
+        let effect = async move {
+            if link.is_disk_full() {
+                return Err(LedgerError::Full(FULL_DISK_MESSAGE.into()));
+            }
+            let status = link.cluster.ledger.commit(transaction).await?;
+            link.cluster.observe_open_round().await;
+            Ok(status)
+        };
+        self.call_ledger(request, effect).await
+    }
+
+    async fn maintain(&self) -> Result<(), LedgerError> {
+        let ledger = self.0.cluster.ledger.clone();
+        self.call_ledger("maintain".into(), async move { ledger.maintain().await })
+            .await
+    }
+}
+
+impl StoreLink {
+    async fn call_store<T: Debug + Send + 'static>(
+        &self,
+        request: String,
+        effect: impl Future<Output = Result<T, BackendError>> + Send + 'static,
+    ) -> Result<T, BackendError> {
+        (timeout(STORE_TIMEOUT, self.0.send_request(request, effect)).await)
+            .map_err(|_| BackendError::Timeout(STORE_TIMEOUT))?
+            .map_err(|error| BackendError::Failed(error.to_string()))?
+    }
+}
+
+#[async_trait]
+impl Backend for StoreLink {
+    fn get_name(&self) -> String {
+        self.1.get_name()
+    }
+
+    async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
+        let (link, store, name) = (self.0.clone(), self.1.clone(), name.clone());
+        let request = format!("put {name}");
+        let effect = async move {
+            if link.is_disk_full() {
+                return Err(BackendError::Failed(FULL_DISK_MESSAGE.into()));
+            }
+            store.put(&name, content).await
+        };
+        self.call_store(request, effect).await
+    }
+
+    async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
+        let (store, name) = (self.1.clone(), name.clone());
+        self.call_store(format!("get {name}"), async move { store.get(&name).await })
+            .await
+    }
+
+    async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
+        let (store, directory) = (self.1.clone(), directory.to_owned());
+        self.call_store(format!("list {directory}"), async move {
+            store.list(&directory).await
+        })
+        .await
+    }
+
+    async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
+        let (store, name) = (self.1.clone(), name.clone());
+        self.call_store(format!("delete {name}"), async move {
+            store.delete(&name).await
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl ReplicaLink for EnclaveLink {
+    async fn send_request(&self, frame: Bytes) -> Result<LinkReply, LinkError> {
+        let (link, replica_index) = (self.0.clone(), self.1);
+        let effect = async move { call_replica(&link, replica_index, &frame) };
+        let result = self.0.process.send_request(self.0.target, effect).await;
+        Ok(LinkReply {
+            frame: result.map_err(|error| LinkError(error.to_string()))?,
+            peak_memory_bytes: None,
+        })
+    }
+}
+
+/// Passes `frame` to any instance of the replica, and adds the exchange to the history.
+fn call_replica(link: &Link, replica_index: usize, frame: &[u8]) -> Bytes {
+    let instances = link.cluster.replicas[replica_index].lock();
+    let instance = instances
+        .choose(&mut rand::rng())
+        .expect("a replica has an instance");
+    instance.set_disk_full(link.is_disk_full());
+    let reply_frame = instance
+        .handle_frame(frame)
+        .expect("the instance is running");
+    instance.set_disk_full(false);
+
+    let request = Request::from_bytes(frame).expect("an aggregator's request decodes");
+    let reply = Reply::from_bytes(&reply_frame).expect("a replica's reply decodes");
+    let reply_text = match &reply {
+        Reply::Refused(refusal) => refusal.to_string(),
+        reply => format_variant_name(reply),
+    };
+    let (source, target, request_name) = (
+        link.process.host,
+        link.target,
+        format_variant_name(&request),
+    );
+    trace::record_request(format_args!(
+        "{source:?} -> {target:?}: {request_name}: {reply_text}"
+    ));
+    // A status only repeats votes that the history already holds.
+    if !matches!(reply, Reply::Status(_)) {
+        link.cluster
+            .history
+            .record(Event::Replica(Box::new(ReplicaExchange {
+                replica_index: replica_index as u8,
+                round: link.cluster.get_last_round(),
+                end: link.cluster.clock.read(),
+                request,
+                reply,
+            })));
+    }
+    reply_frame.into()
+}
+
+/// Returns the enum variant with which the `Debug` text of `value` starts, or else `Ok`. The fields
+/// can be large, and are not formatted.
+fn format_variant_name(value: &impl Debug) -> String {
+    struct FirstFragment(String);
+
+    impl Write for FirstFragment {
+        fn write_str(&mut self, fragment: &str) -> fmt::Result {
+            if fragment.starts_with(char::is_uppercase) {
+                fragment.clone_into(&mut self.0);
+            }
+            Err(fmt::Error)
+        }
+    }
+
+    let mut output = FirstFragment("Ok".into());
+    let _stopped_early = write!(output, "{value:?}");
+    output.0
+}

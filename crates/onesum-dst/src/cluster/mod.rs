@@ -1,0 +1,12 @@
+//! A deployment in memory: aggregators, a ledger, three stores and four replicas on one network.
+
+mod http;
+mod links;
+mod process;
+mod rollbacks;
+mod state;
+mod supervisor;
+
+pub use self::http::{DirectTransport, parse_aggregator_index};
+pub use self::state::Cluster;
+pub use self::supervisor::supervise_aggregator;

@@ -1,0 +1,117 @@
+//! The disks, the running processes, and what the simulation has seen of the rounds.
+
+use std::sync::Arc;
+
+use onesum_aggregator::Admin;
+use onesum_protocol::{REPLICA_COUNT, RoundNumber, SigningKey, Trust};
+use onesum_quorum::testing::{TestReplica, TestReplicas};
+use onesum_sim::EventLog;
+use onesum_sim::history::Clock;
+use onesum_storage::testing::{MemoryBackend, MemoryLedger};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use url::Url;
+
+use super::process::Listener;
+use super::rollbacks::Rollbacks;
+use crate::network::Network;
+use crate::plan::{GroupPlan, STORE_COUNT};
+use crate::timeline::Timeline;
+use crate::trace;
+
+const DIMENSION: u32 = 6;
+
+pub struct Cluster {
+    pub plan: GroupPlan,
+    pub trust: Arc<Trust>,
+    pub enrolment_key: SigningKey,
+    pub(super) receipt_key: SigningKey,
+    /// The aggregators' URLs, by index. Nothing resolves them.
+    pub urls: Arc<[Url]>,
+    pub network: Network,
+    pub ledger: MemoryLedger,
+    pub stores: [MemoryBackend; STORE_COUNT],
+    /// The instances of each replica. A cloned replica has two.
+    pub replicas: [Mutex<Vec<Arc<TestReplica>>>; REPLICA_COUNT],
+    /// The listener of each aggregator that takes new requests.
+    pub(super) listeners: Vec<Mutex<Option<Listener>>>,
+    /// The operator's connection to the ledger. No fault affects it.
+    pub admin: Admin,
+    pub clock: Clock,
+    pub history: EventLog,
+    pub timeline: Mutex<Timeline>,
+    pub rollbacks: Rollbacks,
+    last_round: watch::Sender<RoundNumber>,
+}
+
+impl Cluster {
+    /// Creates empty storage and starts the replicas. No aggregator runs yet.
+    pub fn new(plan: GroupPlan, history: EventLog) -> Self {
+        let TestReplicas { fixture, replicas } = TestReplicas::new(DIMENSION);
+        let ledger = MemoryLedger::new();
+        let build_url = |index| {
+            Url::parse(&format!("http://{index}.aggregator.invalid")).expect("the URL is valid")
+        };
+        Self {
+            plan,
+            admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.task.digest()),
+            trust: Arc::new(fixture.trust),
+            enrolment_key: fixture.enrolment_key,
+            receipt_key: fixture.receipt_key,
+            urls: (0..plan.aggregator_count).map(build_url).collect(),
+            network: Network::default(),
+            ledger,
+            stores: std::array::from_fn(|index| MemoryBackend::new(format!("store-{index}"))),
+            replicas: replicas.map(|replica| Mutex::new(vec![replica])),
+            listeners: (0..plan.aggregator_count)
+                .map(|_| Mutex::default())
+                .collect(),
+            clock: Clock::start(),
+            history,
+            timeline: Mutex::default(),
+            rollbacks: Rollbacks::default(),
+            last_round: watch::Sender::new(RoundNumber::FIRST),
+        }
+    }
+
+    /// The highest round that the ledger has ever held as open.
+    pub fn get_last_round(&self) -> RoundNumber {
+        *self.last_round.borrow()
+    }
+
+    /// Waits until `round` has closed for the first time.
+    pub async fn wait_for_close(&self, round: RoundNumber) {
+        // This fails only if the sender is dropped, and `self` holds it.
+        let _ = self
+            .last_round
+            .subscribe()
+            .wait_for(|&last| last > round)
+            .await;
+    }
+
+    /// Closes `round` if it is open, as `onesum close` does.
+    pub async fn close_round(&self, round: RoundNumber) {
+        trace::record_event(format_args!("the operator closes round {round}"));
+        self.timeline.lock().permit_early_close(round);
+        let result = self
+            .admin
+            .close_round(round, self.plan.round_duration)
+            .await;
+        result.expect("the memory ledger does not fail");
+        self.observe_open_round().await;
+    }
+
+    /// Must follow every write to the ledger, so that the timeline has the exact time of each close.
+    pub(super) async fn observe_open_round(&self) {
+        if let Ok(round) = self.admin.read_open_round().await
+            && self
+                .timeline
+                .lock()
+                .record_open_round(round, Instant::now())
+        {
+            trace::record_event(format_args!("round {round} opens"));
+            self.last_round.send_replace(round);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Runs real aggregators, enclave replicas and clients on one thread in virtual time, under faults
+//! that a seed determines. `docs/deterministic-simulation.md` is the guide.
+//!
+//! Each module uses only those listed before it:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `report`, `trace` | What a seed found, and what happened in it. |
+//! | `network` | Carries calls between hosts, under the active fault rules. |
+//! | `plan` | The deployment, phones and faults of a seed. No I/O. |
+//! | `timeline` | Checks how long each round stayed open. No I/O. |
+//! | `cluster` | The product's nodes on that network. |
+//! | `phones`, `observer`, `faults` | The parties that act on the cluster. |
+//! | `simulation` | One seed, from its plan to the checker's verdict. |
+//! | `process` | The operating system processes that run seeds. |
+
+mod cluster;
+mod faults;
+mod network;
+mod observer;
+mod phones;
+mod plan;
+mod process;
+mod report;
+mod simulation;
+mod timeline;
+mod trace;
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+use crate::report::Summary;
+
+/// Simulates a onesum deployment under seeded faults, and checks its promises.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds and prints a summary. Exits with 1 if any seed fails.
+    Run {
+        /// The seeds, as START..END. END is excluded.
+        #[arg(value_parser = parse_seed_range)]
+        seeds: Range<u64>,
+        /// The number of processes. Default: one per core.
+        #[arg(long)]
+        jobs: Option<NonZeroUsize>,
+        /// Also writes the summary to this JSON file, for `merge`.
+        #[arg(long)]
+        summary: Option<PathBuf>,
+        /// Starts no further group of seeds after a failure.
+        #[arg(long)]
+        fail_fast: bool,
+    },
+    /// Runs one seed and prints its whole trace. Exits with 1 if it fails.
+    Replay { seed: u64 },
+    /// Adds the summaries of disjoint ranges. Exits with 1 if any has a failure.
+    Merge {
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+    },
+    /// Runs seeds of one group, and prints a JSON report for each.
+    #[command(hide = true)]
+    Worker {
+        #[arg(value_parser = parse_seed_range)]
+        seeds: Range<u64>,
+    },
+}
+
+fn main() -> Result<ExitCode> {
+    let has_passed = match Command::parse() {
+        Command::Run {
+            seeds,
+            jobs,
+            summary: summary_path,
+            fail_fast,
+        } => {
+            let summary = process::run_seeds(seeds, jobs, fail_fast)?;
+            print!("{summary}");
+            if let Some(path) = summary_path {
+                fs::write(&path, serde_json::to_vec_pretty(&summary)?)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            summary.has_passed()
+        }
+        Command::Replay { seed } => process::replay_seed(seed)?,
+        Command::Merge { summaries } => {
+            let mut total = Summary::default();
+            for path in summaries {
+                let mut merge_file = || total.merge(serde_json::from_slice(&fs::read(&path)?)?);
+                merge_file().with_context(|| format!("cannot merge {}", path.display()))?;
+            }
+            print!("{total}");
+            total.has_passed()
+        }
+        Command::Worker { seeds } => process::run_worker(seeds).map(|()| true)?,
+    };
+    Ok(ExitCode::from(u8::from(!has_passed)))
+}
+
+fn parse_seed_range(text: &str) -> Result<Range<u64>> {
+    let (start, end) = text.split_once("..").context("expected START..END")?;
+    let seeds = start.parse()?..end.parse()?;
+    ensure!(!seeds.is_empty(), "END must be greater than START");
+    Ok(seeds)
+}

@@ -1,0 +1,70 @@
+//! Asks each aggregator separately for results and receipts, so that their answers can disagree.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use onesum_protocol::RoundNumber;
+use onesum_sim::{FetchStatus, PublicReader};
+
+use crate::cluster::{Cluster, DirectTransport};
+use crate::network::sleep_randomly;
+use crate::phones::Phones;
+
+/// The time between two requests to one aggregator, in milliseconds.
+const REQUEST_INTERVAL_MS: Range<f64> = 50.0..2_000.0;
+
+pub struct Observer {
+    cluster: Arc<Cluster>,
+    reader: PublicReader,
+}
+
+impl Observer {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        let transport = Arc::new(DirectTransport(cluster.clone()));
+        let reader = PublicReader::new(
+            cluster.trust.clone(),
+            cluster.urls.clone(),
+            cluster.clock,
+            transport,
+            cluster.history.clone(),
+        );
+        Self { cluster, reader }
+    }
+
+    /// Sends random requests to the aggregator with `index`, until the future is dropped.
+    pub async fn poll_aggregator(&self, index: usize, phones: &Phones) {
+        loop {
+            sleep_randomly(REQUEST_INTERVAL_MS).await;
+            let open_round = self.cluster.get_last_round();
+            let round = match open_round.previous() {
+                Some(closed_round) if rand::random() => closed_round,
+                _ => RoundNumber(rand::random_range(RoundNumber::FIRST.0..=open_round.0)),
+            };
+            match phones
+                .choose_recent_phone()
+                .filter(|_| rand::random_bool(0.3))
+            {
+                Some((round, device_id)) => {
+                    self.reader.look_up_receipt(index, round, device_id).await
+                }
+                None => _ = self.reader.fetch_result(index, round).await,
+            }
+        }
+    }
+
+    /// Asks every aggregator once for the result of `round`.
+    pub async fn request_result(&self, round: RoundNumber) {
+        for index in 0..self.cluster.urls.len() {
+            self.reader.fetch_result(index, round).await;
+        }
+    }
+
+    /// Waits until every aggregator has served the whole result of `round`.
+    pub async fn wait_for_result(&self, round: RoundNumber) {
+        for index in 0..self.cluster.urls.len() {
+            while self.reader.fetch_result(index, round).await != FetchStatus::Complete {
+                sleep_randomly(REQUEST_INTERVAL_MS).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Spreads a range of seeds over worker processes, and adds up their reports.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::process::{Command, Stdio};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::plan::split_into_groups;
+use crate::report::{SeedReport, Summary};
+
+/// Runs `seeds` in `job_count` processes. Prints each failure, and the trace outline of the first.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    job_count: Option<NonZeroUsize>,
+    stops_at_failure: bool,
+) -> Result<Summary> {
+    let summary = Mutex::new(Summary::default());
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(job_count.map_or(0, NonZeroUsize::get))
+        .build()?;
+    let groups =
+        split_into_groups(seeds).take_while(|_| !stops_at_failure || summary.lock().has_passed());
+    let add_report = |report: SeedReport| {
+        let mut summary = summary.lock();
+        if !report.violations.is_empty() {
+            let outline = if summary.has_passed() {
+                &report.trace_outline
+            } else {
+                ""
+            };
+            eprintln!("{outline}{report}");
+        }
+        summary.merge(report.into())
+    };
+    pool.install(|| {
+        (groups.par_bridge())
+            .try_for_each(|group| run_group(group)?.into_iter().try_for_each(add_report))
+    })?;
+    Ok(summary.into_inner())
+}
+
+fn run_group(seeds: Range<u64>) -> Result<Vec<SeedReport>> {
+    // This path names the running binary even after a build has replaced its file.
+    let output = Command::new("/proc/self/exe")
+        .args(["worker", &format!("{seeds:?}")])
+        .stderr(Stdio::inherit())
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "the worker for the seeds {seeds:?} failed: {}",
+        output.status
+    );
+    let reports = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    Ok(reports.collect::<Result<_, _>>()?)
+}
