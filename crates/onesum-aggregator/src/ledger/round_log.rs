@@ -48,6 +48,7 @@ struct LogState {
 struct WriterState {
     /// Void batches count too.
     batch_count: u32,
+    last_version: Option<Version>,
     last_checkpoint: Option<Checkpoint>,
     last_accepted_checkpoint: Option<Checkpoint>,
 }
@@ -146,15 +147,27 @@ impl RoundLog {
     }
 
     /// Reads every batch that was appended before this call. Concurrent calls are safe.
-    pub async fn catch_up(&self, ledger: &dyn Ledger) -> Result<()> {
+    ///
+    /// Returns `false` if the ledger has no batch of the round: none was appended, or the round's
+    /// outcome has deleted them.
+    pub async fn catch_up(&self, ledger: &dyn Ledger) -> Result<bool> {
+        let known_writers = self.state.lock().writers.clone();
         // One snapshot of the tips names every batch up to some version, and no later one.
         let tips = self.read_tips(ledger).await?;
-        let reads = tips.iter().map(|&tip| self.read_new_batches(ledger, tip));
+        if tips.is_empty() {
+            return Ok(false);
+        }
+        if !(known_writers.iter()).all(|(&process, writer)| writer.is_covered_by(process, &tips)) {
+            return Err(AggregatorError::LedgerRewound);
+        }
+        let reads = tips
+            .iter()
+            .map(|tip| self.read_new_batches(ledger, tip.value));
         let batches: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
         let Some(batches) = batches else {
             // The round's outcome deletes the tips and the batches in one transaction.
             return if self.read_tips(ledger).await?.is_empty() {
-                Ok(())
+                Ok(false)
             } else {
                 Err(AggregatorError::CorruptRecord {
                     key: keys::build_tips_prefix(self.round),
@@ -166,15 +179,15 @@ impl RoundLog {
         records.sort_unstable_by_key(|record| record.version);
         records
             .into_iter()
-            .try_for_each(|record| self.apply(record))
+            .try_for_each(|record| self.apply(record))?;
+        Ok(true)
     }
 
-    async fn read_tips(&self, ledger: &dyn Ledger) -> Result<Vec<LogTip>> {
+    async fn read_tips(&self, ledger: &dyn Ledger) -> Result<Vec<Versioned<LogTip>>> {
         let records = ledger
             .scan(&keys::build_tips_prefix(self.round), "")
             .await?;
-        let decode = |record| Ok(Versioned::decode(record)?.value);
-        records.iter().map(decode).collect()
+        records.iter().map(Versioned::decode).collect()
     }
 
     /// Returns the batches up to `tip` that this copy lacks, or `None` if the ledger lacks one too.
@@ -223,6 +236,7 @@ impl RoundLog {
         }
         writer.last_checkpoint = Some(checkpoint);
         writer.batch_count += 1;
+        writer.last_version = Some(record.version);
         state.has_void_batch |= !is_accepted;
         state.last_record = Some((record.key, record.version));
         Ok(())
@@ -231,6 +245,17 @@ impl RoundLog {
     fn get_writer(&self, process: ProcessId) -> WriterState {
         let state = self.state.lock();
         state.writers.get(&process).copied().unwrap_or_default()
+    }
+}
+
+impl WriterState {
+    /// Whether `tips` still count the batches of `process` that this state was built from. A tip has
+    /// the version of its last batch.
+    fn is_covered_by(&self, process: ProcessId, tips: &[Versioned<LogTip>]) -> bool {
+        let tip = tips.iter().find(|tip| tip.value.process == process);
+        tip.is_some_and(|tip| {
+            tip.value.batch_count > self.batch_count || Some(tip.version) == self.last_version
+        })
     }
 }
 

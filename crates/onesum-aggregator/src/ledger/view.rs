@@ -131,21 +131,32 @@ impl LedgerView {
     /// Reads the logs that `head` names, and returns a head under which all closed ones are complete.
     async fn catch_up_logs(&self, mut head: Head) -> Result<Head> {
         loop {
-            let mut closed_logs = self.list_incomplete_logs(&head);
-            for log in &closed_logs {
-                log.catch_up(&*self.ledger).await?;
+            let (logs, open_round) = (self.list_incomplete_logs(&head), head.open_round());
+            let mut is_any_absent = false;
+            let mut last_emptied_round = None;
+            for log in &logs {
+                let had_members = log.count_members() > 0;
+                if !log.catch_up(&*self.ledger).await? {
+                    is_any_absent = true;
+                    last_emptied_round = last_emptied_round.max(had_members.then_some(log.round()));
+                }
             }
-            closed_logs.retain(|log| log.round() < head.open_round());
-            if closed_logs.is_empty() {
+            let closed_logs = || logs.iter().filter(|log| log.round() < open_round);
+            if !is_any_absent && closed_logs().next().is_none() {
                 return Ok(head);
             }
             // A log is deleted with its round's outcome. Only a head that still lacks the outcome
             // shows that the scan above read the log rather than its absence.
-            head = self.read_head(Some(&head)).await?;
-            closed_logs
-                .iter()
-                .filter(|log| log.round() >= head.pending_round())
+            let later = self.read_head(Some(&head)).await?;
+            if last_emptied_round >= Some(later.pending_round()) {
+                return Err(AggregatorError::LedgerRewound);
+            }
+            (closed_logs().filter(|log| log.round() >= later.pending_round()))
                 .for_each(|log| log.mark_complete());
+            if later.pending_round() == head.pending_round() {
+                return Ok(head);
+            }
+            head = later;
         }
     }
 

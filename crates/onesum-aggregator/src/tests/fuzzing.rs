@@ -72,7 +72,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
             let read = async {
                 let head = Head::read(&ledger, task_digest).await?.unwrap();
                 assert!(head.pending_round() >= RoundNumber::FIRST);
-                create_log().catch_up(&ledger).await
+                create_log().catch_up(&ledger).await.map(drop)
             };
             let result: Result<(), AggregatorError> = read.await;
             if let Err(error) = result {

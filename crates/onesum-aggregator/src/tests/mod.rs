@@ -12,6 +12,7 @@ mod harness;
 mod imports;
 mod ingress_limit;
 mod interference;
+mod ledger_view;
 mod outages;
 mod partial_upload;
 mod refusals;
