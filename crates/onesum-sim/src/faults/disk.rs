@@ -101,3 +101,20 @@ fn ignore_race(result: io::Result<()>) -> io::Result<()> {
         result => result,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn launcher_accepts_the_old_state_after_a_rollback() {
+        let [disk, snapshot] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let state_file = StateFile::new(disk.path());
+        state_file.store_state(b"old").unwrap();
+        replace_contents(Role::Enclave, snapshot.path(), disk.path()).unwrap();
+        state_file.store_state(b"new").unwrap();
+        replace_contents(Role::Enclave, disk.path(), snapshot.path()).unwrap();
+        let state = state_file.load_state().unwrap().into_current();
+        assert_eq!(state, Some(b"old".to_vec()));
+    }
+}
