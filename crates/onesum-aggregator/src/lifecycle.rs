@@ -35,6 +35,8 @@ pub(crate) enum Unready {
     Starting,
     #[error("the aggregator cannot read the ledger")]
     LedgerUnreachable,
+    #[error("the aggregator has yet to check the ledger against the enclave replicas")]
+    LedgerUnchecked,
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
     #[error("the aggregator reaches fewer than two working enclave replicas")]

@@ -9,7 +9,7 @@ use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
 use onesum_storage::BlobStore;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Result;
 use crate::ledger::{Head, LedgerView};
@@ -57,6 +57,7 @@ pub(crate) struct ReplicaProbe(watch::Sender<Option<Arc<ReplicaReport>>>);
 
 /// The result of one probe of all replicas.
 pub(crate) struct ReplicaReport {
+    pub started_at: Instant,
     /// By replica index.
     pub states: Vec<Result<ReplicaState, ReplicaError>>,
     /// The latest outcome that this node has seen anywhere.
@@ -82,7 +83,8 @@ impl ReplicaProbe {
             .expect("the sender is alive and has a report")
     }
 
-    /// Never returns. A probe follows each outcome, since that changes every replica's `next_round`.
+    /// Never returns. A probe follows each outcome, since that changes every replica's `next_round`,
+    /// and each gap in the reads of the ledger, which may hide a restore.
     pub async fn run(
         &self,
         quorum: &Quorum,
@@ -90,12 +92,13 @@ impl ReplicaProbe {
         failures: &FailureLog,
     ) -> Result<()> {
         loop {
-            let head = view.head();
+            let (started_at, head) = (Instant::now(), view.head());
             // The probe may precede the leader's relay of this outcome, so it delivers the outcome too.
             if let Some(certificate) = head.as_deref().and_then(Head::last_certificate) {
                 quorum.observe_outcome(certificate);
             }
             let report = Arc::new(ReplicaReport {
+                started_at,
                 states: quorum.probe_replicas().await,
                 last_outcome: quorum.get_last_outcome(),
             });
@@ -116,7 +119,10 @@ impl ReplicaProbe {
                 PROBE_INTERVAL
             };
             let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
-            let _ = timeout(delay, view.wait_for_outcome(pending_round)).await;
+            let is_due = |head: &Head| {
+                head.pending_round() > pending_round || head.connected_at > started_at
+            };
+            let _ = timeout(delay, view.wait_for(is_due)).await;
         }
     }
 }

@@ -20,6 +20,8 @@ use crate::trace;
 /// How long each crash of a crash loop lasts, in milliseconds.
 const CRASH_LOOP_DOWNTIME_MS: Range<f64> = 50.0..1_000.0;
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A restore stops the storage for at least this long, as the aggregator assumes.
+const MIN_RESTORE_TIME: Duration = Duration::from_secs(1);
 
 pub struct FaultInjector<'a> {
     cluster: &'a Cluster,
@@ -128,7 +130,8 @@ impl<'a> FaultInjector<'a> {
                 if stops_aggregators {
                     hosts.extend(cluster.plan.list_aggregators());
                 }
-                self.crash_hosts(hosts, duration).await;
+                self.crash_hosts(hosts, duration.max(MIN_RESTORE_TIME))
+                    .await;
             }
         }
         trace::record_event(format_args!("FAULT ENDS {:?}", fault.kind));

@@ -1,7 +1,8 @@
 //! Finalizes closed rounds in order.
 //!
 //! Every step is repeatable, and any number of nodes may run it at once: the enclave decides one
-//! outcome, whatever they propose. It is served only once the ledger holds its certificate.
+//! outcome, whatever they propose. It is served only once the replicas and then the ledger hold its
+//! certificate.
 
 use std::sync::Arc;
 
@@ -79,6 +80,8 @@ impl Finalizer {
         archive_and_relay_outcome(&self.archive, &self.quorum, head).await?;
         let outcome = self.outcome_builder.build_outcome(head).await?;
         let certificate = self.decide_outcome(outcome).await?;
+        // Any two replicas then show the outcome, even if a restore removes it from the ledger.
+        self.quorum.relay_outcome(&certificate).await?;
         let transaction = head.record_outcome(Transaction::new(), &certificate);
         if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
             log_outcome(&certificate.statement);

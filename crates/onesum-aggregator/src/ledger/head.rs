@@ -26,6 +26,8 @@ pub(crate) struct Head {
     pub revocations_version: Option<Version>,
     /// When the read began. The snapshot holds every write that had finished by then.
     pub read_at: Instant,
+    /// The end of the first read since which this process has read the ledger without a gap.
+    pub connected_at: Instant,
 }
 
 impl Head {
@@ -66,6 +68,7 @@ impl Head {
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
             read_at,
+            connected_at: Instant::now(),
         }))
     }
 

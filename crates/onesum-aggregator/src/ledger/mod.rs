@@ -15,3 +15,5 @@ pub(crate) use records::{Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId,
 pub(crate) use revocations::{Revocations, read_revoked_devices};
 pub(crate) use round_log::{BatchStatus, RoundLog, matches_watermark};
 pub(crate) use view::LedgerView;
+#[cfg(test)]
+pub(crate) use view::MIN_RESTORE_TIME;

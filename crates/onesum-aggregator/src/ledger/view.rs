@@ -18,6 +18,10 @@ use super::records::Clock;
 use super::round_log::RoundLog;
 use crate::error::{AggregatorError, Result};
 
+/// A restore stops the ledger for at least this long. So only after such a gap between two reads can
+/// the ledger have lost writes that this process never saw.
+pub(crate) const MIN_RESTORE_TIME: Duration = Duration::from_secs(1);
+
 pub(crate) struct LedgerView {
     ledger: Arc<dyn Ledger>,
     task_digest: Digest,
@@ -29,6 +33,8 @@ pub(crate) struct LedgerView {
     /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
     /// by every read.
     pending_round: watch::Sender<RoundNumber>,
+    /// The start of the latest probe of the replicas with which recovery has made the ledger agree.
+    reconciled_at: watch::Sender<Option<Instant>>,
     logs: Mutex<BTreeMap<RoundNumber, Arc<RoundLog>>>,
 }
 
@@ -42,6 +48,7 @@ impl LedgerView {
             refresh_lock: Default::default(),
             head: Default::default(),
             pending_round: watch::Sender::new(RoundNumber::FIRST),
+            reconciled_at: Default::default(),
             logs: Default::default(),
         }
     }
@@ -109,11 +116,34 @@ impl LedgerView {
         Ok(head)
     }
 
+    /// Notes that the latest head shows all that the replicas held at `probed_at`.
+    pub fn mark_reconciled(&self, probed_at: Instant) {
+        self.reconciled_at.send_replace(Some(probed_at));
+    }
+
+    /// Returns the latest head, once recovery has checked the ledger since the last gap in the reads.
+    pub async fn wait_until_reconciled(&self) -> Arc<Head> {
+        let mut receiver = self.reconciled_at.subscribe();
+        loop {
+            let reconciled_at = *receiver.borrow_and_update();
+            match self.head() {
+                Some(head) if reconciled_at >= Some(head.connected_at) => return head,
+                _ => receiver.changed().await.expect("the sender is alive"),
+            }
+        }
+    }
+
     async fn read_head(&self, previous: Option<&Head>) -> Result<Head> {
         loop {
             match (Head::read(&*self.ledger, self.task_digest).await?, previous) {
                 (Some(head), Some(previous)) if head.is_behind(previous) => {
                     return Err(AggregatorError::LedgerRewound);
+                }
+                (Some(head), Some(previous)) if previous.read_at.elapsed() < MIN_RESTORE_TIME => {
+                    return Ok(Head {
+                        connected_at: previous.connected_at,
+                        ..head
+                    });
                 }
                 (Some(head), _) => return Ok(head),
                 (None, Some(_)) => return Err(AggregatorError::LedgerRewound),

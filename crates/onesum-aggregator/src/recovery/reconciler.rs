@@ -60,6 +60,9 @@ impl Reconciler {
         loop {
             self.reconcile_ledger(&self.collect_evidence(&report))
                 .await?;
+            if report.count_working_replicas() >= RECEIPT_REPLICA_COUNT {
+                self.view.mark_reconciled(report.started_at);
+            }
             if is_last(&report) {
                 return Ok(());
             }
@@ -144,7 +147,11 @@ impl Reconciler {
             }
             _ => head.require_same_outcome(transaction),
         };
-        if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
+        // An intact ledger can lack the pending round's outcome, which the replicas get first.
+        let was_restored = plan.open_round > head.open_round()
+            || plan.lost_rounds != head.lost_rounds
+            || plan.pending_round > head.pending_round().next();
+        if self.ledger.commit(transaction).await? != CommitStatus::Conflict && was_restored {
             tracing::error!(
                 ledger_open_round = %head.open_round(),
                 open_round = %plan.open_round,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::archive::Archive;
 use crate::ledger::{Head, LedgerView};
@@ -112,16 +112,17 @@ impl Downloads {
         if let Ok(head) = waiting.await.ok_or(Unready::Draining)? {
             return Ok(head);
         }
-        let was_started = self.lifecycle.is_started();
-        let head = timeout(LEDGER_TIMEOUT, self.view.read_since(requested_at));
-        let head = head.await.map_err(|_| Unready::LedgerUnreachable)??;
-        if round < head.pending_round() {
-            Ok(head)
-        } else if was_started {
-            let detail = format!("round {round} has no outcome yet");
-            Err(RequestError::new(ErrorCode::OutcomePending, detail))
-        } else {
-            Err(Unready::Starting.into())
+        let deadline = Instant::now() + LEDGER_TIMEOUT;
+        let head = timeout_at(deadline, self.view.read_since(requested_at));
+        let mut head = head.await.map_err(|_| Unready::LedgerUnreachable)??;
+        if round >= head.pending_round() {
+            let reconciled = timeout_at(deadline, self.view.wait_until_reconciled());
+            head = reconciled.await.map_err(|_| Unready::LedgerUnchecked)?;
         }
+        if round >= head.pending_round() {
+            let detail = format!("round {round} has no outcome yet");
+            return Err(RequestError::new(ErrorCode::OutcomePending, detail));
+        }
+        Ok(head)
     }
 }

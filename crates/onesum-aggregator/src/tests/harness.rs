@@ -390,3 +390,7 @@ pub fn get_code<T>(result: Result<T, Problem>) -> Option<ErrorCode> {
 pub fn is_append(call: &Call) -> bool {
     call.matches(CallKind::Commit, "/log/")
 }
+
+pub fn is_outcome_write(call: &Call) -> bool {
+    call.matches(CallKind::Commit, "head/outcome")
+}

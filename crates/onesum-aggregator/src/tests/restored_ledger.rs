@@ -3,11 +3,11 @@
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, MemberSet, RoundNumber, Signed};
 use onesum_quorum::Watermark;
-use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, TestNode, crash, get_code, is_append};
+use super::harness::{Cluster, TestNode, crash, get_code, is_append, is_outcome_write};
 use crate::AggregatorError;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -244,10 +244,6 @@ async fn a_running_node_stops_when_old_records_return_with_higher_versions() {
         node.task.await.unwrap(),
         Err(AggregatorError::LedgerRewound)
     ));
-}
-
-fn is_outcome_write(call: &Call) -> bool {
-    call.matches(CallKind::Commit, "head/outcome")
 }
 
 #[tokio::test(flavor = "multi_thread")]

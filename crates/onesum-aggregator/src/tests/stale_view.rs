@@ -1,10 +1,13 @@
 //! A node whose view of the ledger is behind what another node has served.
 
-use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
+use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+use tokio::time::sleep;
 
-use super::harness::{Cluster, get_code};
+use super::harness::{Cluster, crash, get_code, is_outcome_write};
+use crate::ledger::MIN_RESTORE_TIME;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_finished_round_is_never_reported_as_pending() {
@@ -29,4 +32,50 @@ async fn a_finished_round_is_never_reported_as_pending() {
             stale.get(path).await.unwrap();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_an_outcome_and_its_rollback_does_not_report_it_as_pending() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let reads =
+        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    reads.wait_until_triggered().await;
+    let backup = cluster.ledger.create_snapshot();
+    cluster.close_round().await;
+    cluster.fetch_outcome(&current, RoundNumber::FIRST).await;
+    crash(current).await;
+    cluster.ledger.restore_snapshot(&backup);
+    sleep(MIN_RESTORE_TIME).await;
+
+    let recovery = stale
+        .faults
+        .inject_always(Fault::FailBefore, is_outcome_write);
+    reads.release().await;
+    let path = api::build_outcome_path(RoundNumber::FIRST);
+    assert_eq!(
+        get_code(stale.get(&path).await),
+        Some(ErrorCode::Unavailable)
+    );
+    recovery.release().await;
+    wait_for_value(async || stale.get(&path).await.ok()).await;
+}
+
+/// Otherwise a rollback of the ledger could leave no evidence of an outcome that was served.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_replicas_hold_an_outcome_before_the_ledger_does() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let write = node
+        .faults
+        .inject_always(Fault::BlockBefore, is_outcome_write);
+    cluster.close_round().await;
+    write.wait_until_triggered().await;
+
+    let states = cluster.enclave.connect().probe_replicas().await;
+    let holders = states
+        .iter()
+        .flatten()
+        .filter(|state| state.next_round == RoundNumber(2));
+    assert!(holders.count() >= QUORUM_SIZE);
 }
