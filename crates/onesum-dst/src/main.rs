@@ -51,9 +51,6 @@ enum Command {
         /// Also writes the summary to this JSON file, for `merge`.
         #[arg(long)]
         summary: Option<PathBuf>,
-        /// Starts no further group of seeds after a failure.
-        #[arg(long)]
-        fail_fast: bool,
     },
     /// Runs one seed and prints its whole trace. Exits with 1 if it fails.
     Replay { seed: u64 },
@@ -76,9 +73,8 @@ fn main() -> Result<ExitCode> {
             seeds,
             jobs,
             summary: summary_path,
-            fail_fast,
         } => {
-            let summary = process::run_seeds(seeds, jobs, fail_fast)?;
+            let summary = process::run_seeds(seeds, jobs)?;
             print!("{summary}");
             if let Some(path) = summary_path {
                 fs::write(&path, serde_json::to_vec_pretty(&summary)?)

@@ -1,5 +1,7 @@
 //! Runs a few seeds through the command line. `make test-seeds` runs thousands.
 
+use std::fs;
+use std::path::Path;
 use std::process::{Command, Output};
 
 use serde_json::Value;
@@ -63,4 +65,19 @@ fn seeds_publish_rounds_under_faults_and_their_summaries_merge() {
     let overlap = run_program(&["merge", &first_path, &first_path]);
     assert!(!overlap.status.success());
     assert!(String::from_utf8_lossy(&overlap.stderr).contains("seed 44 occurs twice"));
+}
+
+/// CI does not build the mutations, so this keeps them from going stale.
+#[test]
+fn every_mutation_applies_to_the_source() {
+    let crate_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    for entry in fs::read_dir(crate_directory.join("mutations")).unwrap() {
+        let patch_path = entry.unwrap().path();
+        let mut command = Command::new("git");
+        command
+            .current_dir(crate_directory.join("../.."))
+            .args(["apply", "--check"])
+            .arg(&patch_path);
+        assert!(command.status().unwrap().success(), "{patch_path:?}");
+    }
 }

@@ -12,17 +12,12 @@ use crate::plan::split_into_groups;
 use crate::report::{SeedReport, Summary};
 
 /// Runs `seeds` in `job_count` processes. Prints each failure, and the trace outline of the first.
-pub fn run_seeds(
-    seeds: Range<u64>,
-    job_count: Option<NonZeroUsize>,
-    stops_at_failure: bool,
-) -> Result<Summary> {
+pub fn run_seeds(seeds: Range<u64>, job_count: Option<NonZeroUsize>) -> Result<Summary> {
     let summary = Mutex::new(Summary::default());
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(job_count.map_or(0, NonZeroUsize::get))
         .build()?;
-    let groups =
-        split_into_groups(seeds).take_while(|_| !stops_at_failure || summary.lock().has_passed());
+    let groups = split_into_groups(seeds);
     let add_report = |report: SeedReport| {
         let mut summary = summary.lock();
         if !report.violations.is_empty() {
