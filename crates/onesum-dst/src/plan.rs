@@ -250,7 +250,16 @@ impl Planner {
             targets: vec![Host::Ledger],
             probability: self.choose(&[0.02, 0.1, 0.3]),
         };
+        // Phones need up to 10 s to notice that a node has gone silent.
+        let return_delay = Duration::from_millis(self.rng.random_range(0..10_000));
+        let absent_phones = Rule::Links {
+            fault: LinkFault::PartitionedRequest,
+            sources: vec![Host::Phone],
+            targets: self.group.list_aggregators(),
+            probability: 1.0,
+        };
         let rules = [
+            (absent_phones, downtime + return_delay),
             (crash, downtime),
             (ledger_errors, downtime + self.group.round_duration),
         ];
