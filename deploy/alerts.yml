@@ -76,7 +76,7 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: An aggregator has used up its staging budget or its bandwidth. Raise that, or add an aggregator.
+          summary: An aggregator has used up its staging budget, connections or bandwidth. Raise that, or add an aggregator.
 
       - alert: OnesumReceiptsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(onesum_receipt_seconds_bucket{job="onesum"}[5m]))) > 5

@@ -21,7 +21,7 @@ pub struct Admin {
 impl Admin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(config: &AggregatorConfig) -> Result<Self, AggregatorError> {
-        let task_digest = config.load_settings()?.trust.task.digest();
+        let task_digest = config.load_trust()?.task.digest();
         Ok(Self::new(
             open_ledger(&config.ledger, Some(&config.internal_tls)).await?,
             task_digest,

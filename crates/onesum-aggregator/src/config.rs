@@ -21,6 +21,9 @@ pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 500;
 /// The default of [`AggregatorConfig::retained_rounds`]: one day of 180-second rounds.
 pub const DEFAULT_RETAINED_ROUNDS: u64 = 480;
 
+/// The `max_connections` that `onesum init` writes: room for 49,152 long polls beside the uploads.
+pub const INITIAL_MAX_CONNECTIONS: usize = 65_536;
+
 /// The configuration of one aggregator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +44,8 @@ pub struct AggregatorConfig {
     /// How many of the latest rounds keep their sum and member list.
     #[serde(default = "get_default_retained_rounds")]
     pub retained_rounds: u64,
+    /// The most memory that the process uses. The default fits the host at each start.
+    pub memory_budget_bytes: Option<u64>,
     /// The launchers, by replica index.
     pub enclave_urls: [Url; REPLICA_COUNT],
     /// The public API's listener.
@@ -59,12 +64,21 @@ pub struct AggregatorConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StagingConfig {
-    /// The most memory for bodies.
-    pub memory_bytes: u64,
+    /// The most memory for bodies. The default is what the memory budget leaves.
+    pub memory_bytes: Option<u64>,
     /// The most disk space for bodies that do not fit in memory.
     pub spill_bytes: u64,
     /// Where the spill file is created. The file has no name and vanishes with the process.
     pub spill_directory: PathBuf,
+}
+
+/// What bounds an aggregator's memory, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub enum MemoryLimit {
+    /// [`AggregatorConfig::memory_budget_bytes`], all of which may be used.
+    Budget(u64),
+    /// The memory of the host or its container, divided by its number of aggregators.
+    HostShare(u64),
 }
 
 /// An aggregator's loaded settings. [`AggregatorConfig`] documents them.
@@ -77,6 +91,8 @@ pub struct Settings {
     pub round_duration: Duration,
     pub commit_interval: Duration,
     pub retained_rounds: u64,
+    pub memory_limit: MemoryLimit,
+    pub max_connections: usize,
     pub staging: StagingConfig,
 }
 
@@ -93,7 +109,7 @@ pub struct Dependencies {
 }
 
 impl AggregatorConfig {
-    pub(crate) fn load_settings(&self) -> Result<Settings, AggregatorError> {
+    pub(crate) fn load_settings(&self, host_share_bytes: u64) -> Result<Settings, AggregatorError> {
         for (field, value) in [
             ("round_seconds", self.round_seconds.into()),
             ("retained_rounds", self.retained_rounds),
@@ -104,9 +120,7 @@ impl AggregatorConfig {
                 )));
             }
         }
-        let trust_text =
-            std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;
-        let trust = Trust::from_toml(&trust_text).map_err(describe_file_error(&self.trust))?;
+        let trust = self.load_trust()?;
         let key_bytes = Zeroizing::new(
             std::fs::read(&self.receipt_key).map_err(describe_file_error(&self.receipt_key))?,
         );
@@ -126,8 +140,19 @@ impl AggregatorConfig {
             round_duration: Duration::from_secs(self.round_seconds.into()),
             commit_interval: Duration::from_millis(self.commit_interval_ms),
             retained_rounds: self.retained_rounds,
+            memory_limit: (self.memory_budget_bytes).map_or(
+                MemoryLimit::HostShare(host_share_bytes),
+                MemoryLimit::Budget,
+            ),
+            max_connections: self.server.max_connections,
             staging: self.staging.clone(),
         })
+    }
+
+    pub(crate) fn load_trust(&self) -> Result<Trust, AggregatorError> {
+        let text =
+            std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;
+        Trust::from_toml(&text).map_err(describe_file_error(&self.trust))
     }
 
     pub(crate) async fn open_dependencies(

@@ -9,8 +9,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `http` | Parses a request, calls one of the next two modules or `results`, and replies. |
+//! | `http` | Parses a request, calls `status`, `submission` or `results`, and replies. |
 //! | `status` | The status and the metrics. |
+//! | `memory` | Divides the memory budget. |
 //! | `submission` | A device's calls: the open round, its upload and its receipt. |
 //! | `round` | The lease, the intake time and the deadline. |
 //! | `readiness` | Whether an upload can expect a receipt. |
@@ -37,6 +38,7 @@ mod jitter;
 mod ledger;
 mod lifecycle;
 mod maintenance;
+mod memory;
 mod metrics;
 mod parts;
 mod probes;
@@ -55,9 +57,10 @@ mod tests;
 
 pub use admin::Admin;
 pub use config::{
-    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies, Settings,
-    StagingConfig,
+    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
+    INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig,
 };
 pub use error::AggregatorError;
+pub use memory::MemoryBudget;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{BackupReport, RepairMode, StorageAdmin};

@@ -19,6 +19,7 @@ use crate::jitter::Jitter;
 use crate::ledger::{LedgerView, ProcessId, Revocations};
 use crate::lifecycle::Lifecycle;
 use crate::maintenance::Maintenance;
+use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::readiness::Readiness;
@@ -33,6 +34,7 @@ use crate::submission::Submissions;
 pub(crate) struct Parts {
     process: ProcessId,
     settings: Settings,
+    memory_budget: MemoryBudget,
     ledger: Arc<dyn Ledger>,
     blobs: BlobStore,
     quorum: Quorum,
@@ -66,6 +68,7 @@ impl Parts {
         } = dependencies;
         let (trust, round_duration) = (&settings.trust, settings.round_duration);
         let upload_size = trust.task.layout().upload_size();
+        let memory_budget = MemoryBudget::from_settings(&settings)?;
         let (jitter, metrics) = (Jitter::new(rng), Metrics::new());
         let view = Arc::new(LedgerView::new(ledger.clone(), &trust.task, round_duration));
         Ok(Arc::new(Self {
@@ -77,7 +80,13 @@ impl Parts {
             store_probe: Arc::default(),
             replica_probe: Arc::default(),
             admission: Admission::new(upload_size).into(),
-            staging: Staging::new(&settings.staging, upload_size, round_duration)?.into(),
+            staging: Staging::new(
+                &settings.staging,
+                memory_budget.staging_bytes,
+                upload_size,
+                round_duration,
+            )?
+            .into(),
             losses: Arc::default(),
             commit_queue: Arc::default(),
             commit_progress: Arc::default(),
@@ -92,6 +101,7 @@ impl Parts {
             timer: Arc::default(),
             member_history: Arc::default(),
             settings,
+            memory_budget,
             ledger,
             blobs,
             quorum,
@@ -125,6 +135,7 @@ impl Parts {
             view: self.view.clone(),
             archive: self.archive.clone(),
             lifecycle: self.lifecycle.clone(),
+            pins: Default::default(),
         };
         let reporter = StatusReporter {
             name: self.settings.name.clone(),
@@ -140,6 +151,9 @@ impl Parts {
             admission: self.admission.clone(),
             staging: self.staging.clone(),
             metrics: self.metrics.clone(),
+            memory_budget: self.memory_budget,
+            status_reply: Default::default(),
+            metrics_reply: Default::default(),
         };
         let error_replies = ErrorReplies {
             reply_counts: self.metrics.error_replies.clone(),

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::{AggregatorConfig, Dependencies, Settings};
 use crate::error::AggregatorError;
+use crate::memory::MemoryBudget;
 use crate::parts::Parts;
 
 /// How long a stopping node lets uploads in flight finish. The rest start again at another node.
@@ -22,11 +23,29 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 ///
 /// An unreachable ledger, store or replica is retried, also at start-up. An error means that this
 /// process must not go on; no receipted update depends on it.
+///
+/// Without a `memory_budget_bytes`, the limit is [`HostShare`](crate::MemoryLimit::HostShare) of
+/// `host_share_bytes`.
 pub async fn run_aggregator(
-    config: AggregatorConfig,
+    mut config: AggregatorConfig,
+    host_share_bytes: u64,
     shutdown: CancellationToken,
 ) -> Result<(), AggregatorError> {
-    let settings = config.load_settings()?;
+    let settings = config.load_settings(host_share_bytes)?;
+    let MemoryBudget {
+        total_bytes,
+        reserved_bytes,
+        max_connections,
+        staging_bytes,
+    } = MemoryBudget::from_settings(&settings)?;
+    tracing::info!(
+        total_bytes,
+        reserved_bytes,
+        max_connections,
+        staging_bytes,
+        "memory budget"
+    );
+    config.server.max_connections = max_connections;
     let dependencies = config.open_dependencies(&settings.trust).await?;
     serve_aggregator(
         Server::bind(&config.server).await?,

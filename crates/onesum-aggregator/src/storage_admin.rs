@@ -69,7 +69,7 @@ impl Document for BackupManifest {
 impl StorageAdmin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(config: &AggregatorConfig) -> Result<Self> {
-        let trust = config.load_settings()?.trust;
+        let trust = config.load_trust()?;
         let dependencies = config.open_dependencies(&trust).await?;
         Ok(Self {
             admin: Admin::new(dependencies.ledger, trust.task.digest()),

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::node_files::NodeWriter;
-use crate::staging_budget::StagingBudget;
 use crate::topology::{Location, Placement, Topology};
 use crate::{ClusterError, Host, Node, Role, files, layout, manifest};
 
@@ -131,7 +130,16 @@ pub(crate) struct AggregatorSettings {
     pub round_seconds: u32,
     pub commit_interval_ms: u64,
     pub retained_rounds: u64,
-    pub staging: StagingBudget,
+    pub memory_budget_bytes: Option<u64>,
+    pub staging: StagingLimits,
+}
+
+/// One aggregator's limits for uploads in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct StagingLimits {
+    pub memory_bytes: Option<u64>,
+    pub spill_bytes: u64,
 }
 
 impl DeploymentSpec {

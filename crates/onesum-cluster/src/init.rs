@@ -6,15 +6,18 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use onesum_aggregator::{DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS};
+use onesum_aggregator::{
+    DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS, MemoryBudget,
+    MemoryLimit,
+};
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
 use onesum_protocol::{Digest, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust};
 use onesum_transport::pki::Authority;
 
-use crate::deployment::{AggregatorSettings, DeploymentSpec};
+use crate::deployment::{AggregatorSettings, DeploymentSpec, StagingLimits};
 use crate::files::{self, Mode};
+use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, measure_spill_share};
 use crate::node_files::NodeWriter;
-use crate::staging_budget::StagingBudget;
 use crate::topology::{Role, Topology};
 use crate::{Backend, ClusterError, Host, Link, Node, layout, manifest};
 
@@ -47,7 +50,9 @@ pub struct InitOptions {
     pub backend: Backend,
     /// Separate hosts. They imply `tls` and the cluster backend, and replace `aggregator_count`.
     pub hosts: Option<Vec<Host>>,
-    /// Each aggregator's memory for uploads in progress. The default fits the machine.
+    /// Each aggregator's memory. The default fits its host at each start.
+    pub memory_budget_bytes: Option<u64>,
+    /// The part of that for uploads in progress. The default is what the budget leaves.
     pub staging_memory_bytes: Option<u64>,
     /// Each aggregator's disk space for uploads in progress. The default fits the machine.
     pub staging_spill_bytes: Option<u64>,
@@ -73,6 +78,7 @@ impl InitOptions {
         aggregator_count: 3,
         backend: Backend::Local,
         hosts: None,
+        memory_budget_bytes: None,
         staging_memory_bytes: None,
         staging_spill_bytes: None,
         enclave_binary: None,
@@ -262,22 +268,23 @@ fn choose_aggregator_settings(
             )));
         }
     }
-    let default_budget = match options.hosts {
-        Some(_) => StagingBudget::FOR_SEPARATE_HOST,
-        None => StagingBudget::measure_machine(directory, options.aggregator_count),
-    };
-    let staging = StagingBudget {
-        memory_bytes: options
-            .staging_memory_bytes
-            .unwrap_or(default_budget.memory_bytes),
+    let staging = StagingLimits {
+        memory_bytes: options.staging_memory_bytes,
         spill_bytes: options
             .staging_spill_bytes
-            .unwrap_or(default_budget.spill_bytes),
+            .unwrap_or_else(|| match options.hosts {
+                Some(_) => MAX_DEFAULT_SPILL_BYTES,
+                None => measure_spill_share(directory, options.aggregator_count),
+            }),
     };
-    let (budget_bytes, upload_size) = (
-        staging.memory_bytes.saturating_add(staging.spill_bytes),
-        task.layout().upload_size(),
-    );
+    if let Some(limit) = options.memory_budget_bytes.map(MemoryLimit::Budget) {
+        MemoryBudget::plan(task, limit, INITIAL_MAX_CONNECTIONS, staging.memory_bytes)
+            .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
+    }
+    let budget_bytes = staging
+        .spill_bytes
+        .saturating_add(staging.memory_bytes.unwrap_or(u64::MAX));
+    let upload_size = task.layout().upload_size();
     if budget_bytes < upload_size as u64 {
         return Err(ClusterError::InvalidOption(format!(
             "the staging budget is {budget_bytes} bytes, but one upload has {upload_size}; raise the staging memory or spill"
@@ -288,6 +295,7 @@ fn choose_aggregator_settings(
         round_seconds: options.round_seconds,
         commit_interval_ms: options.commit_interval_ms,
         retained_rounds: options.retained_rounds,
+        memory_budget_bytes: options.memory_budget_bytes,
         staging,
     })
 }

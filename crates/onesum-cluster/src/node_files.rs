@@ -6,7 +6,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use onesum_aggregator::{AggregatorConfig, StagingConfig};
+use onesum_aggregator::{AggregatorConfig, INITIAL_MAX_CONNECTIONS, StagingConfig};
 use onesum_launcher::{Ceremony, LauncherConfig};
 use onesum_protocol::{SigningKey, Trust};
 use onesum_storage::{BackendConfig, LedgerConfig, StoreConfig};
@@ -83,13 +83,15 @@ impl NodeWriter<'_> {
             commit_interval_ms: settings.commit_interval_ms,
             retained_rounds: settings.retained_rounds,
             enclave_urls,
-            server: ServerConfig::new(
-                node.get_listen_address(),
-                public_tls.map(|tls| ServerTls {
+            memory_budget_bytes: settings.memory_budget_bytes,
+            server: ServerConfig {
+                listen: node.get_listen_address(),
+                tls: public_tls.map(|tls| ServerTls {
                     client_authority: None,
                     ..tls
                 }),
-            ),
+                max_connections: INITIAL_MAX_CONNECTIONS,
+            },
             internal_tls: ClientTls {
                 authority: layout::TLS_AUTHORITY_FILE.into(),
                 certificate,

@@ -33,6 +33,20 @@ pub fn use_single_arena() {
     }
 }
 
+/// Makes the memory that glibc keeps independent of the core count and of past peaks. By default it
+/// has 8 arenas per core, each of which keeps up to 64 MiB that no trim releases.
+/// `journal/overload.md` has the measurements. Call it before any other thread starts.
+#[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
+pub fn configure_for_aggregator() {
+    // SAFETY: as in `use_single_arena`.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 2);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+    }
+}
+
 #[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
 fn trim_heap() {
     // SAFETY: `malloc_trim` takes each arena's lock, and releases only pages of free chunks.

@@ -13,4 +13,5 @@ pub(crate) use committer::Committer;
 pub(crate) use progress::CommitProgress;
 pub(crate) use queue::CommitQueue;
 pub(crate) use receipts::{Membership, Receipts};
+pub(crate) use running_sum::SPARE_SUM_COUNT;
 pub(crate) use watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks, is_authentic};

@@ -18,7 +18,7 @@ use crate::ingest::CHUNK_SIZE;
 use crate::ledger::{Checkpoint, ProcessId};
 
 /// Retired sums kept for reuse, since fresh memory costs a page fault per 4 KiB.
-const SPARE_SUM_COUNT: usize = 2;
+pub(crate) const SPARE_SUM_COUNT: usize = 2;
 
 /// The fewest chunks that one thread reads in an addition, about 2 ms of work. Waking a thread for
 /// less costs more CPU time than it saves in latency.

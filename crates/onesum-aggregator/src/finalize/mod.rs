@@ -6,4 +6,4 @@ mod verdict;
 
 pub(crate) use finalizer::{Finalizer, archive_and_relay_outcome};
 pub(crate) use lease::FinalizerElection;
-pub(crate) use verdict::OutcomeBuilder;
+pub(crate) use verdict::{CONCURRENT_READ_COUNT, OutcomeBuilder};

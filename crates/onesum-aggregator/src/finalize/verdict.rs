@@ -28,7 +28,7 @@ use crate::ledger::{Head, LedgerView, RoundLog, keys};
 use crate::results::Archive;
 
 /// Checkpoints read at once, which bounds the finalizer's memory.
-const CONCURRENT_READ_COUNT: usize = 8;
+pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
 
 /// After this time without a quorum for the final watermark, an attempt fails.
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);

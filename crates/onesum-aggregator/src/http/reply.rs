@@ -55,6 +55,10 @@ pub(super) async fn finish_error_reply(
     if let Some(cause) = cause {
         replies.failures.report_failure("request", &cause);
     }
+    if problem.code == ErrorCode::Overloaded {
+        // A refused device waits for seconds, or goes to another node.
+        (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     if problem.retry {
         let seconds = match problem.code {
             ErrorCode::Overloaded => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),

@@ -4,16 +4,17 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, Range};
 use onesum_protocol::Document;
 use onesum_protocol::api::MAX_WAIT_MS;
+use onesum_transport::ConnectionHandle;
 use serde::Deserialize;
 
 use super::reply::{DevicePath, RoundPath, reject_request};
@@ -44,27 +45,34 @@ pub(super) fn build_routes(downloads: Downloads) -> Router {
 async fn get_outcome(
     State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
+    connection: Option<Extension<ConnectionHandle>>,
     query: Result<Query<OutcomeQuery>, QueryRejection>,
 ) -> RequestResult<impl IntoResponse> {
     let wait = Duration::from_millis(query.map_err(reject_request)?.wait_ms.min(MAX_WAIT_MS));
-    let verified = downloads.load_outcome(round, wait).await?;
+    let verified = downloads
+        .load_outcome(round, wait, connection.as_deref())
+        .await?;
     Ok((IMMUTABLE, verified.certificate().to_bytes()))
 }
 
 async fn get_sum(
     State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
+    connection: Option<Extension<ConnectionHandle>>,
     headers: HeaderMap,
 ) -> RequestResult<Response> {
-    serve_file(&downloads, downloads.find_sum(round).await?, &headers).await
+    let file = downloads.find_sum(round).await?;
+    serve_file(&downloads, file, connection.as_deref(), &headers).await
 }
 
 async fn get_members(
     State(downloads): State<Arc<Downloads>>,
     RoundPath(round): RoundPath,
+    connection: Option<Extension<ConnectionHandle>>,
     headers: HeaderMap,
 ) -> RequestResult<Response> {
-    serve_file(&downloads, downloads.find_members(round).await?, &headers).await
+    let file = downloads.find_members(round).await?;
+    serve_file(&downloads, file, connection.as_deref(), &headers).await
 }
 
 async fn get_inclusion_proof(
@@ -79,6 +87,7 @@ async fn get_inclusion_proof(
 async fn serve_file(
     downloads: &Downloads,
     file: ResultFile,
+    connection: Option<&ConnectionHandle>,
     headers: &HeaderMap,
 ) -> RequestResult<Response> {
     let etag: ETag = format!("\"{}\"", file.digest)
@@ -93,7 +102,7 @@ async fn serve_file(
     {
         return Ok((StatusCode::NOT_MODIFIED, reply_headers, IMMUTABLE).into_response());
     }
-    let bytes = downloads.load_file(&file).await?;
+    let bytes = downloads.load_file(&file, connection).await?;
     let Some((content_range, part)) = headers
         .typed_get()
         .and_then(|range| select_range(&range, &bytes))

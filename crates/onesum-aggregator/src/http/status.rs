@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get};
-use axum::{Json, Router};
 use onesum_protocol::api::STATUS_PATH;
 
 use super::reply::NO_STORE;
@@ -48,7 +48,8 @@ pub(super) fn build_routes(reporter: StatusReporter) -> Router {
 }
 
 async fn get_status(State(reporter): State<Arc<StatusReporter>>) -> impl IntoResponse {
-    (NO_STORE, Json(reporter.collect_status().await))
+    let content_type = [(header::CONTENT_TYPE, "application/json")];
+    (NO_STORE, content_type, reporter.encode_status().await)
 }
 
 async fn get_readiness(State(reporter): State<Arc<StatusReporter>>) -> RequestResult<&'static str> {

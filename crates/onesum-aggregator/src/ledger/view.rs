@@ -97,14 +97,13 @@ impl LedgerView {
     /// Brings the view up to every write that finished before `time`. Concurrent callers share one
     /// read, so requests cannot multiply the ledger's load.
     pub async fn read_since(&self, time: Instant) -> Result<Arc<Head>> {
-        let find_current_head = || self.head().filter(|head| head.read_at > time);
-        if let Some(head) = find_current_head() {
-            return Ok(head);
-        }
-        let _guard = self.refresh_lock.lock().await;
-        if let Some(head) = find_current_head() {
-            return Ok(head);
-        }
+        // A read releases all of its waiters at once. If they took the lock in turn, thousands of
+        // requests would delay the next read of the committer or the scheduler.
+        let _guard = tokio::select! {
+            biased;
+            head = self.wait_for(|head| head.read_at > time) => return Ok(head),
+            guard = self.refresh_lock.lock() => guard,
+        };
         let head = self.read_head(self.head().as_deref()).await?;
         let head = Arc::new(self.catch_up_logs(head).await?);
         self.head.send_replace(Some(Arc::clone(&head)));

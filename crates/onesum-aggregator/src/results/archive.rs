@@ -14,7 +14,7 @@ use onesum_protocol::{
 };
 use onesum_runtime::run_blocking;
 use onesum_storage::BlobStore;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
@@ -27,9 +27,12 @@ const RECENT_ROUND_COUNT: u64 = 2;
 
 /// A download pins its file in memory after the cache drops it, so this bounds what slow
 /// downloads of old rounds can hold.
-const MAX_LOADED_OLD_FILES: usize = 32;
+pub(crate) const MAX_LOADED_OLD_FILES: usize = 8;
 const CACHED_OLD_FILE_COUNT: u64 = 4;
 const CACHED_OLD_LIST_COUNT: u64 = 2;
+
+/// The cached member lists, and one old list that is being decoded.
+pub(crate) const MAX_DECODED_LIST_COUNT: u64 = RECENT_ROUND_COUNT + 1 + CACHED_OLD_LIST_COUNT + 1;
 
 pub(crate) struct Archive {
     blobs: BlobStore,
@@ -41,6 +44,8 @@ pub(crate) struct Archive {
     old_file_permits: Arc<Semaphore>,
     recent_lists: Cache<RoundNumber, Arc<MemberList>>,
     old_lists: Cache<RoundNumber, Arc<MemberList>>,
+    /// Requests for old rounds thus take at most one core, and the memory of one list.
+    old_list_decoder: Arc<Mutex<()>>,
 }
 
 /// A file that returns its permit when the cache and the last download have dropped it.
@@ -68,6 +73,7 @@ impl Archive {
             old_file_permits: Arc::new(Semaphore::new(MAX_LOADED_OLD_FILES)),
             recent_lists: build_cache(RECENT_ROUND_COUNT + 1),
             old_lists: build_cache(CACHED_OLD_LIST_COUNT),
+            old_list_decoder: Arc::default(),
         }
     }
 
@@ -182,9 +188,15 @@ impl Archive {
                 .load_result_file(head, outcome.round(), outcome.list_digest)
                 .await?;
             let verified = Arc::clone(verified);
-            Ok(Arc::new(
-                run_blocking(move || verified.verify_members(&encoded_list)).await?,
-            ))
+            let guard = match is_recent(head, outcome.round()) {
+                true => None,
+                false => Some(Arc::clone(&self.old_list_decoder).lock_owned().await),
+            };
+            let decoding = run_blocking(move || {
+                let _guard = guard;
+                verified.verify_members(&encoded_list)
+            });
+            Ok(Arc::new(decoding.await?))
         };
         let lists = if is_recent(head, outcome.round()) {
             &self.recent_lists
@@ -197,7 +209,7 @@ impl Archive {
     }
 }
 
-fn is_recent(head: &Head, round: RoundNumber) -> bool {
+pub(super) fn is_recent(head: &Head, round: RoundNumber) -> bool {
     round.advance_by(RECENT_ROUND_COUNT) >= head.pending_round()
 }
 

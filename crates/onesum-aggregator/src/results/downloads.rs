@@ -6,9 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
+use onesum_transport::ConnectionHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::archive::Archive;
+use super::archive::{Archive, is_recent};
+use super::pins::DownloadPins;
 use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult};
@@ -21,6 +23,7 @@ pub(crate) struct Downloads {
     pub view: Arc<LedgerView>,
     pub archive: Arc<Archive>,
     pub lifecycle: Arc<Lifecycle>,
+    pub pins: DownloadPins,
 }
 
 /// A sum or member list that has not been read yet.
@@ -41,7 +44,15 @@ impl Downloads {
         &self,
         round: RoundNumber,
         max_wait: Duration,
+        connection: Option<&ConnectionHandle>,
     ) -> RequestResult<Arc<VerifiedOutcome>> {
+        let is_pending = self
+            .view
+            .head()
+            .is_none_or(|head| round >= head.pending_round());
+        if is_pending && !max_wait.is_zero() {
+            start_long_response(connection)?;
+        }
         let head = self.wait_until_finished(round, max_wait).await?;
         Ok(self.archive.load_outcome(&head, round).await?)
     }
@@ -66,13 +77,25 @@ impl Downloads {
         Ok(ResultFile { digest, finished })
     }
 
-    pub async fn load_file(&self, file: &ResultFile) -> RequestResult<Bytes> {
+    /// Reads `file` for a download on `connection`.
+    pub async fn load_file(
+        &self,
+        file: &ResultFile,
+        connection: Option<&ConnectionHandle>,
+    ) -> RequestResult<Bytes> {
+        start_long_response(connection)?;
         let FinishedRound { head, verified } = &file.finished;
         let round = verified.outcome().round();
-        Ok(self
+        let bytes = self
             .archive
             .load_result_file(head, round, file.digest)
-            .await?)
+            .await?;
+        Ok(match connection.filter(|_| is_recent(head, round)) {
+            Some(connection) => self
+                .pins
+                .pin_file(round, bytes, connection.get_close_token()),
+            None => bytes,
+        })
     }
 
     pub async fn prove_inclusion(
@@ -125,4 +148,13 @@ impl Downloads {
         }
         Ok(head)
     }
+}
+
+/// A request has no connection if the router is called without a server.
+fn start_long_response(connection: Option<&ConnectionHandle>) -> RequestResult<()> {
+    if connection.is_none_or(ConnectionHandle::try_start_long_response) {
+        return Ok(());
+    }
+    let detail = "long polls and downloads hold their share of the aggregator's max_connections";
+    Err(RequestError::new(ErrorCode::Overloaded, detail))
 }

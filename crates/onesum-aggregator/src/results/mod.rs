@@ -2,6 +2,8 @@
 
 mod archive;
 mod downloads;
+mod pins;
 
-pub(crate) use archive::Archive;
+pub(crate) use archive::{Archive, MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES};
 pub(crate) use downloads::{Downloads, ResultFile};
+pub(crate) use pins::MAX_PINNED_ROUND_COUNT;

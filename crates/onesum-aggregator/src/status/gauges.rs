@@ -5,6 +5,7 @@ use prometheus::{Gauge, Opts, Registry};
 
 use crate::ingest::{Admission, Staging};
 use crate::ledger::{Head, ProcessId};
+use crate::memory::MemoryBudget;
 use crate::metrics::register;
 
 pub(super) fn collect_gauges(
@@ -13,6 +14,7 @@ pub(super) fn collect_gauges(
     head: Option<&Head>,
     admission: &Admission,
     staging: &Staging,
+    budget: &MemoryBudget,
 ) -> Registry {
     let gauges = Registry::new();
     let add_labelled = |name, help, labels: &[(&str, String)], value: f64| {
@@ -55,6 +57,21 @@ pub(super) fn collect_gauges(
         "onesum_staging_memory_bytes",
         "Memory that holds bodies.",
         usage.memory_bytes as f64,
+    );
+    add(
+        "onesum_staging_allocated_bytes",
+        "Memory that holds bodies, or is kept for them.",
+        usage.allocated_bytes as f64,
+    );
+    add(
+        "onesum_memory_budget_bytes",
+        "The most memory that this process uses.",
+        budget.total_bytes as f64,
+    );
+    add(
+        "onesum_max_connections",
+        "The most connections that this node keeps open.",
+        budget.max_connections as f64,
     );
     add(
         "onesum_staging_spill_bytes",

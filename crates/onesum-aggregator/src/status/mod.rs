@@ -3,6 +3,7 @@
 mod gauges;
 mod member_history;
 mod reporter;
+mod shared_reply;
 
 pub(crate) use member_history::MemberHistory;
 pub(crate) use reporter::StatusReporter;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
 use onesum_protocol::{RoundNumber, Task, Verdict};
@@ -10,8 +11,10 @@ use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
 use super::member_history::MemberHistory;
+use super::shared_reply::SharedReply;
 use crate::ingest::{Admission, Staging};
 use crate::ledger::{Head, LedgerView, ProcessId};
+use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::readiness::Readiness;
@@ -39,15 +42,31 @@ pub(crate) struct StatusReporter {
     pub admission: Arc<Admission>,
     pub staging: Arc<Staging>,
     pub metrics: Metrics,
+    pub memory_budget: MemoryBudget,
+    pub status_reply: SharedReply,
+    pub metrics_reply: SharedReply,
 }
 
 impl StatusReporter {
-    pub async fn collect_status(&self) -> Status {
-        self.build_status(LISTED_OUTCOME_COUNT).await
+    /// Formats the [`Status`] as JSON.
+    pub async fn encode_status(&self) -> Bytes {
+        let collect = async {
+            let status = self.build_status(LISTED_OUTCOME_COUNT).await;
+            serde_json::to_vec(&status)
+                .expect("a status has only string keys")
+                .into()
+        };
+        self.status_reply.get_or_collect(collect).await
     }
 
     /// Formats all metrics in the Prometheus text format.
-    pub async fn encode_metrics(&self) -> String {
+    pub async fn encode_metrics(&self) -> Bytes {
+        self.metrics_reply
+            .get_or_collect(self.collect_metrics())
+            .await
+    }
+
+    async fn collect_metrics(&self) -> Bytes {
         let (status, head) = (self.build_status(1).await, self.view.head());
         let gauges = collect_gauges(
             &status,
@@ -55,8 +74,9 @@ impl StatusReporter {
             head.as_deref(),
             &self.admission,
             &self.staging,
+            &self.memory_budget,
         );
-        self.metrics.encode_with(&gauges)
+        self.metrics.encode_with(&gauges).into()
     }
 
     async fn build_status(&self, outcome_count: usize) -> Status {

@@ -35,11 +35,16 @@ impl Fixture {
         let round = cluster.enclave.fixture.derive_round(RoundNumber::FIRST);
         let phones = [(); 3].map(|()| cluster.prepare_phones(&round, 1).remove(0));
         let config = StagingConfig {
-            memory_bytes: memory_bytes as u64,
             spill_bytes: spill_bytes as u64,
             ..cluster.settings.staging
         };
-        let staging = Staging::new(&config, phones[0].body.len(), ROUND_DURATION).unwrap();
+        let staging = Staging::new(
+            &config,
+            memory_bytes as u64,
+            phones[0].body.len(),
+            ROUND_DURATION,
+        )
+        .unwrap();
         assert_eq!(staging.slot_count(), 2);
         Self {
             staging,

@@ -14,7 +14,7 @@ use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{Call, CallKind, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{Backend, BlobStore, CommitStatus, Ledger};
 use onesum_testing::wait_for_value;
-use onesum_transport::{Server, ServerConfig, build_client};
+use onesum_transport::{DEFAULT_MAX_CONNECTIONS, Server, ServerConfig, build_client};
 use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ledger::{Clock, Head, keys};
 use crate::parts::Parts;
 use crate::round::get_deadline_ms;
-use crate::{Aggregator, AggregatorError, Dependencies, Settings, StagingConfig};
+use crate::{Aggregator, AggregatorError, Dependencies, MemoryLimit, Settings, StagingConfig};
 
 pub struct Cluster {
     pub enclave: TestReplicas,
@@ -68,8 +68,10 @@ impl Cluster {
             round_duration: Duration::from_secs(3_600),
             commit_interval: Duration::from_millis(20),
             retained_rounds: 100,
+            memory_limit: MemoryLimit::Budget(4 << 30),
+            max_connections: DEFAULT_MAX_CONNECTIONS,
             staging: StagingConfig {
-                memory_bytes: 64 << 20,
+                memory_bytes: Some(64 << 20),
                 spill_bytes: 0,
                 spill_directory: std::env::temp_dir(),
             },
@@ -109,9 +111,12 @@ impl Cluster {
     pub async fn spawn_node(&self) -> TestNode {
         let faults = FaultInjector::new();
         let dependencies = self.open_dependencies(&faults);
-        let server = Server::bind(&ServerConfig::new(([127, 0, 0, 1], 0).into(), None))
-            .await
-            .unwrap();
+        let config = ServerConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            tls: None,
+            max_connections: self.settings.max_connections,
+        };
+        let server = Server::bind(&config).await.unwrap();
         let (url, shutdown) = (
             format!("http://{}", server.local_address()),
             CancellationToken::new(),

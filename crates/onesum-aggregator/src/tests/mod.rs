@@ -14,6 +14,7 @@ mod ingress_limit;
 mod interference;
 mod ledger_view;
 mod outages;
+mod overload;
 mod partial_upload;
 mod refusals;
 mod replica_probe;

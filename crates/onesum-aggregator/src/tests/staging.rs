@@ -70,7 +70,7 @@ async fn a_retry_supersedes_a_silent_request_and_the_close_ends_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
     let mut cluster = Cluster::new(MULTI_CHUNK_DIMENSION);
-    cluster.settings.staging.memory_bytes = 5 * CHUNK_SIZE as u64;
+    cluster.settings.staging.memory_bytes = Some(5 * CHUNK_SIZE as u64);
     cluster.settings.staging.spill_bytes = 8 * CHUNK_SIZE as u64;
     let node = cluster.start_node().await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 4);
@@ -132,7 +132,7 @@ async fn a_draining_node_finishes_uploads_in_flight() {
 async fn an_overloaded_round_under_the_floor_is_extended_once() {
     let mut cluster = Cluster::new(2);
     // Enough for one staging slot.
-    cluster.settings.staging.memory_bytes = 6 << 10;
+    cluster.settings.staging.memory_bytes = Some(6 << 10);
     let node = cluster.start_node().await;
     wait_for_value(async || (cluster.read_head().await.nodes.len() == 1).then_some(())).await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);

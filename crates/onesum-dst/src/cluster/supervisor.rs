@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use onesum_aggregator::{
-    Aggregator, AggregatorError, DEFAULT_RETAINED_ROUNDS, Settings, StagingConfig,
+    Aggregator, AggregatorError, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS, MemoryLimit,
+    Settings, StagingConfig,
 };
 use onesum_runtime::unwrap_joined;
 use tokio::task::JoinSet;
@@ -106,8 +107,10 @@ fn build_settings(cluster: &Cluster, index: usize) -> Settings {
         commit_interval: cluster.plan.commit_interval,
         retained_rounds: DEFAULT_RETAINED_ROUNDS,
         // The seeds of a group would share a spill file, so every body stays in memory.
+        memory_limit: MemoryLimit::Budget(4 << 30),
+        max_connections: INITIAL_MAX_CONNECTIONS,
         staging: StagingConfig {
-            memory_bytes: 1 << 30,
+            memory_bytes: Some(1 << 30),
             spill_bytes: 0,
             spill_directory: std::env::temp_dir(),
         },

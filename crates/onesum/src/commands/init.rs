@@ -57,7 +57,10 @@ pub struct Arguments {
     /// TOML file of separate hosts; each gets its own directory under DIR/hosts
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
-    /// Each aggregator's memory for uploads in progress [default: fits the machine]
+    /// Each aggregator's memory [default: fits its host or container at each start]
+    #[arg(long, value_name = "N")]
+    memory_budget_mib: Option<u32>,
+    /// The part of that for uploads in progress [default: what the budget leaves]
     #[arg(long, value_name = "N")]
     staging_memory_mib: Option<u32>,
     /// Each aggregator's disk space for uploads in progress [default: fits the machine]
@@ -79,6 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         aggregator_count: arguments.aggregators,
         backend: arguments.backend,
         hosts: arguments.hosts.as_deref().map(Host::read_all).transpose()?,
+        memory_budget_bytes: arguments.memory_budget_mib.map(convert_mib),
         staging_memory_bytes: arguments.staging_memory_mib.map(convert_mib),
         staging_spill_bytes: arguments.staging_spill_mib.map(convert_mib),
         ..DEFAULTS

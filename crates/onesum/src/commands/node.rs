@@ -1,13 +1,14 @@
 //! `onesum aggregator`, `enclave`, `store` and `etcd`: one node in the foreground.
 
 use std::os::unix::process::CommandExt;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
-    AccessPolicy, ClusterError, Confinement, confine_node, find_etcd_program, read_toml,
+    AccessPolicy, ClusterError, Confinement, confine_node, find_etcd_program, measure_memory_share,
+    read_toml,
 };
 use onesum_launcher::LauncherConfig;
 use onesum_storage::StoreConfig;
@@ -41,8 +42,12 @@ pub struct ConfinedArguments {
 pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let mut config: AggregatorConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
+    let host_share_bytes = measure_memory_share(Path::new(".."))?;
     arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
-    serve_node(config, onesum_aggregator::run_aggregator)
+    heap::configure_for_aggregator();
+    serve_node(config, async |config, shutdown| {
+        onesum_aggregator::run_aggregator(config, host_share_bytes, shutdown).await
+    })
 }
 
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {

@@ -111,6 +111,7 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
             "--staging-memory-mib 1 --staging-spill-mib 0",
             "staging budget",
         ),
+        ("--memory-budget-mib 500", "need at least"),
         ("--min-clients 2", "unexpected argument"),
     ] {
         workspace.expect_failure(&format!("init task {options}"), 2, expected_message);

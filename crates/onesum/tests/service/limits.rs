@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_client::npy;
-use onesum_cluster::{Backend, InitOptions};
+use onesum_cluster::{Backend, InitOptions, measure_memory_share};
 use onesum_testing::wait_until_async;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -36,10 +36,10 @@ async fn start_small_service(max_connections: usize) -> Service {
     service.edit_aggregator_config(AGGREGATORS[0], |config| {
         config.server.max_connections = max_connections;
     });
-    // Stacks and allocator arenas exist per thread, which would tie the cap to the core count.
-    for name in ["RAYON_NUM_THREADS", "MALLOC_ARENA_MAX"] {
-        service.cluster.set_environment_variable(name, "2");
-    }
+    // The pool's stacks are mapped after the cap is set, which would tie it to the core count.
+    service
+        .cluster
+        .set_environment_variable("RAYON_NUM_THREADS", "2");
     service.start_nodes().await;
     let pid = service.cluster.get_pid(AGGREGATORS[0]).unwrap();
     let mapped = read_process_field(pid, "VmData").unwrap();
@@ -179,6 +179,27 @@ async fn thousands_of_slow_and_silent_connections_do_not_starve_phones() {
     let phones = service.prepare_phones(&cohort.round, 20);
     cohort.upload_all(&service.build_client(), &phones).await;
     assert!(service.cluster.is_running(AGGREGATORS[0]));
+}
+
+#[test]
+fn memory_budget_that_is_too_small_for_the_task_is_refused_at_start() {
+    let service = Service::create(build_options(Backend::Local));
+    service.edit_aggregator_config(AGGREGATORS[0], |config| {
+        config.memory_budget_bytes = Some(100_000_000);
+    });
+    service.expect_operator_failure(
+        "aggregator",
+        "memory_budget_bytes is 100000000, but dimension 101 and max_clients 65535 need at least",
+    );
+}
+
+#[test]
+fn aggregators_of_one_host_divide_its_memory() {
+    let [alone, shared] = [1, 3].map(|aggregator_count| {
+        let workspace = Workspace::with_deployment(&format!("--aggregators {aggregator_count}"));
+        measure_memory_share(&workspace.resolve("task")).unwrap()
+    });
+    assert_eq!(shared, alone / 3);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 mod body;
 mod error;
 mod pool;
+mod slabs;
 mod spill;
 mod upload;
 mod uploads;

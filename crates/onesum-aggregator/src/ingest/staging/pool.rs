@@ -6,20 +6,15 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
 use parking_lot::Mutex;
 
+use super::slabs::{Buffer, Slabs};
 use super::spill::{CHUNK_SIZE, SpillFile};
 use crate::config::StagingConfig;
 use crate::error::{AggregatorError, Result};
 
 /// The memory that an open upload takes beside its chunks, mostly for its hasher.
 const SLOT_OVERHEAD_BYTES: u64 = 4 << 10;
-
-/// Memory is requested in slabs of this size, and becomes resident only as chunks are used.
-const SLAB_SIZE: usize = 64 << 20;
-
-pub(super) type Buffer = BytesMut;
 
 pub(super) struct ChunkPool {
     upload_size: usize,
@@ -29,20 +24,18 @@ pub(super) struct ChunkPool {
     pub spill_file: SpillFile,
 }
 
-#[derive(Default)]
 struct PoolState {
     used_slot_count: usize,
     used_shared_count: usize,
-    /// Chunks are reused and never freed, since fresh memory costs a page fault per 4 KiB.
-    free_buffers: Vec<Buffer>,
-    /// The rest of the slab from which new chunks are cut.
-    slab: BytesMut,
+    slabs: Slabs,
 }
 
 /// How much of the budget is in use.
 pub(crate) struct Usage {
     pub slot_count: usize,
     pub memory_bytes: usize,
+    /// Includes the free chunks that are kept for reuse.
+    pub allocated_bytes: usize,
     pub spill_bytes: usize,
 }
 
@@ -54,19 +47,19 @@ pub(super) struct Slot {
 }
 
 impl ChunkPool {
-    pub fn new(config: &StagingConfig, upload_size: usize) -> Result<Self> {
+    pub fn new(config: &StagingConfig, memory_bytes: u64, upload_size: usize) -> Result<Self> {
         let chunk_size = upload_size.min(CHUNK_SIZE) as u64;
         let slot_size = chunk_size + SLOT_OVERHEAD_BYTES;
         let further_chunk_count = upload_size.div_ceil(CHUNK_SIZE) as u64 - 1;
         let spill_bytes = config.spill_bytes / chunk_size * chunk_size;
-        let slot_count = (config.memory_bytes / slot_size).min(
-            config.memory_bytes.saturating_add(spill_bytes)
+        let slot_count = (memory_bytes / slot_size).min(
+            memory_bytes.saturating_add(spill_bytes)
                 / (slot_size + further_chunk_count * chunk_size),
         );
         if slot_count == 0 {
             return Err(AggregatorError::Config(format!(
-                "staging.memory_bytes = {} and staging.spill_bytes = {} cannot hold one upload of {upload_size} bytes",
-                config.memory_bytes, config.spill_bytes
+                "staging.memory_bytes = {memory_bytes} and staging.spill_bytes = {} cannot hold one upload of {upload_size} bytes",
+                config.spill_bytes
             )));
         }
         let spill_file = SpillFile::create(&config.spill_directory).map_err(|error| {
@@ -78,9 +71,12 @@ impl ChunkPool {
         Ok(Self {
             upload_size,
             slot_count: slot_count as usize,
-            shared_chunk_count: ((config.memory_bytes - slot_count * slot_size) / chunk_size)
-                as usize,
-            state: Mutex::default(),
+            shared_chunk_count: ((memory_bytes - slot_count * slot_size) / chunk_size) as usize,
+            state: Mutex::new(PoolState {
+                used_slot_count: 0,
+                used_shared_count: 0,
+                slabs: Slabs::new(chunk_size as usize),
+            }),
             spill_file,
         })
     }
@@ -98,8 +94,15 @@ impl ChunkPool {
         Usage {
             slot_count: state.used_slot_count,
             memory_bytes: (state.used_slot_count + state.used_shared_count) * self.get_chunk_size(),
+            allocated_bytes: state.slabs.count_allocated_bytes(),
             spill_bytes: self.spill_file.count_used_chunks() * CHUNK_SIZE,
         }
+    }
+
+    /// Returns the memory that was not needed since the previous call to the operating system.
+    pub fn release_unused_memory(&self) {
+        // The slabs are unmapped after the lock is released.
+        let _unused_slabs = self.state.lock().slabs.remove_unused_slabs();
     }
 
     pub fn try_acquire_slot(self: &Arc<Self>) -> Option<Slot> {
@@ -121,12 +124,7 @@ impl ChunkPool {
             return None;
         }
         *used_count += 1;
-        Some(state.free_buffers.pop().unwrap_or_else(|| {
-            if state.slab.len() < self.get_chunk_size() {
-                state.slab = allocate_slab();
-            }
-            state.slab.split_to(self.get_chunk_size())
-        }))
+        Some(state.slabs.take_buffer())
     }
 
     fn get_chunk_size(&self) -> usize {
@@ -147,7 +145,7 @@ impl Slot {
     pub fn release_shared_chunks(&mut self) {
         let mut state = self.pool.state.lock();
         state.used_shared_count -= self.buffers.len() - 1;
-        state.free_buffers.extend(self.buffers.drain(1..));
+        state.slabs.return_buffers(self.buffers.drain(1..));
     }
 }
 
@@ -156,25 +154,6 @@ impl Drop for Slot {
         self.release_shared_chunks();
         let mut state = self.pool.state.lock();
         state.used_slot_count -= 1;
-        state.free_buffers.append(&mut self.buffers);
+        state.slabs.return_buffers(self.buffers.drain(..));
     }
-}
-
-/// Allocates untouched memory, in huge pages where the kernel allows.
-#[allow(
-    unsafe_code,
-    reason = "saves TLB misses and page faults; journal/ingest.md has the gain"
-)]
-fn allocate_slab() -> BytesMut {
-    const PAGE_ALIGNMENT: usize = 2 << 20;
-    let mut slab = BytesMut::zeroed(SLAB_SIZE + PAGE_ALIGNMENT);
-    let mut slab = slab.split_off(slab.as_ptr().addr().wrapping_neg() % PAGE_ALIGNMENT);
-    slab.truncate(SLAB_SIZE);
-    #[cfg(target_os = "linux")]
-    // SAFETY: the range is memory that `slab` owns, and this advice changes neither its contents
-    // nor its validity. A failure only leaves the pages small.
-    unsafe {
-        libc::madvise(slab.as_mut_ptr().cast(), SLAB_SIZE, libc::MADV_HUGEPAGE)
-    };
-    slab
 }

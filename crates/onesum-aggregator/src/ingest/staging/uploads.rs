@@ -49,10 +49,11 @@ enum DeviceState {
 impl Staging {
     pub fn new(
         config: &StagingConfig,
+        memory_bytes: u64,
         upload_size: usize,
         round_duration: Duration,
     ) -> Result<Self> {
-        let pool = Arc::new(ChunkPool::new(config, upload_size)?);
+        let pool = Arc::new(ChunkPool::new(config, memory_bytes, upload_size)?);
         Ok(Self {
             pool,
             round_duration,
@@ -106,9 +107,13 @@ impl Staging {
 
     /// Sweeps periodically, and as soon as `view` shows that a round has closed. It never returns.
     pub async fn run_sweeper(&self, view: &LedgerView) -> Result<()> {
+        let mut swept_round = RoundNumber::FIRST;
         loop {
             let open_round = view.wait_for(|_| true).await.open_round();
             self.sweep(open_round);
+            if std::mem::replace(&mut swept_round, open_round) != open_round {
+                self.pool.release_unused_memory();
+            }
             let close = view.wait_for(|head| head.open_round() > open_round);
             let _ = timeout(SWEEP_INTERVAL, close).await;
         }

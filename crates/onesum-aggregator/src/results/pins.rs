@@ -1,0 +1,87 @@
+//! Bounds the recent files that slow downloads keep in memory after the cache has dropped them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onesum_protocol::RoundNumber;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+/// A download is closed when one starts for the round this many later. It resumes by range, under
+/// the limit on files of old rounds.
+pub(crate) const MAX_PINNED_ROUND_COUNT: u64 = 5;
+
+/// The downloads that started while their round was recent.
+#[derive(Clone, Default)]
+pub(crate) struct DownloadPins(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    close_tokens: BTreeMap<(RoundNumber, u64), CancellationToken>,
+    download_count: u64,
+}
+
+struct PinnedFile {
+    bytes: Bytes,
+    pins: DownloadPins,
+    key: (RoundNumber, u64),
+}
+
+impl DownloadPins {
+    /// Records a download of `bytes` for as long as any part of the result is alive.
+    pub fn pin_file(
+        &self,
+        round: RoundNumber,
+        bytes: Bytes,
+        close_token: CancellationToken,
+    ) -> Bytes {
+        let mut state = self.0.lock();
+        while let Some(oldest) = state.close_tokens.first_entry()
+            && oldest.key().0.advance_by(MAX_PINNED_ROUND_COUNT) <= round
+        {
+            oldest.remove().cancel();
+        }
+        state.download_count += 1;
+        let (pins, key) = (self.clone(), (round, state.download_count));
+        state.close_tokens.insert(key, close_token);
+        Bytes::from_owner(PinnedFile { bytes, pins, key })
+    }
+}
+
+impl AsRef<[u8]> for PinnedFile {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for PinnedFile {
+    fn drop(&mut self) {
+        self.pins.0.lock().close_tokens.remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_unfinished_downloads_of_much_earlier_rounds_are_closed() {
+        let pins = DownloadPins::default();
+        let start_download = |round| {
+            let token = CancellationToken::new();
+            (
+                pins.pin_file(RoundNumber(round), "sum".into(), token.clone())
+                    .slice(1..),
+                token,
+            )
+        };
+        let (_, finished) = start_download(1);
+        let [slow, later] = [1, 2].map(start_download);
+        start_download(1 + MAX_PINNED_ROUND_COUNT);
+        assert_eq!(
+            [finished, slow.1, later.1].map(|token| token.is_cancelled()),
+            [false, true, false]
+        );
+    }
+}

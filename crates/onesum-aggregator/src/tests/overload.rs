@@ -1,0 +1,113 @@
+//! The memory budget, and the share of connections that waiting devices get.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{Task, TaskParameters};
+use onesum_testing::wait_until_async;
+use onesum_transport::CONNECTION_MEMORY_BYTES;
+
+use super::harness::{Cluster, get_code};
+use crate::MemoryLimit::{Budget, HostShare};
+use crate::{INITIAL_MAX_CONNECTIONS, MemoryBudget};
+
+const GIB: u64 = 1 << 30;
+
+fn build_full_size_task() -> Task {
+    Task::new(TaskParameters {
+        dimension: 2_000_000,
+        max_clients: 65_535,
+        ..Cluster::new(1).trust().task.parameters().clone()
+    })
+    .unwrap()
+}
+
+#[test]
+fn every_limit_is_either_refused_or_holds_all_shares_and_an_upload() {
+    let task = build_full_size_task();
+    for limit_bytes in (0..8 * GIB).step_by(7 << 20).chain([u64::MAX]) {
+        for limit in [Budget(limit_bytes), HostShare(limit_bytes)] {
+            for max_staging_bytes in [None, Some(16 << 20), Some(u64::MAX)] {
+                match MemoryBudget::plan(&task, limit, usize::MAX, max_staging_bytes) {
+                    Ok(budget) => {
+                        let connection_bytes =
+                            budget.max_connections as u64 * CONNECTION_MEMORY_BYTES;
+                        assert!(
+                            budget.reserved_bytes + connection_bytes + budget.staging_bytes
+                                < budget.total_bytes
+                        );
+                        assert!(budget.total_bytes <= limit_bytes);
+                        assert!(budget.staging_bytes > task.layout().upload_size() as u64);
+                        assert!(budget.max_connections > 256);
+                    }
+                    Err(error) => assert!(limit_bytes < 5 * GIB / 4, "{error}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn default_budget_of_a_32_gb_host_holds_a_whole_cohort_of_long_polls() {
+    let limit = HostShare(32_000_000_000);
+    let budget = MemoryBudget::plan(
+        &build_full_size_task(),
+        limit,
+        INITIAL_MAX_CONNECTIONS,
+        None,
+    )
+    .unwrap();
+    assert!(budget.max_connections / 4 * 3 > 40_000);
+    assert!(budget.total_bytes < 17_000_000_000);
+}
+
+#[test]
+fn configured_shares_are_kept_if_the_host_has_room_and_lowered_otherwise() {
+    let task = build_full_size_task();
+    let plan = |host_bytes| {
+        MemoryBudget::plan(&task, HostShare(host_bytes), 16_384, Some(8 * GIB)).unwrap()
+    };
+    let (large, small) = (plan(16 * GIB), plan(4 * GIB));
+    assert_eq!(
+        (large.max_connections, large.staging_bytes),
+        (16_384, 8 * GIB)
+    );
+    assert!(small.max_connections < 16_384 && small.total_bytes < 7 * GIB / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn excess_long_polls_are_refused_and_the_others_outlast_the_uploads() {
+    let mut cluster = Cluster::new(10);
+    cluster.settings.max_connections = 400;
+    let node = cluster.start_node().await;
+    let mut polls: FuturesUnordered<_> = (0..320)
+        .map(|_| node.get("/v1/rounds/1/outcome?wait_ms=20000"))
+        .collect();
+    for _ in 300..320 {
+        assert_eq!(
+            get_code(polls.next().await.unwrap()),
+            Some(ErrorCode::Overloaded)
+        );
+    }
+    cluster.fill_round(&node, 20).await;
+    cluster.close_round().await;
+    assert_eq!(polls.map(get_code).collect::<Vec<_>>().await, [None; 300]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staging_memory_is_released_after_a_round_that_did_not_need_it() {
+    let cluster = Cluster::new(10);
+    let node = cluster.start_node().await;
+    let staging = node.state.upgrade().unwrap().staging.clone();
+    cluster.fill_round(&node, 20).await;
+    assert!(staging.measure_usage().allocated_bytes > 0);
+    for _ in 0..2 {
+        let round = cluster.read_head().await.open_round();
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+    }
+    wait_until_async("the memory is released", async || {
+        staging.measure_usage().allocated_bytes == 0
+    })
+    .await;
+}
