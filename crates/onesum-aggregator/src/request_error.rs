@@ -19,6 +19,8 @@ pub(crate) struct RequestError {
     pub problem: Problem,
     /// Logged but not sent, since it names internal addresses and paths.
     pub cause: Option<Arc<AggregatorError>>,
+    /// Replaces the usual `Retry-After` of the problem's code.
+    pub retry_after: Option<Duration>,
 }
 
 impl RequestError {
@@ -39,6 +41,7 @@ impl From<Problem> for RequestError {
         Self {
             problem,
             cause: None,
+            retry_after: None,
         }
     }
 }
@@ -50,8 +53,8 @@ impl From<AggregatorError> for RequestError {
             "the aggregator's storage is unreachable or busy; retry here or at another node",
         );
         Self {
-            problem,
             cause: Some(Arc::new(error)),
+            ..problem.into()
         }
     }
 }

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use axum::Router;
 use axum::routing::{get, put};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use http::StatusCode;
 use onesum_transport::pki::{Authority, CertificateUsage};
-use onesum_transport::{ClientTls, Server, ServerConfig, ServerTls, build_client};
+use onesum_transport::{
+    ClientTls, ConnectionHandle, Server, ServerConfig, ServerTls, build_client,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -35,6 +37,13 @@ async fn start_server(tls: Option<ServerTls>, max_connections: usize) -> TestSer
         .route(
             "/refuse",
             put(async || (StatusCode::SERVICE_UNAVAILABLE, "retry later")),
+        )
+        .route(
+            "/queued",
+            get(async |Extension(connection): Extension<ConnectionHandle>| {
+                assert!(connection.try_start_long_response());
+                "abc".repeat(DOWNLOAD_BYTES / 3)
+            }),
         )
         .route("/download", get(async || vec![b'x'; DOWNLOAD_BYTES]));
     let config = ServerConfig {
@@ -177,6 +186,20 @@ async fn idle_connections_are_evicted_and_an_active_upload_is_not() {
     );
     upload.write_all(b"body").await.unwrap();
     assert!(read_response(upload).await.ends_with("body"));
+}
+
+#[tokio::test]
+async fn long_response_keeps_its_length_and_content() {
+    let server = start_server(None, 8).await;
+    let request = build_client(None)
+        .unwrap()
+        .get(format!("http://{}/queued", server.address));
+    let (response, expected) = (
+        request.send().await.unwrap(),
+        "abc".repeat(DOWNLOAD_BYTES / 3),
+    );
+    assert_eq!(response.content_length(), Some(expected.len() as u64));
+    assert!(response.text().await.unwrap() == expected);
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use crate::retry::FailureLog;
 pub(super) const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 
 /// The range of `Retry-After` under overload. It is random so that refused devices spread out.
-const OVERLOAD_RETRY_SECONDS: std::ops::RangeInclusive<u16> = 1..=4;
+const OVERLOAD_RETRY_SECONDS: std::ops::RangeInclusive<u64> = 1..=4;
 
 /// What every error reply passes through.
 #[derive(Clone)]
@@ -45,7 +45,12 @@ pub(super) async fn finish_error_reply(
     State(replies): State<ErrorReplies>,
     mut response: Response,
 ) -> Response {
-    let Some(RequestError { problem, cause }) = response.extensions_mut().remove() else {
+    let Some(RequestError {
+        problem,
+        cause,
+        retry_after,
+    }) = response.extensions_mut().remove()
+    else {
         return response;
     };
     replies
@@ -60,8 +65,9 @@ pub(super) async fn finish_error_reply(
         (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     if problem.retry {
-        let seconds = match problem.code {
-            ErrorCode::Overloaded => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
+        let seconds = match (retry_after, problem.code) {
+            (Some(delay), _) => delay.as_secs().max(1),
+            (None, ErrorCode::Overloaded) => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
             _ => 1,
         };
         response

@@ -51,7 +51,11 @@ impl Downloads {
             .head()
             .is_none_or(|head| round >= head.pending_round());
         if is_pending && !max_wait.is_zero() {
-            start_long_response(connection)?;
+            // Each return costs a TLS handshake, so a refused device waits as long as it would have here.
+            start_long_response(connection).map_err(|error| RequestError {
+                retry_after: Some(max_wait),
+                ..error
+            })?;
         }
         let head = self.wait_until_finished(round, max_wait).await?;
         Ok(self.archive.load_outcome(&head, round).await?)

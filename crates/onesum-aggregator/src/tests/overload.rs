@@ -77,18 +77,24 @@ fn configured_shares_are_kept_if_the_host_has_room_and_lowered_otherwise() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn excess_long_polls_are_refused_and_the_others_outlast_the_uploads() {
+    const POLL_PATH: &str = "/v1/rounds/1/outcome?wait_ms=20000";
     let mut cluster = Cluster::new(10);
     cluster.settings.max_connections = 400;
     let node = cluster.start_node().await;
-    let mut polls: FuturesUnordered<_> = (0..320)
-        .map(|_| node.get("/v1/rounds/1/outcome?wait_ms=20000"))
-        .collect();
+    let mut polls: FuturesUnordered<_> = (0..320).map(|_| node.get(POLL_PATH)).collect();
     for _ in 300..320 {
         assert_eq!(
             get_code(polls.next().await.unwrap()),
             Some(ErrorCode::Overloaded)
         );
     }
+    let refusal = node
+        .http
+        .get(format!("{}{POLL_PATH}", node.url))
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(refusal.headers()["retry-after"], "20");
     cluster.fill_round(&node, 20).await;
     cluster.close_round().await;
     assert_eq!(polls.map(get_code).collect::<Vec<_>>().await, [None; 300]);
