@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_enclave::message::{Reply, Request};
+use onesum_enclave::message::{Reply, Request, Role};
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_quorum::testing::TestReplica;
 use onesum_sim::history::{Event, StorageLoss};
@@ -207,7 +207,7 @@ impl<'a> FaultInjector<'a> {
             recipient: None,
         };
         let replica = self.get_replica(replica_index);
-        while !matches!(replica.handle_request(&request), Reply::Status(reply) if reply.is_caught_up)
+        while !matches!(replica.handle_request(&request), Reply::Status(reply) if reply.role == Role::Voter)
         {
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }

@@ -43,17 +43,26 @@ pub struct Provision {
     pub measurements: Vec<Digest>,
     /// The last stored state, unless the disk is empty.
     pub sealed_state: Option<Vec<u8>>,
+    /// Two starts of the replica with the same id must never run at once. A platform that cannot
+    /// ensure this uses a random id; an empty replica then waits for all three peers.
+    pub host_id: Digest,
 }
 
 impl Provision {
     /// Takes the task and the policy from `trust`.
-    pub fn new(trust: &Trust, root_secret: Secret, sealed_state: Option<Vec<u8>>) -> Self {
+    pub fn new(
+        trust: &Trust,
+        root_secret: Secret,
+        sealed_state: Option<Vec<u8>>,
+        host_id: Digest,
+    ) -> Self {
         Self {
             root_secret,
             task: trust.task.parameters().clone(),
             platform_keys: trust.platform_keys,
             measurements: trust.measurements.clone(),
             sealed_state,
+            host_id,
         }
     }
 }
@@ -104,7 +113,14 @@ impl<P: Platform> Enclave<P> {
         let enclave = Self {
             platform,
             sealer,
-            replica: Replica::new(trust, identity, voting_key, boot_secret, state),
+            replica: Replica::new(
+                trust,
+                identity,
+                voting_key,
+                boot_secret,
+                provision.host_id,
+                state,
+            ),
             // A process that died after its rename may have left a state that is visible but not
             // durable, so the first request stores it again.
             stored_state: None,

@@ -42,6 +42,7 @@ impl Document for EnclaveFrame {
 
 /// A frame from the launcher.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "one frame exists at a time")]
 pub enum HostFrame {
     /// What the replica starts from.
     Provision(Provision),

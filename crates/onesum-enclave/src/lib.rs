@@ -7,10 +7,13 @@
 //! 3. [`Enclave`]: a replica on a [`Platform`]. No reply leaves before its state is durable.
 //! 4. [`run`]: the sandboxed process, whose platform is the launcher behind the [`host`] frames.
 
+mod acceptor;
 mod accumulator;
+mod decision;
 mod device_set;
 mod enclave;
 pub mod host;
+mod incarnation;
 mod keys;
 mod memory_lock;
 pub mod message;

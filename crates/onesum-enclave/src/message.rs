@@ -2,12 +2,19 @@
 //!
 //! Every request may be repeated, delayed or reordered: the aggregator is not trusted.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Certificate, Descriptor, DeviceId, Digest, Document, EnclaveIdentity, Entry, Hashable,
-    MIN_MEMBER_COUNT, MemberSet, Outcome, REPLICA_COUNT, Release, RoundNumber, Signed, Statement,
-    Task, Vote,
+    MIN_MEMBER_COUNT, MemberSet, Outcome, QUORUM_SIZE, Release, RoundNumber, Signed, Task, Vote,
 };
+
+pub use crate::acceptor::{Acceptor, AllowedVote};
+pub use crate::decision::{
+    Ack, Ballot, BallotNumber, Confirmation, Lock, Proof, ProofError, Proposal, Subject, Value,
+};
+pub use crate::incarnation::{Incarnation, IncarnationVector, Registration, Registry};
 
 /// The launcher's endpoint: a POST of an encoded [`Request`] returns an encoded [`Reply`].
 pub const CALL_PATH: &str = "/v1/call";
@@ -24,8 +31,15 @@ pub const MAX_REQUEST_BYTES: usize = 72 << 10;
 /// The longest encoded [`Reply`]: a [`Reply::Key`] fits.
 pub const MAX_REPLY_BYTES: usize = 132 << 10;
 
+/// The fewest peers from which a replica catches up. They include a member of every quorum.
+pub const MIN_PEER_COUNT: usize = QUORUM_SIZE - 1;
+
 /// A request to one replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a replica holds one request at a time"
+)]
 pub enum Request {
     /// Asks for a [`Reply::Status`]. It is served before catch-up too.
     GetStatus {
@@ -34,8 +48,11 @@ pub enum Request {
         /// An empty replica, to which the ratchet is to be encrypted.
         recipient: Option<Signed<EnclaveIdentity>>,
     },
-    /// Gives the statuses of two other replicas, whose challenge is this replica's boot nonce.
-    CatchUp(Box<[Signed<Status>; 2]>),
+    /// Gives the statuses of two or three other replicas, whose challenge is this replica's boot
+    /// nonce. Returns [`Reply::Role`].
+    CatchUp(Vec<Signed<Status>>),
+    /// Stores a peer's claim. Returns a [`Reply::Status`] whose challenge is the peer's boot nonce.
+    Register(Signed<Registration>),
     /// Asks for a [`Reply::Descriptor`].
     DescribeRound(RoundNumber),
     /// Extends a round's accumulator if it holds exactly `prefix`. Returns [`Reply::Progress`].
@@ -54,26 +71,23 @@ pub enum Request {
         /// The members that the caller found to diverge from the ledger.
         expected: MemberSet,
     },
-    /// Asks for the round's one [`Reply::ReleaseVote`].
-    VoteRelease {
+    /// Asks for the [`Reply::Release`] of the members that the replica was fed. It is not a vote.
+    DescribeRelease {
         /// The next round.
         round: RoundNumber,
         /// The closed member list.
         members: MemberSet,
     },
-    /// Stores a release certificate durably. Returns [`Reply::Held`].
-    HoldRelease(Certificate<Release>),
-    /// Asks for a [`Reply::Vote`] that the replica has not restarted since it issued its token.
-    ConfirmRelease(Confirmation),
-    /// Asks for the [`Reply::Key`] of a confirmed release.
-    ReleaseKey(Certificate<Confirmation>),
-    /// Asks for the round's one [`Reply::Vote`] on an outcome.
-    VoteOutcome {
-        /// The proposed outcome of the next round.
-        outcome: Outcome,
-        /// The round's release, unless it has none or the replica already holds it.
-        release: Option<Certificate<Release>>,
-    },
+    /// Asks for a [`Reply::Vote`] on the number that follows this ballot's.
+    EndorseBallot(Ballot),
+    /// Asks for a [`Reply::Ack`] toward a [`Lock`].
+    CastVote(Box<VoteRequest>),
+    /// Stores a lock durably. Returns a [`Reply::Ack`] toward a [`Confirmation`].
+    HoldLock(Box<Lock>),
+    /// Asks for the [`Reply::Key`] of a decided release.
+    ReleaseKey(Box<Confirmation>),
+    /// Asks for the public [`Reply::Vote`] on a decided outcome.
+    SignOutcome(Box<Confirmation>),
     /// Ends a round and all earlier ones, and erases their secrets.
     AdoptOutcome(Certificate<Outcome>),
     /// Stores `new` if its round's watermark is exactly `expected`. Returns [`Reply::Watermark`].
@@ -88,10 +102,53 @@ pub enum Request {
 impl Document for Request {
     const NAME: &'static str = "enclave request";
     const MAGIC: [u8; 4] = *b"1SRQ";
+    const VERSION: u8 = 2;
+}
+
+/// A proposed value, with the certificates that allow a vote for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VoteRequest {
+    /// The next round.
+    pub round: RoundNumber,
+    /// The ballot.
+    pub ballot: Ballot,
+    /// The value.
+    pub value: Value,
+    /// The latest known lock, which must have this value. It replaces an earlier one.
+    pub lock: Option<Lock>,
+    /// For an outcome without a lock, the round's release decision. Lost storage needs none.
+    pub release: Option<Confirmation>,
+}
+
+impl VoteRequest {
+    /// Proposes `value` in ballot 0, without certificates.
+    pub fn new(round: RoundNumber, value: Value) -> Self {
+        Self {
+            round,
+            ballot: Ballot::default(),
+            value,
+            lock: None,
+            release: None,
+        }
+    }
+
+    /// Returns what a vote acknowledges.
+    pub fn to_proposal(&self, task: &Task) -> Proposal {
+        Proposal {
+            task_digest: task.digest(),
+            round: self.round,
+            ballot_number: self.ballot.number(),
+            value: self.value,
+        }
+    }
 }
 
 /// A replica's answer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a replica holds one reply at a time"
+)]
 pub enum Reply {
     /// The request was not carried out.
     Refused(Refusal),
@@ -99,6 +156,8 @@ pub enum Reply {
     Done,
     /// The replica's condition.
     Status(Box<StatusReply>),
+    /// The replica's role after a catch-up.
+    Role(Role),
     /// A round's descriptor.
     Descriptor {
         /// The descriptor.
@@ -110,10 +169,10 @@ pub enum Reply {
     },
     /// The members that the accumulator now holds, whether or not the request changed them.
     Progress(MemberSet),
-    /// A release with the replica's vote for it.
-    ReleaseVote(Release, Vote),
-    /// The replica's token for a [`Confirmation`].
-    Held(Digest),
+    /// The release of the requested members.
+    Release(Release),
+    /// An acknowledgement of the proposal in the request.
+    Ack(Ack),
     /// A vote for the statement in the request.
     Vote(Vote),
     /// The secrets that unmask a released set's sum.
@@ -130,6 +189,7 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
+    const VERSION: u8 = 2;
 }
 
 /// The answer to [`Request::GetStatus`].
@@ -139,10 +199,23 @@ pub struct StatusReply {
     pub identity: Signed<EnclaveIdentity>,
     /// The challenge that statuses must carry to catch this replica up. It is new at each start.
     pub boot_nonce: Digest,
-    /// Whether the replica has caught up since it started.
-    pub is_caught_up: bool,
+    /// What this start may do.
+    pub role: Role,
     /// `None` if the replica is empty.
     pub status: Option<Signed<Status>>,
+}
+
+/// What one start of a replica may do. It only moves down this list.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// It has not caught up, and only reports its status and registers peers.
+    Starting,
+    /// It has caught up, and serves every request except votes and holds.
+    Learner,
+    /// A learner whose peers have yet to register this claim.
+    Candidate(Box<Signed<Registration>>),
+    /// It takes part in decisions, until a later start supersedes it.
+    Voter,
 }
 
 /// What a replica with state knows, signed with its voting key.
@@ -156,18 +229,20 @@ pub struct Status {
     pub challenge: Digest,
     /// The latest outcome that the replica adopted.
     pub last_outcome: Option<Certificate<Outcome>>,
-    /// The next round's release certificates. There are two only if they conflict.
-    pub releases: Vec<Certificate<Release>>,
-    /// The outcome for which the replica voted in the next round.
-    pub voted_outcome: Option<Outcome>,
+    /// The replica's state in the next round's decisions.
+    pub acceptors: BTreeMap<Subject, Acceptor>,
+    /// The incarnations that it knows. [`Status::verify`] does not check their signatures.
+    pub registry: Registry,
     /// The watermarks of unfinished rounds, by ascending round.
     pub watermarks: Vec<Signed<Watermark>>,
+    /// How often this state's ratchet was encrypted to a recipient, including by this status.
+    pub ratchet_export_count: u64,
     /// The next round's ratchet link, if the request named a recipient.
     pub encrypted_ratchet: Option<EncryptedRatchet>,
 }
 
 impl Hashable for Status {
-    const CONTEXT: &'static str = "onesum v1 replica status";
+    const CONTEXT: &'static str = "onesum v2 replica status";
 }
 
 impl Status {
@@ -181,12 +256,17 @@ impl Status {
         let status = signed
             .verify(task.parameters().voting_keys.get(index..=index)?)
             .ok()?;
-        let mut releases = status.releases.iter();
         let is_valid = status.task_digest == task.digest()
             && status.challenge == challenge
             && (status.last_outcome.iter()).all(|outcome| outcome.verify(task).is_ok())
-            && releases.all(|release| release.verify(task).is_ok());
+            && (status.acceptors.iter())
+                .all(|(subject, acceptor)| acceptor.is_valid(task, status.next_round(), *subject));
         is_valid.then_some(status)
+    }
+
+    /// Whether the replica holds a lock in the next round's decision of `subject`.
+    pub fn holds_lock(&self, subject: Subject) -> bool {
+        (self.acceptors.get(&subject)).is_some_and(|acceptor| acceptor.lock.is_some())
     }
 
     /// The first round whose outcome the replica does not hold.
@@ -224,30 +304,6 @@ pub struct EncryptedRatchet {
     pub ciphertext: [u8; 48],
 }
 
-/// Once certified, proof that a quorum held a release certificate *at the same instant*.
-///
-/// A replica reveals its token only after storing the certificate, and votes only for a
-/// confirmation with the token of its current start. So when the first vote was cast, every voter
-/// had stored the certificate and none had restarted since. From that instant, any replica that
-/// loses its state learns the certificate again from any two others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Confirmation {
-    /// The certified release.
-    pub release: Release,
-    /// The tokens from [`Reply::Held`] by replica index; zero for a replica that gave none.
-    pub tokens: [Digest; REPLICA_COUNT],
-}
-
-impl Hashable for Confirmation {
-    const CONTEXT: &'static str = "onesum v1 release confirmation";
-}
-
-impl Statement for Confirmation {
-    fn task_digest(&self) -> Digest {
-        self.release.task_digest()
-    }
-}
-
 /// Why a replica did not carry out a request. A refusal spends no vote.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -270,12 +326,12 @@ pub enum Refusal {
     DuplicateDevice(DeviceId),
     #[error("the set has {count} members; a release needs {MIN_MEMBER_COUNT} to {max_clients}")]
     MemberCountOutOfRange { count: u32, max_clients: u32 },
-    #[error("the replica has voted for, or holds, a different decision in this round")]
-    ConflictingDecision,
+    #[error("the replica has a later ballot, or a vote or lock for a different value")]
+    Conflict(Box<Acceptor>),
     #[error("the certificate is invalid: {0}")]
     InvalidCertificate(String),
-    #[error("the confirmation lacks the token of the replica's current start")]
-    StaleToken,
+    #[error("the release does not have the descriptor and sums of its members")]
+    ReleaseMismatch,
     #[error("the outcome does not have the round's descriptor and the previous outcome's digest")]
     BrokenChain,
     #[error("the outcome's verdict does not agree with its member count and the round's release")]
@@ -286,4 +342,21 @@ pub enum Refusal {
     InvalidStatus,
     #[error("the two statuses do not carry the same ratchet, encrypted to this replica")]
     RatchetMismatch,
+    #[error("the registration is not signed by its replica for this task")]
+    InvalidRegistration,
+    #[error(
+        "the replica votes once two voting peers have registered this start, and on a new host \
+         the third peer too"
+    )]
+    NotRegistered,
+    #[error(
+        "another process was started as this replica; stop this one, or restart it to take over"
+    )]
+    Superseded,
+}
+
+impl Refusal {
+    pub(crate) fn from_invalid_certificate(reason: impl ToString) -> Self {
+        Self::InvalidCertificate(reason.to_string())
+    }
 }

@@ -3,9 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
-use onesum_protocol::{Certificate, DecodeError, Document, Outcome, Release, Task};
+use onesum_protocol::{
+    AbortReason, Certificate, DecodeError, Document, Outcome, Release, Task, Verdict,
+};
 use zeroize::Zeroizing;
 
+use crate::message::Value;
 use crate::ratchet::Ratchet;
 use crate::{DurableState, Secret};
 
@@ -108,12 +111,24 @@ struct StateV1 {
 }
 
 impl From<StateV1> for DurableState {
-    fn from(state: StateV1) -> Self {
-        Self {
-            voted_release: state.voted_release,
-            releases: state.releases,
-            voted_outcome: state.voted_outcome,
-            ..Self::begin_round(state.ratchet, state.last_outcome)
+    fn from(old: StateV1) -> Self {
+        // A vote for too few members excluded any release, and a certificate overrode a vote.
+        let too_few_members = Verdict::Aborted(AbortReason::TooFewMembers);
+        let held_release = old.releases.first().map(|held| held.statement);
+        let release = match old.voted_outcome {
+            Some(outcome) if outcome.verdict == too_few_members => Some(None),
+            _ => held_release.or(old.voted_release).map(Some),
+        };
+        let votes = [
+            release.map(Value::Release),
+            old.voted_outcome.map(Value::Outcome),
+        ];
+        let mut state = Self::new(old.ratchet, old.last_outcome);
+        state.registry.is_admitted = true;
+        for value in votes.into_iter().flatten() {
+            let acceptor = state.acceptors.entry(value.subject()).or_default();
+            acceptor.pinned_value = Some(value);
         }
+        state
     }
 }

@@ -3,26 +3,23 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Certificate, Outcome, Release, RoundNumber, Signed};
+use onesum_protocol::{Certificate, Outcome, RoundNumber, Signed};
 
 use crate::Secret;
-use crate::message::Watermark;
+use crate::message::{Acceptor, Registry, Subject, Watermark};
 use crate::ratchet::Ratchet;
 
-/// Two different certificates prove a conflict; more would add nothing.
-const MAX_HELD_RELEASES: usize = 2;
-
-/// A replica's durable state. Its votes and releases concern the next round.
+/// A replica's durable state.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DurableState {
     /// The link of the round after `last_outcome`.
     pub(crate) ratchet: Ratchet,
     pub(crate) last_outcome: Option<Certificate<Outcome>>,
-    pub(crate) voted_release: Option<Release>,
-    /// Certificates for different releases; see [`MAX_HELD_RELEASES`].
-    pub(crate) releases: Vec<Certificate<Release>>,
-    pub(crate) voted_outcome: Option<Outcome>,
+    /// The decisions of the round after `last_outcome`.
+    pub(crate) acceptors: BTreeMap<Subject, Acceptor>,
+    pub(crate) registry: Registry,
     pub(crate) watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
+    pub(crate) ratchet_export_count: u64,
 }
 
 impl DurableState {
@@ -32,7 +29,9 @@ impl DurableState {
             round: RoundNumber::FIRST,
             secret: ratchet_secret,
         };
-        Self::begin_round(ratchet, None)
+        let mut state = Self::new(ratchet, None);
+        state.registry.is_admitted = true;
+        state
     }
 
     /// The first round without an adopted outcome.
@@ -40,18 +39,21 @@ impl DurableState {
         self.ratchet.round
     }
 
-    pub(crate) fn begin_round(
-        ratchet: Ratchet,
-        last_outcome: Option<Certificate<Outcome>>,
-    ) -> Self {
+    /// A state that knows of no vote and is not admitted.
+    pub(crate) fn new(ratchet: Ratchet, last_outcome: Option<Certificate<Outcome>>) -> Self {
         Self {
             ratchet,
             last_outcome,
-            voted_release: None,
-            releases: Vec::new(),
-            voted_outcome: None,
+            acceptors: BTreeMap::new(),
+            registry: Registry::default(),
             watermarks: BTreeMap::new(),
+            ratchet_export_count: 0,
         }
+    }
+
+    /// Returns a copy of the state in the next round's decision of `subject`.
+    pub(crate) fn get_acceptor(&self, subject: Subject) -> Acceptor {
+        self.acceptors.get(&subject).cloned().unwrap_or_default()
     }
 
     /// Moves past the round of a verified `outcome`, unless that has already happened.
@@ -59,25 +61,9 @@ impl DurableState {
         let round = outcome.statement.round();
         if round >= self.next_round() {
             self.ratchet.advance_to(round.next());
-            *self = Self {
-                watermarks: self.watermarks.split_off(&round.next()),
-                ..Self::begin_round(self.ratchet.clone(), Some(outcome.clone()))
-            };
+            self.last_outcome = Some(outcome.clone());
+            self.acceptors.clear();
+            self.watermarks = self.watermarks.split_off(&round.next());
         }
-    }
-
-    /// Keeps a verified `release` if it is new and of the next round.
-    pub(crate) fn record_release(&mut self, release: &Certificate<Release>) {
-        if release.statement.descriptor.round == self.next_round()
-            && self.releases.len() < MAX_HELD_RELEASES
-            && (self.releases.iter()).all(|held| held.statement != release.statement)
-        {
-            self.releases.push(release.clone());
-        }
-    }
-
-    /// Whether a certificate for a release other than `release` is held.
-    pub(crate) fn holds_other_release(&self, release: &Release) -> bool {
-        self.releases.iter().any(|held| held.statement != *release)
     }
 }

@@ -3,9 +3,9 @@
 mod common;
 
 use common::*;
-use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_enclave::message::{Refusal, Reply, Request, Value};
 use onesum_enclave::{DurableState, Replica, Secret};
-use onesum_protocol::{AbortReason, Digest, EnclaveIdentity, Signed};
+use onesum_protocol::{AbortReason, Digest, EnclaveIdentity, RoundNumber, Signed};
 
 #[test]
 fn replica_does_nothing_but_report_before_it_catches_up() {
@@ -14,7 +14,8 @@ fn replica_does_nothing_but_report_before_it_catches_up() {
             Request::DescribeRound(ROUND),
             build_append(ROUND, 0, &[]),
             build_release_request(ROUND, 1_000),
-            Request::HoldRelease(FIXTURE.certify(*RELEASE)),
+            build_hold(build_abort_value(0), 0),
+            build_sign_request(*PUBLISHED),
             build_key_request(*RELEASE),
             build_outcome_request(*PUBLISHED, Some(*RELEASE)),
             Request::AdoptOutcome(FIXTURE.certify(*PUBLISHED)),
@@ -41,22 +42,39 @@ fn statuses_must_be_fresh_authentic_and_from_two_other_replicas() {
         valid.clone(),
         altered,
     ] {
-        let request = Request::CatchUp(Box::new([valid.clone(), invalid]));
+        let request = Request::CatchUp(vec![valid.clone(), invalid]);
         assert_eq!(expect_refusal(&replica, &request), Refusal::InvalidStatus);
     }
 }
 
 #[test]
-fn certificates_are_adopted_and_votes_are_not() {
-    let mut voter = start_caught_up(1);
-    let abort = build_abort(None, AbortReason::StorageLost, 0);
-    voter.handle_request(&build_outcome_request(abort, Some(*RELEASE)));
-    let replica = catch_up_from(start_from_genesis(0), [&voter, &start_from_genesis(2)]);
-    let status = inspect_replica(&replica).status.unwrap().statement;
-    assert_eq!(status.releases, [FIXTURE.certify(*RELEASE)]);
-    assert_eq!(status.voted_outcome, None);
-    let refusal = expect_refusal(&replica, &build_release_request(ROUND, 1_001));
-    assert_eq!(refusal, Refusal::ConflictingDecision);
+fn peer_s_lock_binds_every_ballot_and_its_vote_only_one() {
+    let [_, mut voter, mut other, _] = start_voters();
+    expect_ack(&mut voter, &build_hold(Value::Release(Some(*RELEASE)), 0));
+    expect_ack(&mut voter, &build_vote(build_abort_value(0), 1));
+    let mut replica = start_replica(0, 1, None);
+    join_peers(&mut replica, [&mut voter, &mut other]);
+    expect_conflict(&replica, &build_vote(Value::Release(None), 2));
+    expect_conflict(&replica, &build_hold(build_abort_value(1), 0));
+    expect_conflict(&replica, &build_vote(build_abort_value(1), 1));
+    expect_ack(&mut replica, &build_vote(build_abort_value(1), 2));
+}
+
+#[test]
+fn status_with_an_invented_registration_is_refused() {
+    let [_, honest, faulty, _] = start_voters();
+    let replica = start_replica(0, 1, None);
+    let mut status = fetch_peer_status(&replica, &faulty).unwrap().statement;
+    let registration = status.registry.registrations[1].as_mut().unwrap();
+    registration.statement.incarnation.generation = u64::MAX;
+    let statuses = vec![
+        fetch_peer_status(&replica, &honest).unwrap(),
+        Signed::sign(status, &FIXTURE.voting_keys[2]),
+    ];
+    assert_eq!(
+        expect_refusal(&replica, &Request::CatchUp(statuses)),
+        Refusal::InvalidRegistration
+    );
 }
 
 #[test]
@@ -68,7 +86,17 @@ fn empty_or_old_replica_reaches_the_newer_of_two_peers() {
     for peers in [[&newer, &older], [&older, &newer]] {
         for state in [None, Some(create_genesis())] {
             let replica = catch_up_from(start_replica(0, 0, state), peers);
-            assert!(replica.durable_state() == newer.durable_state());
+            let describe_round = |mut replica: Replica| match replica
+                .handle_request(&Request::DescribeRound(RoundNumber(3)))
+            {
+                Reply::Descriptor { descriptor, .. } => descriptor,
+                reply => panic!("expected a descriptor, got {reply:?}"),
+            };
+            assert_eq!(
+                replica.durable_state().unwrap().next_round(),
+                RoundNumber(3)
+            );
+            assert_eq!(describe_round(replica), describe_round(newer.clone()));
         }
     }
 }
@@ -88,7 +116,7 @@ fn false_or_misaddressed_ratchet_is_refused() {
             .status,
         request_status(&peer, boot_nonce, None).unwrap().status,
     ] {
-        let request = Request::CatchUp(Box::new([honest.clone(), status.unwrap()]));
+        let request = Request::CatchUp(vec![honest.clone(), status.unwrap()]);
         assert_eq!(expect_refusal(&replica, &request), Refusal::RatchetMismatch);
     }
 }
@@ -118,6 +146,6 @@ fn ratchet_is_encrypted_only_to_an_attested_identity() {
 
 fn catch_up_from(mut replica: Replica, peers: [&Replica; 2]) -> Replica {
     let request = build_catch_up(&replica, peers).unwrap();
-    assert_eq!(replica.handle_request(&request), Reply::Done);
+    assert!(matches!(replica.handle_request(&request), Reply::Role(_)));
     replica
 }

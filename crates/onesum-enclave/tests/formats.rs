@@ -2,16 +2,16 @@
 
 mod common;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use common::*;
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
-    Confirmation, MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request,
+    MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Value, Watermark,
 };
-use onesum_enclave::{Provision, Replica, Sealer, Secret, StartReport, UnsealError};
+use onesum_enclave::{Provision, Sealer, Secret, StartReport, UnsealError};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{AbortReason, Document, Hashable};
+use onesum_protocol::{AbortReason, Digest, Document, MemberSet, Release, Signed};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -23,8 +23,33 @@ const SEALED_V1: &str = include_str!("fixtures/sealed-v1.hex");
 fn version_1_sealed_state_keeps_opening() {
     let sealed = hex::decode(SEALED_V1.trim()).unwrap();
     let state = create_sealer().unseal_state(&sealed).unwrap();
-    assert!(Some(&state) == build_replica_with_full_state().durable_state());
+    // It is in round 2, holds this release, and has voted for it and for this outcome.
+    let first_outcome = build_abort(None, AbortReason::TooFewMembers, 0);
+    let [outcome, other_outcome] =
+        [0, 1].map(|count| build_abort(Some(&first_outcome), AbortReason::StorageLost, count));
+    let release = Release {
+        descriptor: outcome.descriptor,
+        members: MemberSet {
+            count: 1_000,
+            ..MemberSet::default()
+        },
+        commitment_sum: [2; 32],
+        blinding_digest: Digest::default(),
+    };
+    let mut replica = restart_replica(&start_replica(0, 0, Some(state)));
+    let status = inspect_replica(&replica).status.unwrap().statement;
+    assert_eq!(status.last_outcome, Some(FIXTURE.certify(first_outcome)));
+    expect_conflict(&replica, &build_release_request(outcome.round(), 1_000));
+    expect_conflict(&replica, &build_vote(Value::Outcome(other_outcome), 5));
+    expect_conflict(&replica, &build_sign_request(other_outcome));
+    for value in [Value::Release(Some(release)), Value::Outcome(outcome)] {
+        expect_ack(&mut replica, &build_vote(value, 0));
+    }
     // The keys and the ratchet must also keep deriving the same values.
+    let reply = replica.handle_request(&Request::DescribeRound(outcome.round()));
+    assert!(
+        matches!(reply, Reply::Descriptor { descriptor, .. } if descriptor == outcome.descriptor)
+    );
     assert_eq!(
         Secret::from_bytes([1; 32])
             .derive_voting_key()
@@ -84,6 +109,7 @@ fn decoders_accept_only_canonical_encodings() {
         &FIXTURE.trust,
         Secret::from_bytes([1; 32]),
         Some(vec![1; 9]),
+        Digest::default(),
     );
     let identity = inspect_replica(&FED_REPLICA).identity;
     let sandbox_report = borsh::from_slice(&[1, 0]).unwrap();
@@ -112,7 +138,7 @@ fn mutated_request_sequences_keep_the_invariants() {
     for seed in 0..400 {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut replica = FED_REPLICA.clone();
-        let mut votes = HashMap::new();
+        let mut votes = BTreeMap::new();
         for _ in 0..40 {
             let bytes = match rng.random_ratio(1, 4) {
                 true => corpus.choose(&mut rng).unwrap().clone(),
@@ -122,35 +148,29 @@ fn mutated_request_sequences_keep_the_invariants() {
                 continue;
             };
             let fingerprint = compute_fingerprint(&replica);
-            let (ballot, digest) = match (replica.handle_request(&request), &request) {
+            match (replica.handle_request(&request), &request) {
                 (Reply::Refused(_), _) => {
-                    assert_eq!(compute_fingerprint(&replica), fingerprint, "seed {seed}");
-                    continue;
+                    assert_eq!(compute_fingerprint(&replica), fingerprint, "seed {seed}")
                 }
                 (Reply::Key { .. }, _) => {
-                    assert_eq!(request, build_key_request(*RELEASE), "seed {seed}");
-                    continue;
+                    assert_eq!(request, build_key_request(*RELEASE), "seed {seed}")
                 }
-                (Reply::ReleaseVote(release, _), _) => {
-                    assert!(release.members.count >= 1_000, "seed {seed}");
-                    (("release", release.descriptor.round), release.digest())
+                (_, Request::SignOutcome(_)) => {
+                    assert_eq!(request, build_sign_request(*PUBLISHED), "seed {seed}")
                 }
-                (Reply::Vote(_), Request::VoteOutcome { outcome, .. }) => {
-                    let is_adopted =
-                        replica.durable_state().unwrap().next_round() > outcome.round();
-                    if is_adopted {
-                        assert_eq!(*outcome, *PUBLISHED, "seed {seed}");
-                        continue;
+                (_, Request::CastVote(vote)) => {
+                    if let Value::Release(Some(release)) = vote.value {
+                        assert!(release.members.count >= 1_000, "seed {seed}");
                     }
-                    (("outcome", outcome.round()), outcome.digest())
+                    let ballot = (vote.round, vote.value.subject(), vote.ballot.number());
+                    assert_eq!(
+                        *votes.entry(ballot).or_insert(vote.value),
+                        vote.value,
+                        "seed {seed}"
+                    );
                 }
-                _ => continue,
-            };
-            assert_eq!(
-                *votes.entry(ballot).or_insert(digest),
-                digest,
-                "seed {seed}"
-            );
+                _ => {}
+            }
         }
         vote_count += votes.len();
     }
@@ -161,47 +181,22 @@ fn create_sealer() -> Sealer {
     Sealer::new(&Secret::from_bytes([1; 32]), &FIXTURE.trust.task)
 }
 
-/// A replica in round 2 whose every durable field is set, from inputs that use no random generator.
-fn build_replica_with_full_state() -> Replica {
-    let mut replica = start_caught_up(0);
-    let first_outcome = build_abort(None, AbortReason::TooFewMembers, 0);
-    let second_outcome = build_abort(Some(&first_outcome), AbortReason::StorageLost, 0);
-    let (round, members) = (
-        second_outcome.round(),
-        onesum_protocol::MemberSet {
-            count: 1_000,
-            ..Default::default()
-        },
-    );
-    let release = onesum_protocol::Release {
-        descriptor: second_outcome.descriptor,
-        members,
-        commitment_sum: [2; 32],
-        blinding_digest: Default::default(),
-    };
-    for request in [
-        Request::AdoptOutcome(FIXTURE.certify(first_outcome)),
-        build_outcome_request(second_outcome, Some(release)),
-        Request::VoteRelease { round, members },
-    ] {
-        assert!(!matches!(
-            replica.handle_request(&request),
-            Reply::Refused(_)
-        ));
-    }
-    replica
-}
-
 /// One or more valid requests of every kind, for [`FED_REPLICA`].
 fn list_requests() -> Vec<Request> {
-    let hold = Request::HoldRelease(FIXTURE.certify(*RELEASE));
-    let Reply::Held(token) = FED_REPLICA.clone().handle_request(&hold) else {
-        panic!("expected a token");
+    let watermark = Watermark {
+        task_digest: FIXTURE.trust.task.digest(),
+        round: ROUND,
+        members: RELEASE.members,
+        is_final: false,
     };
-    let (release, tokens) = (*RELEASE, [token; 4]);
+    let registry = inspect_replica(&start_caught_up(1))
+        .status
+        .unwrap()
+        .statement
+        .registry;
     vec![
         Request::GetStatus {
-            challenge: token,
+            challenge: Digest([1; 32]),
             recipient: Some(inspect_replica(&start_from_genesis(1)).identity),
         },
         build_catch_up(&FED_REPLICA, [1, 2].map(start_from_genesis).each_ref()).unwrap(),
@@ -214,10 +209,21 @@ fn list_requests() -> Vec<Request> {
         },
         build_release_request(ROUND, 1_000),
         build_release_request(ROUND, 1_001),
-        hold,
-        Request::ConfirmRelease(Confirmation { release, tokens }),
-        build_key_request(release),
-        build_outcome_request(*PUBLISHED, Some(release)),
+        Request::Register(registry.registrations[1].clone().unwrap()),
+        Request::DescribeRelease {
+            round: ROUND,
+            members: RELEASE.members,
+        },
+        Request::EndorseBallot(build_ballot(1)),
+        build_vote(build_abort_value(0), 1),
+        build_hold(Value::Release(Some(*RELEASE)), 0),
+        build_key_request(*RELEASE),
+        build_outcome_request(*PUBLISHED, Some(*RELEASE)),
+        build_sign_request(*PUBLISHED),
+        Request::SwapWatermark {
+            expected: None,
+            new: Signed::sign(watermark, &FIXTURE.receipt_key),
+        },
         build_outcome_request(build_abort(None, AbortReason::TooFewMembers, 0), None),
         build_outcome_request(
             build_abort(Some(&PUBLISHED), AbortReason::StorageLost, 0),

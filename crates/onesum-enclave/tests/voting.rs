@@ -4,11 +4,11 @@ mod common;
 
 use common::*;
 use onesum_crypto::{Blinding, Commitment, KeySum};
-use onesum_enclave::message::{Confirmation, MAX_APPEND_COUNT, Refusal, Reply, Request};
+use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request, Value};
 use onesum_protocol::AbortReason::{CommitmentMismatch, StorageLost, TooFewMembers};
 use onesum_protocol::{
     DESCRIPTOR_LOOKAHEAD, Digest, Entry, MemberSecrets, MemberSet, Outcome, Release, RoundNumber,
-    SigningKey, Verdict, Vote,
+    Verdict,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -39,8 +39,7 @@ fn floor_refuses_999_members_and_releases_1000() {
         999,
         &get_members(ROUND).entries()[999..1_000],
     ));
-    let reply = replica.handle_request(&build_release_request(ROUND, 1_000));
-    assert!(matches!(reply, Reply::ReleaseVote(release, _) if release.members.count == 1_000));
+    expect_ack(&mut replica, &build_release_request(ROUND, 1_000));
 }
 
 #[test]
@@ -68,18 +67,14 @@ fn released_key_is_the_sum_of_the_members_secrets() {
 #[test]
 fn second_set_is_refused_also_after_a_restart() {
     let mut replica = FED_REPLICA.clone();
-    let vote = replica.handle_request(&build_release_request(ROUND, 1_000));
+    let [first, second] = [1_000, 1_001].map(|count| build_release_request(ROUND, count));
+    expect_ack(&mut replica, &first);
     let last_entry = &get_members(ROUND).entries()[1_000..1_001];
     replica.handle_request(&build_append(ROUND, 1_000, last_entry));
     let mut restarted = restart_replica(&replica);
     feed_prefix(&mut restarted, ROUND, 1_001);
-    for mut replica in [restart_replica(&replica), restarted, replica] {
-        let refusal = expect_refusal(&replica, &build_release_request(ROUND, 1_001));
-        assert_eq!(refusal, Refusal::ConflictingDecision);
-        assert_eq!(
-            replica.handle_request(&build_release_request(ROUND, 1_000)),
-            vote
-        );
+    for replica in [restart_replica(&replica), restarted, replica] {
+        expect_conflict(&replica, &second);
     }
 }
 
@@ -172,72 +167,12 @@ fn rounds_are_decided_in_order_and_then_erased() {
             Refusal::RoundFinished { next_round }
         );
     }
-    let reply = replica.handle_request(&build_release_request(second_round, 1_000));
-    assert!(matches!(reply, Reply::ReleaseVote(..)));
+    expect_ack(&mut replica, &build_release_request(second_round, 1_000));
     let plaintext = |replica: &onesum_enclave::Replica| {
         borsh::to_vec(replica.durable_state().unwrap()).unwrap()
     };
     let holds_first_link = |replica| plaintext(replica).windows(32).any(|bytes| bytes == [7; 32]);
     assert!(holds_first_link(&FED_REPLICA) && !holds_first_link(&replica));
-}
-
-#[test]
-fn confirmation_needs_the_token_of_the_current_start() {
-    let mut replica = start_caught_up(0);
-    let hold = Request::HoldRelease(FIXTURE.certify(*RELEASE));
-    let Reply::Held(token) = replica.handle_request(&hold) else {
-        panic!("expected a token");
-    };
-    let build_confirm = |token| {
-        let (release, tokens) = (*RELEASE, [token; 4]);
-        Request::ConfirmRelease(Confirmation { release, tokens })
-    };
-    assert!(matches!(
-        replica.handle_request(&build_confirm(token)),
-        Reply::Vote(_)
-    ));
-    assert_eq!(
-        expect_refusal(&replica, &build_confirm(Digest::default())),
-        Refusal::StaleToken
-    );
-    let restarted = restart_replica(&replica);
-    assert_eq!(
-        expect_refusal(&restarted, &build_confirm(token)),
-        Refusal::StaleToken
-    );
-}
-
-#[test]
-fn repeated_or_foreign_votes_do_not_make_a_certificate() {
-    let mut repeated = FIXTURE.certify(*RELEASE);
-    repeated.votes[1] = repeated.votes[0];
-    // A replacement replica has a new key, so its vote never counts beside the old process's.
-    let mut foreign = FIXTURE.certify(*RELEASE);
-    foreign.votes[2] = Vote::sign(&*RELEASE, 2, &SigningKey::from_seed(&[1; 32]));
-    let mut altered_outcome = FIXTURE.certify(*PUBLISHED);
-    altered_outcome.statement.list_digest = Digest([1; 32]);
-    // The votes on a release do not confirm it.
-    let mut unconfirmed = FIXTURE.certify(Confirmation {
-        release: *RELEASE,
-        tokens: Default::default(),
-    });
-    unconfirmed.votes = FIXTURE.certify(*RELEASE).votes;
-    for request in [
-        Request::HoldRelease(repeated),
-        Request::HoldRelease(foreign.clone()),
-        Request::VoteOutcome {
-            outcome: *PUBLISHED,
-            release: Some(foreign),
-        },
-        Request::AdoptOutcome(altered_outcome),
-        Request::ReleaseKey(unconfirmed),
-    ] {
-        let refusal = expect_refusal(&FED_REPLICA, &request);
-        assert!(
-            matches!(refusal, Refusal::InvalidCertificate(_)),
-            "{refusal}"
-        );
-    }
 }
 
 #[test]
@@ -260,17 +195,29 @@ fn outcome_vote_needs_a_justified_verdict() {
         (build_abort(None, StorageLost, 0), release, true),
         (build_abort(None, StorageLost, MAX_CLIENTS + 1), None, false),
     ] {
-        let expected = match is_justified {
-            true => Reply::Vote(FIXTURE.certify(outcome).votes[0]),
-            false => Reply::Refused(Refusal::UnjustifiedVerdict),
-        };
         let reply = start_caught_up(0).handle_request(&build_outcome_request(outcome, release));
-        assert_eq!(reply, expected, "{outcome:?}");
+        match is_justified {
+            true => assert!(matches!(reply, Reply::Ack(_)), "{outcome:?}"),
+            false => assert_eq!(reply, Reply::Refused(Refusal::UnjustifiedVerdict)),
+        }
     }
+    let mut replica = start_caught_up(0);
+    let undecided = build_vote(Value::Outcome(build_abort(None, TooFewMembers, 0)), 0);
+    assert_eq!(
+        expect_refusal(&replica, &undecided),
+        Refusal::UnjustifiedVerdict
+    );
+    // The request carries the decision of round 1.
+    replica.handle_request(&Request::AdoptOutcome(FIXTURE.certify(*PUBLISHED)));
+    let replayed = build_outcome_request(build_abort(Some(&PUBLISHED), TooFewMembers, 0), None);
+    assert_eq!(
+        expect_refusal(&replica, &replayed),
+        Refusal::UnjustifiedVerdict
+    );
 }
 
 #[test]
-fn outcome_vote_is_chained_single_and_repeatable() {
+fn outcome_vote_is_chained() {
     let mut replica = start_caught_up(0);
     let abort = build_abort(None, TooFewMembers, 0);
     let (mut wrong_previous, mut wrong_descriptor) = (abort, abort);
@@ -280,27 +227,7 @@ fn outcome_vote_is_chained_single_and_repeatable() {
         let refusal = expect_refusal(&replica, &build_outcome_request(outcome, None));
         assert_eq!(refusal, Refusal::BrokenChain);
     }
-
-    let vote = replica.handle_request(&build_outcome_request(abort, None));
-    let mut replica = restart_replica(&replica);
-    for request in [
-        build_outcome_request(*PUBLISHED, Some(*RELEASE)),
-        Request::HoldRelease(FIXTURE.certify(*RELEASE)),
-    ] {
-        assert_eq!(
-            expect_refusal(&replica, &request),
-            Refusal::ConflictingDecision
-        );
-    }
-    assert_eq!(
-        replica.handle_request(&build_outcome_request(abort, None)),
-        vote
-    );
-    replica.handle_request(&Request::AdoptOutcome(FIXTURE.certify(abort)));
-    assert_eq!(
-        replica.handle_request(&build_outcome_request(abort, None)),
-        vote
-    );
+    expect_ack(&mut replica, &build_outcome_request(abort, None));
 }
 
 /// The colluding member commits to a chosen sum under a chosen blinding, minus all other
@@ -339,11 +266,11 @@ fn member_that_cancels_the_other_commitments_gets_no_published_vote() {
         };
         members = progress;
     }
-    let request = Request::VoteRelease {
+    let request = Request::DescribeRelease {
         round: ROUND,
         members,
     };
-    let Reply::ReleaseVote(release, _) = replica.handle_request(&request) else {
+    let Reply::Release(release) = replica.handle_request(&request) else {
         panic!("the set is releasable");
     };
     assert_eq!(release.commitment_sum, chosen_total.to_bytes());
@@ -360,27 +287,4 @@ fn member_that_cancels_the_other_commitments_gets_no_published_vote() {
     };
     let refusal = expect_refusal(&replica, &build_outcome_request(forged, Some(release)));
     assert_eq!(refusal, Refusal::UnjustifiedVerdict);
-}
-
-#[test]
-fn replica_that_voted_for_too_few_members_never_confirms_a_release() {
-    let mut replica = start_caught_up(0);
-    let outcome = build_abort(None, TooFewMembers, 3);
-    // The repeated request delivers the release certificate.
-    for release in [None, Some(*RELEASE)] {
-        let reply = replica.handle_request(&build_outcome_request(outcome, release));
-        assert!(matches!(reply, Reply::Vote(_)), "{reply:?}");
-    }
-    assert_eq!(
-        expect_refusal(&replica, &Request::HoldRelease(FIXTURE.certify(*RELEASE))),
-        Refusal::ConflictingDecision
-    );
-    let confirmation = Confirmation {
-        release: *RELEASE,
-        tokens: Default::default(),
-    };
-    assert_eq!(
-        expect_refusal(&replica, &Request::ConfirmRelease(confirmation)),
-        Refusal::StaleToken
-    );
 }

@@ -58,21 +58,13 @@ async fn measure_two_rounds(member_count: u32) {
     let mut previous_digest = Digest::default();
     for (round, members) in rounds.iter().zip(&lists) {
         let start = Instant::now();
-        let release = quorum
-            .certify_release(round.number(), members)
-            .await
-            .unwrap();
+        let (release, key) = quorum.release_key(round.number(), members).await.unwrap();
         let release_time = start.elapsed();
-        let key = quorum.fetch_key(&release, members).await.unwrap();
-        let key_time = start.elapsed() - release_time;
         let outcome = build_outcome(&release, &key, previous_digest);
-        let certificate = quorum
-            .certify_outcome(&outcome, Some(&release))
-            .await
-            .unwrap();
-        let outcome_time = start.elapsed() - release_time - key_time;
+        let certificate = quorum.decide_outcome(&outcome).await.unwrap();
+        let outcome_time = start.elapsed() - release_time;
         println!(
-            "  round {}: release {release_time:.1?}, key {key_time:.1?}, outcome {outcome_time:.1?}",
+            "  round {}: release and key {release_time:.1?}, outcome {outcome_time:.1?}",
             round.number()
         );
         quorum.relay_outcome(&certificate).await.unwrap();

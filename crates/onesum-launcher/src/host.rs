@@ -50,12 +50,17 @@ impl Host {
         attestor: Attestor,
         sealed_state: Option<Vec<u8>>,
     ) -> io::Result<()> {
+        let host_id = attestor.secret_file.identify_host()?;
         let EnclaveFrame::LoadProvision = read_frame(&mut self.pipes.from_enclave)? else {
             return Err(build_sequence_error());
         };
         let write_result = attestor.secret_file.use_secret(|secret| {
-            let provision =
-                Provision::new(&attestor.trust, secret.derive_root_secret(), sealed_state);
+            let provision = Provision::new(
+                &attestor.trust,
+                secret.derive_root_secret(),
+                sealed_state,
+                host_id,
+            );
             // Unbuffered, so that the root secret is not copied to the heap.
             write_frame(&mut self.pipes.to_enclave, &HostFrame::Provision(provision))
         });

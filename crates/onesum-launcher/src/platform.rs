@@ -4,18 +4,19 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_enclave::Secret;
-use onesum_protocol::{Document, SigningKey, Trust};
+use onesum_protocol::{Digest, Document, SigningKey, Trust};
 
 use crate::LauncherError;
 use crate::error::map_file_error;
 use crate::locked_stack::run_on_locked_stack;
 
 const PLATFORM_KEY_CONTEXT: &str = "onesum v1 platform key";
+const HOST_ID_CONTEXT: &str = "onesum v1 host id";
 const ROOT_SECRET_CONTEXT: &str = "onesum v1 enclave root secret";
 
 /// More than a valid file holds.
@@ -87,6 +88,14 @@ impl PlatformSecretFile {
             Ok(operation(&secret))
         })?
         .map_err(map_file_error("read", &self.path))
+    }
+
+    /// Identifies the locked file. A copy has another change time, which no program can set. So does
+    /// the original after a `chmod`, which only makes an empty replica wait for one more peer.
+    pub fn identify_host(&self) -> io::Result<Digest> {
+        let metadata = self.file.metadata()?;
+        let identity = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        Ok(Digest::hash_in_context(HOST_ID_CONTEXT, &identity))
     }
 
     fn lock(path: &Path) -> Result<Self, LauncherError> {

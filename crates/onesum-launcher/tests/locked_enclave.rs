@@ -31,8 +31,7 @@ async fn largest_task_runs_locked_under_the_default_limit() {
     });
     let mut previous_digest = Digest::default();
     for (round, members) in rounds {
-        let release = quorum.certify_release(round, &members).await.unwrap();
-        let key = quorum.fetch_key(&release, &members).await.unwrap();
+        let (release, key) = quorum.release_key(round, &members).await.unwrap();
 
         let status = Process::new(cluster.read_process_id(0))
             .unwrap()
@@ -47,7 +46,7 @@ async fn largest_task_runs_locked_under_the_default_limit() {
         );
 
         let outcome = build_outcome(&release, &key, previous_digest);
-        let certificate = quorum.certify_outcome(&outcome, Some(&release)).await;
+        let certificate = quorum.decide_outcome(&outcome).await;
         quorum.relay_outcome(&certificate.unwrap()).await.unwrap();
         previous_digest = outcome.digest();
     }

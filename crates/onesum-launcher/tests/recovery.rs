@@ -8,8 +8,8 @@ use std::io::Write;
 use common::{Cluster, ENCLAVE_BINARY};
 use onesum_launcher::{LauncherError, STATE_FILE_NAME, StateFile, measure_binary, run_launcher};
 use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
+use onesum_quorum::QuorumError;
 use onesum_quorum::testing::{build_entries, build_outcome, share_members};
-use onesum_quorum::{QuorumError, Refusal, ReplicaError};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
@@ -26,8 +26,7 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
     let entries = build_entries(&cluster.fixture, &round, 0..1_001);
     let (members, other_members) = (share_members(&entries), share_members(&entries[1..]));
     let quorum = cluster.connect();
-    let release = quorum.certify_release(ROUND, &members).await.unwrap();
-    let key = quorum.fetch_key(&release, &members).await.unwrap();
+    let (release, key) = quorum.release_key(ROUND, &members).await.unwrap();
 
     for index in 0..REPLICA_COUNT {
         let error = cluster.kill_replica(index).await;
@@ -37,7 +36,7 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
         cluster.start_replica(index).await;
     }
     cluster.wait_until_ready().await;
-    assert_conflict(quorum.certify_release(ROUND, &other_members).await);
+    assert_conflict(quorum.release_key(ROUND, &other_members).await);
 
     for (index, path) in state_paths.iter().enumerate() {
         cluster.kill_replica(index).await;
@@ -52,19 +51,16 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
         cluster.start_replica(index).await;
         cluster.wait_until_ready().await;
     }
-    assert_conflict(quorum.certify_release(ROUND, &other_members).await);
+    assert_conflict(quorum.release_key(ROUND, &other_members).await);
 
     cluster.signal_enclave(2, Signal::STOP);
-    let repeated_key = quorum.fetch_key(&release, &members).await.unwrap();
+    let (_, repeated_key) = quorum.release_key(ROUND, &members).await.unwrap();
     assert!(repeated_key.key_sum.to_bytes() == key.key_sum.to_bytes());
     let outcome = build_outcome(&release, &key, Digest::default());
-    let certificate = quorum
-        .certify_outcome(&outcome, Some(&release))
-        .await
-        .unwrap();
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
     assert_eq!(
-        quorum.survey().await.unwrap().last_outcome,
+        quorum.fetch_last_outcome().await.unwrap(),
         Some(certificate)
     );
 }
@@ -102,7 +98,7 @@ async fn replica_that_cannot_store_its_state_does_not_vote() {
     let conflicting_path = cluster.configs[0].state_directory.join("state.sealed.new");
     fs::create_dir(&conflicting_path).unwrap();
     let quorum = cluster.connect();
-    let error = quorum.certify_outcome(&outcome, None).await.unwrap_err();
+    let error = quorum.decide_outcome(&outcome).await.unwrap_err();
     assert!(
         error
             .to_string()
@@ -110,7 +106,7 @@ async fn replica_that_cannot_store_its_state_does_not_vote() {
         "{error}"
     );
     fs::remove_dir(&conflicting_path).unwrap();
-    quorum.certify_outcome(&outcome, None).await.unwrap();
+    quorum.decide_outcome(&outcome).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -129,13 +125,10 @@ async fn replica_that_cannot_write_its_pid_file_still_serves() {
     launcher.await.unwrap().unwrap();
 }
 
-fn assert_conflict<T: std::fmt::Debug>(result: Result<T, QuorumError>) {
-    let QuorumError::NoQuorum { failures } = result.unwrap_err() else {
-        panic!("expected refusals");
-    };
-    let conflict = ReplicaError::Refused(Refusal::ConflictingDecision);
+fn assert_conflict<T>(result: Result<T, QuorumError>) {
+    let error = result.err();
     assert!(
-        failures.iter().any(|(_, error)| *error == conflict),
-        "{failures:?}"
+        matches!(error, Some(QuorumError::OtherRelease)),
+        "{error:?}"
     );
 }

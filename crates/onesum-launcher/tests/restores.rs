@@ -82,7 +82,7 @@ async fn abort_round_and_stop(cluster: &mut Cluster) {
     let outcome =
         (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
     let quorum = cluster.connect();
-    let certificate = quorum.certify_outcome(&outcome, None).await.unwrap();
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
     wait_until_async("replica 0 has adopted the outcome", async || {
         matches!(&quorum.probe_replicas().await[0], Ok(state) if state.next_round == RoundNumber(2))

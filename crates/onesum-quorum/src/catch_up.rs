@@ -1,13 +1,18 @@
 //! Relays statuses and outcomes to a replica that restarted, lost its disk or missed a round.
 
+use std::ops::ControlFlow;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use onesum_enclave::message::{Refusal, Reply, Request, Status, StatusReply};
-use onesum_protocol::{Certificate, Digest, EnclaveIdentity, Outcome, RoundNumber, Signed};
+use onesum_enclave::message::{MIN_PEER_COUNT, Refusal, Reply, Request, Role, StatusReply};
+use onesum_protocol::{Certificate, Digest, Outcome, REPLICA_COUNT, RoundNumber};
 
-use crate::gather::require_replica;
 use crate::quorum::list_replicas;
 use crate::{Quorum, ReplicaError};
+
+/// A start takes two exchanges: one to claim an incarnation, and one to register it. A competing
+/// claim, or a peer that starts at the same time, takes another.
+const MAX_EXCHANGE_COUNT: usize = 6;
 
 impl Quorum {
     /// Keeps `certificate` if it is valid and the latest. Later probes and calls send it to the
@@ -30,7 +35,9 @@ impl Quorum {
         request: &Request,
     ) -> Result<Reply, ReplicaError> {
         match self.call_with_last_outcome(replica_index, request).await {
-            Err(ReplicaError::Refused(Refusal::NotCaughtUp | Refusal::Behind { .. })) => {
+            Err(ReplicaError::Refused(
+                Refusal::NotCaughtUp | Refusal::NotRegistered | Refusal::Behind { .. },
+            )) => {
                 self.catch_up(replica_index).await?;
                 self.call_with_last_outcome(replica_index, request).await
             }
@@ -76,77 +83,81 @@ impl Quorum {
         }
     }
 
-    /// Gives the replica the statuses of the first two peers that answer. If it refuses them, as it
-    /// does when one sent a false ratchet, the other pairs are tried.
+    /// Brings the replica up to date from its peers, and makes it a voter if enough of them answer.
     pub(crate) async fn catch_up(&self, replica_index: u8) -> Result<(), ReplicaError> {
-        let own = (self.fetch_status(replica_index, Digest::default(), None)).await?;
-        let recipient = own.status.is_none().then_some(&own.identity);
+        for _ in 0..MAX_EXCHANGE_COUNT {
+            let own = self.fetch_status(replica_index, Digest::default()).await?;
+            if self
+                .exchange_statuses(replica_index, &own)
+                .await?
+                .is_break()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the replica its peers' statuses as they arrive, in every combination, since it rejects
+    /// any with a false ratchet or registration. Breaks if another exchange would change nothing.
+    async fn exchange_statuses(
+        &self,
+        replica_index: u8,
+        own: &StatusReply,
+    ) -> Result<ControlFlow<()>, ReplicaError> {
+        let request = match &own.role {
+            Role::Candidate(claim) => Request::Register((**claim).clone()),
+            _ => Request::GetStatus {
+                challenge: own.boot_nonce,
+                recipient: own.status.is_none().then(|| own.identity.clone()),
+            },
+        };
         let mut pending: FuturesUnordered<_> = list_replicas()
             .filter(|peer_index| *peer_index != replica_index)
-            .map(|peer_index| self.fetch_status(peer_index, own.boot_nonce, recipient))
+            .map(|peer_index| self.call_for_status(peer_index, &request, own.boot_nonce))
             .collect();
-        let mut statuses: Vec<Signed<Status>> = Vec::new();
-        let mut last_error = match recipient {
-            Some(_) => ReplicaError::Empty,
-            None => Refusal::NotCaughtUp.into(),
+        let mut result = match (&own.status, &own.role) {
+            (None, _) => Err(ReplicaError::Empty),
+            (_, Role::Starting) => Err(Refusal::NotCaughtUp.into()),
+            _ => Ok(()),
         };
+        let (mut subsets, mut reply_count) = (vec![Vec::new()], 0);
         while let Some(reply) = pending.next().await {
+            reply_count += usize::from(reply.is_ok());
             let status = match reply.map(|reply| reply.status) {
                 Ok(Some(status)) => status,
                 Err(error @ ReplicaError::Refused(Refusal::UntrustedRecipient(_))) => {
-                    last_error = error;
+                    result = result.or(Err(error));
                     continue;
                 }
                 Ok(None) | Err(_) => continue,
             };
-            for earlier_status in &statuses {
-                let request = Request::CatchUp(Box::new([earlier_status.clone(), status.clone()]));
-                match self.call_replica(replica_index, &request).await {
-                    Ok(_) => return Ok(()),
-                    Err(error @ ReplicaError::Refused(_)) => last_error = error,
+            for mut statuses in subsets.clone() {
+                statuses.push(status.clone());
+                subsets.push(statuses.clone());
+                if statuses.len() < MIN_PEER_COUNT {
+                    continue;
+                }
+                match (self.call_replica(replica_index, &Request::CatchUp(statuses))).await {
+                    Ok(Reply::Role(Role::Voter)) => return Ok(ControlFlow::Break(())),
+                    Ok(Reply::Role(role @ Role::Candidate(_))) if role != own.role => {
+                        return Ok(ControlFlow::Continue(()));
+                    }
+                    Ok(_) => result = Ok(()),
+                    Err(error @ ReplicaError::Refused(_)) => result = result.or(Err(error)),
                     Err(error) => return Err(error),
                 }
             }
-            statuses.push(status);
         }
-        Err(last_error)
-    }
-
-    /// Fetches and verifies a replica's identity and status.
-    pub(crate) async fn fetch_status(
-        &self,
-        replica_index: u8,
-        challenge: Digest,
-        recipient: Option<&Signed<EnclaveIdentity>>,
-    ) -> Result<StatusReply, ReplicaError> {
-        let request = Request::GetStatus {
-            challenge,
-            recipient: recipient.cloned(),
+        let is_admitted = (own.status.iter()).any(|own| own.statement.registry.is_admitted);
+        let required_count = if is_admitted {
+            MIN_PEER_COUNT
+        } else {
+            REPLICA_COUNT - 1
         };
-        let Reply::Status(reply) = self.call_replica(replica_index, &request).await? else {
-            return Err(ReplicaError::from_unexpected_reply());
-        };
-        self.verify_identity(&reply.identity, replica_index)?;
-        if let Some(signed) = &reply.status {
-            let status = Status::verify(signed, self.task(), challenge).ok_or_else(|| {
-                ReplicaError::from_invalid("its status is stale or not authentic")
-            })?;
-            require_replica(status.replica_index, replica_index)?;
-            if let Some(outcome) = &status.last_outcome {
-                self.remember_outcome(outcome);
-            }
-        }
-        Ok(*reply)
-    }
-
-    pub(crate) fn verify_identity(
-        &self,
-        identity: &Signed<EnclaveIdentity>,
-        replica_index: u8,
-    ) -> Result<(), ReplicaError> {
-        require_replica(identity.statement.replica_index, replica_index)?;
-        (identity.verify_identity(&self.0.trust, replica_index))
-            .map(drop)
-            .map_err(ReplicaError::from_invalid)
+        result.map(|()| match reply_count < required_count {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        })
     }
 }

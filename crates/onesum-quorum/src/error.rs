@@ -17,7 +17,7 @@ pub enum QuorumError {
     },
     #[error("the round already has an outcome; the enclave's next round is {next_round}")]
     RoundFinished { next_round: RoundNumber },
-    #[error("the round has another release")]
+    #[error("the enclave's release decision for the round differs from the requested one")]
     OtherRelease,
     #[error("the enclave URL {0} is not an https:// URL")]
     InvalidUrl(url::Url),
@@ -25,8 +25,11 @@ pub enum QuorumError {
     Transport(#[from] TransportError),
 }
 
-impl QuorumError {
-    pub(crate) fn from_failures(mut failures: Vec<(u8, ReplicaError)>) -> Self {
+/// The errors of the replicas that prevented a quorum, each with its replica index.
+pub(crate) struct Failures(pub Vec<(u8, ReplicaError)>);
+
+impl From<Failures> for QuorumError {
+    fn from(Failures(mut failures): Failures) -> Self {
         for (_, error) in &failures {
             if let &ReplicaError::Refused(Refusal::RoundFinished { next_round }) = error {
                 return Self::RoundFinished { next_round };

@@ -2,8 +2,10 @@
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use onesum_enclave::message::{Proof, Proposal, Refusal, Reply};
 use onesum_protocol::{Certificate, QUORUM_SIZE, Statement, Vote};
 
+use crate::error::Failures;
 use crate::quorum::list_replicas;
 use crate::{Quorum, QuorumError, ReplicaError};
 
@@ -18,9 +20,7 @@ pub(crate) async fn gather_matching<K: PartialEq, V, F>(
 where
     F: Future<Output = Result<(K, V), ReplicaError>>,
 {
-    let mut pending: FuturesUnordered<_> = list_replicas()
-        .map(|index| ask_replica(index).map(move |result| (index, result)))
-        .collect();
+    let mut pending = ask_replicas(ask_replica);
     let mut groups: Vec<(K, Vec<(u8, V)>)> = Vec::new();
     let mut failures = Vec::new();
     while let Some((replica_index, result)) = pending.next().await {
@@ -48,7 +48,7 @@ where
         let replies = groups.iter().flat_map(|group| &group.1);
         failures.extend(replies.map(|(replica_index, _)| (*replica_index, disagreement.clone())));
     }
-    Err(QuorumError::from_failures(failures))
+    Err(Failures(failures).into())
 }
 
 /// Runs `ask_replica` for every replica until a quorum has succeeded.
@@ -86,6 +86,53 @@ impl Quorum {
         let certificate = Certificate::assemble(statement, votes);
         Ok((certificate.zip(attachments.try_into().ok())).expect("a quorum of replicas voted"))
     }
+
+    /// Collects valid acknowledgements of `proposal` until three of them are consistent.
+    pub(crate) async fn gather_proof<const PHASE: u8, F>(
+        &self,
+        proposal: Proposal,
+        request_ack: impl Fn(u8) -> F,
+    ) -> Result<Proof<PHASE>, Failures>
+    where
+        F: Future<Output = Result<Reply, ReplicaError>>,
+    {
+        let verify_reply = |replica_index, reply| {
+            let Reply::Ack(ack) = reply else {
+                return Err(ReplicaError::from_unexpected_reply());
+            };
+            require_replica(ack.vote.replica_index, replica_index)?;
+            Proof::<PHASE>::verify_ack(proposal, &ack, self.task())
+                .map_err(ReplicaError::from_invalid)?;
+            Ok(ack)
+        };
+        let mut pending = ask_replicas(request_ack);
+        let (mut acks, mut failures) = (Vec::new(), Vec::new());
+        while acks.len() + pending.len() >= QUORUM_SIZE
+            && let Some((replica_index, result)) = pending.next().await
+        {
+            match result.and_then(|reply| verify_reply(replica_index, reply)) {
+                Ok(ack) => acks.push(ack),
+                Err(error) => failures.push((replica_index, error)),
+            }
+            if let Some(proof) = Proof::assemble(proposal, &acks) {
+                return Ok(proof);
+            }
+        }
+        let superseded_acks = acks.iter().filter(|ack| ack.is_superseded(&acks));
+        failures.extend(
+            superseded_acks.map(|ack| (ack.vote.replica_index, Refusal::Superseded.into())),
+        );
+        Err(Failures(failures))
+    }
+}
+
+/// Runs `ask_replica` for every replica, and yields each result with its replica index.
+fn ask_replicas<F: Future>(
+    ask_replica: impl Fn(u8) -> F,
+) -> FuturesUnordered<impl Future<Output = (u8, F::Output)>> {
+    list_replicas()
+        .map(|index| ask_replica(index).map(move |result| (index, result)))
+        .collect()
 }
 
 /// Checks that a link leads to the replica that it is configured for.

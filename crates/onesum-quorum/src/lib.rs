@@ -10,9 +10,9 @@ mod error;
 mod feed;
 mod gather;
 mod link;
+mod proposer;
 mod quorum;
-mod steps;
-mod survey;
+mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod watermark;
@@ -23,4 +23,4 @@ pub use feed::SharedMembers;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
 pub use onesum_enclave::message::{Refusal, Watermark};
 pub use quorum::Quorum;
-pub use survey::{ReplicaState, Survey};
+pub use status::ReplicaState;

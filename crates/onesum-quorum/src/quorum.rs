@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_enclave::message::{Reply, Request};
+use onesum_enclave::message::{Confirmation, Reply, Request};
 use onesum_protocol::{Certificate, Document, Outcome, REPLICA_COUNT, Task, Trust};
 use onesum_transport::{ClientTls, build_client};
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub connections: [Connection; REPLICA_COUNT],
     /// The latest verified outcome that this client has seen, for replicas that missed it.
     pub last_outcome: Mutex<Option<Certificate<Outcome>>>,
+    /// The release decision that this client obtained last, which justifies that round's outcome.
+    pub last_release: Mutex<Option<Confirmation>>,
     pub feeds: Mutex<Feeds>,
 }
 
@@ -38,6 +40,8 @@ pub(crate) struct Connection {
     link: Arc<dyn ReplicaLink>,
     call_slots: Arc<Semaphore>,
     pub peak_memory_bytes: Mutex<Option<u64>>,
+    /// The count in the replica's last status.
+    pub ratchet_export_count: Mutex<u64>,
 }
 
 impl Quorum {
@@ -60,11 +64,13 @@ impl Quorum {
             link,
             call_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
             peak_memory_bytes: Mutex::default(),
+            ratchet_export_count: Mutex::default(),
         });
         Self(Arc::new(Shared {
             trust,
             connections,
             last_outcome: Mutex::default(),
+            last_release: Mutex::default(),
             feeds: Mutex::default(),
         }))
     }

@@ -1,71 +1,84 @@
 //! Brings a replica up to date after a start, since its disk may be old or empty.
 //!
 //! Any two other replicas include a member of every quorum that this replica was part of, so it
-//! does not matter which two the aggregator picks. Only certificates are adopted. Adopting single
-//! votes could spread a stray vote to a second replica, and then no three could ever agree.
+//! does not matter which two the aggregator picks. Every merge only adds knowledge, so it is safe
+//! with any authentic status, at any time.
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, EnclaveIdentity, Signed};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, EnclaveIdentity, Signed, Task};
 
 use super::Replica;
 use crate::DurableState;
-use crate::message::{EncryptedRatchet, Refusal, Reply, Status, StatusReply};
+use crate::message::{
+    Acceptor, EncryptedRatchet, MIN_PEER_COUNT, Refusal, Registration, Registry, Reply, Status,
+    StatusReply,
+};
 use crate::transfer::{decrypt_ratchet, encrypt_ratchet};
-
-const BOOT_NONCE_CONTEXT: &str = "onesum v1 boot nonce";
 
 impl Replica {
     /// Served before catch-up, or four replicas that start together would wait for each other.
     pub(super) fn report_status(
-        &self,
+        &mut self,
         challenge: Digest,
         recipient: Option<&Signed<EnclaveIdentity>>,
     ) -> Result<Reply, Refusal> {
-        let sign_status = |state: &DurableState| {
-            let export_ratchet = |recipient| self.export_ratchet(state, recipient);
+        let encrypted_ratchet = (self.state.as_ref().zip(recipient))
+            .map(|(state, recipient)| self.export_ratchet(state, recipient))
+            .transpose()?;
+        let sign_status = |state: &mut DurableState| {
+            state.ratchet_export_count += u64::from(encrypted_ratchet.is_some());
             let status = Status {
                 task_digest: self.boot.task().digest(),
                 replica_index: self.boot.replica_index(),
                 challenge,
                 last_outcome: state.last_outcome.clone(),
-                releases: state.releases.clone(),
-                voted_outcome: state.voted_outcome,
+                acceptors: state.acceptors.clone(),
+                registry: state.registry.clone(),
                 watermarks: state.watermarks.values().cloned().collect(),
-                encrypted_ratchet: recipient.map(export_ratchet).transpose()?,
+                ratchet_export_count: state.ratchet_export_count,
+                encrypted_ratchet,
             };
-            Ok(Signed::sign(status, &self.boot.voting_key))
+            Signed::sign(status, &self.boot.voting_key)
         };
         Ok(Reply::Status(Box::new(StatusReply {
             identity: self.boot.identity.clone(),
-            boot_nonce: self.derive_boot_nonce(),
-            is_caught_up: self.is_caught_up,
-            status: self.state.as_ref().map(sign_status).transpose()?,
+            boot_nonce: self.boot.derive_nonce(),
+            role: self.role.clone(),
+            status: self.state.as_mut().map(sign_status),
         })))
     }
 
-    pub(super) fn catch_up(&mut self, statuses: &[Signed<Status>; 2]) -> Result<Reply, Refusal> {
-        let verify_status = |signed| {
-            Status::verify(signed, self.boot.task(), self.derive_boot_nonce())
-                .filter(|status| status.replica_index != self.boot.replica_index())
-                .ok_or(Refusal::InvalidStatus)
-        };
-        let peers = [verify_status(&statuses[0])?, verify_status(&statuses[1])?];
-        if peers[0].replica_index == peers[1].replica_index {
-            return Err(Refusal::InvalidStatus);
-        }
+    pub(super) fn catch_up(&mut self, statuses: &[Signed<Status>]) -> Result<Reply, Refusal> {
+        let peers = self.verify_peers(statuses).ok_or(Refusal::InvalidStatus)?;
         let mut state = match &self.state {
             Some(state) => state.clone(),
-            None => self.import_ratchet(peers).ok_or(Refusal::RatchetMismatch)?,
+            None => (self.import_ratchet([peers[0], peers[1]])).ok_or(Refusal::RatchetMismatch)?,
         };
+        for peer in &peers {
+            adopt_registrations(&mut state.registry, peer, self.boot.task())?;
+        }
         for outcome in peers.iter().flat_map(|peer| &peer.last_outcome) {
             state.record_outcome(outcome);
         }
-        for release in peers.iter().flat_map(|peer| &peer.releases) {
-            state.record_release(release);
-        }
-        adopt_watermarks(&mut state, peers);
+        adopt_acceptors(&mut state, &peers);
+        adopt_watermarks(&mut state, &peers);
+        self.role = self.advance_role(&mut state.registry, &peers);
         self.replace_state(state);
-        self.is_caught_up = true;
-        Ok(Reply::Done)
+        Ok(Reply::Role(self.role.clone()))
+    }
+
+    /// Returns the statuses if enough distinct peers signed them for this start.
+    fn verify_peers<'a>(&self, statuses: &'a [Signed<Status>]) -> Option<Vec<&'a Status>> {
+        let mut peers: Vec<&Status> = Vec::new();
+        for signed in statuses {
+            let status = Status::verify(signed, self.boot.task(), self.boot.derive_nonce())?;
+            if status.replica_index == self.boot.replica_index()
+                || (peers.iter()).any(|peer| peer.replica_index == status.replica_index)
+            {
+                return None;
+            }
+            peers.push(status);
+        }
+        (peers.len() >= MIN_PEER_COUNT).then_some(peers)
     }
 
     fn export_ratchet(
@@ -89,17 +102,38 @@ impl Replica {
         });
         let (mut older, newer) = (older?, newer?);
         older.advance_to(newer.round);
-        (older == newer).then(|| DurableState::begin_round(newer, peers[1].last_outcome.clone()))
+        (older == newer).then(|| DurableState::new(newer, peers[1].last_outcome.clone()))
     }
+}
 
-    fn derive_boot_nonce(&self) -> Digest {
-        let nonce = self.boot.secret.derive_secret(BOOT_NONCE_CONTEXT, &[]);
-        Digest(*nonce.as_bytes())
+fn adopt_registrations(registry: &mut Registry, peer: &Status, task: &Task) -> Result<(), Refusal> {
+    for (index, held) in peer.registry.registrations.iter().enumerate() {
+        if let Some(registration) = held
+            && *held != registry.registrations[index]
+        {
+            if !Registration::is_authentic(registration, task, index) {
+                return Err(Refusal::InvalidRegistration);
+            }
+            registry.record_registration(registration);
+        }
+    }
+    Ok(())
+}
+
+fn adopt_acceptors(state: &mut DurableState, peers: &[&Status]) {
+    let round = state.next_round();
+    let peers = peers.iter().filter(|peer| peer.next_round() == round);
+    for (subject, peer_acceptor) in peers.clone().flat_map(|peer| &peer.acceptors) {
+        let acceptor = state.acceptors.entry(*subject).or_default();
+        acceptor.merge(peer_acceptor);
+        let peer_acceptors = peers.clone().filter_map(|peer| peer.acceptors.get(subject));
+        acceptor.pinned_value =
+            (acceptor.pinned_value).or(Acceptor::find_shared_pin(peer_acceptors));
     }
 }
 
 /// Takes the peers' highest watermark of each round that has none. Only a swap replaces one.
-fn adopt_watermarks(state: &mut DurableState, peers: [&Status; 2]) {
+fn adopt_watermarks(state: &mut DurableState, peers: &[&Status]) {
     let rounds = state.next_round()..state.next_round().advance_by(DESCRIPTOR_LOOKAHEAD);
     let mut watermarks: Vec<_> = (peers.iter().flat_map(|peer| &peer.watermarks))
         .filter(|watermark| rounds.contains(&watermark.statement.round))

@@ -1,12 +1,14 @@
 //! The voting rules, as a deterministic state machine without I/O or a clock.
 //!
-//! In each round a replica votes for at most one release and one outcome. That holds across
-//! restarts only if the caller makes [`Replica::durable_state`] durable before it sends a reply.
+//! Each round decides at most one release and one outcome. That holds across restarts only if the
+//! caller makes [`Replica::durable_state`] durable before it sends a reply.
 
 mod catch_up;
 mod entries;
 mod outcome;
+mod registration;
 mod release;
+mod voting;
 mod watermark;
 
 use std::collections::BTreeMap;
@@ -14,13 +16,15 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use onesum_protocol::{
-    Certificate, DESCRIPTOR_LOOKAHEAD, EnclaveIdentity, RoundNumber, Signed, SigningKey, Statement,
+    DESCRIPTOR_LOOKAHEAD, Digest, EnclaveIdentity, RoundNumber, Signed, SigningKey, Statement,
     Task, Trust, Vote,
 };
 
 use crate::accumulator::Accumulator;
-use crate::message::{Refusal, Reply, Request};
+use crate::message::{Proof, Proposal, Refusal, Reply, Request, Role};
 use crate::{DurableState, Secret};
+
+const BOOT_NONCE_CONTEXT: &str = "onesum v1 boot nonce";
 
 /// One start of one replica. It is `Clone` and `Hash` so that a model checker can drive it.
 #[derive(Clone)]
@@ -28,13 +32,13 @@ pub struct Replica {
     boot: Arc<Boot>,
     /// `None` if the replica is empty.
     state: Option<DurableState>,
-    is_caught_up: bool,
+    role: Role,
     /// Shared between clones until one of them appends.
     accumulators: BTreeMap<RoundNumber, Arc<Accumulator>>,
 }
 
 impl Replica {
-    /// Starts a replica, which votes only after it has caught up.
+    /// Starts a replica, which votes only after it has caught up and its peers have registered it.
     ///
     /// `boot_secret` must be new at each start, and `identity` must attest the public half of
     /// `voting_key` and the [transfer key](Self::derive_transfer_key) of `boot_secret`.
@@ -43,6 +47,7 @@ impl Replica {
         identity: Signed<EnclaveIdentity>,
         voting_key: SigningKey,
         boot_secret: Secret,
+        host_id: Digest,
         state: Option<DurableState>,
     ) -> Self {
         Self {
@@ -51,9 +56,10 @@ impl Replica {
                 identity,
                 voting_key,
                 secret: boot_secret,
+                host_id,
             }),
             state,
-            is_caught_up: false,
+            role: Role::Starting,
             accumulators: BTreeMap::new(),
         }
     }
@@ -71,6 +77,7 @@ impl Replica {
                 recipient,
             } => self.report_status(*challenge, recipient.as_ref()),
             Request::CatchUp(statuses) => self.catch_up(statuses),
+            Request::Register(registration) => self.register_peer(registration),
             Request::DescribeRound(round) => self.describe_round(*round),
             Request::AppendEntries {
                 round,
@@ -78,13 +85,12 @@ impl Replica {
                 entries,
             } => self.append_entries(*round, *prefix, entries),
             Request::ResetEntries { round, expected } => self.reset_entries(*round, *expected),
-            Request::VoteRelease { round, members } => self.vote_release(*round, *members),
-            Request::HoldRelease(release) => self.hold_release(release),
-            Request::ConfirmRelease(confirmation) => self.confirm_release(confirmation),
+            Request::DescribeRelease { round, members } => self.describe_release(*round, *members),
+            Request::EndorseBallot(previous) => self.endorse_ballot(previous),
+            Request::CastVote(request) => self.cast_vote(request),
+            Request::HoldLock(lock) => self.hold_lock(lock),
             Request::ReleaseKey(confirmation) => self.release_key(confirmation),
-            Request::VoteOutcome { outcome, release } => {
-                self.vote_outcome(outcome, release.as_ref())
-            }
+            Request::SignOutcome(confirmation) => self.sign_outcome(confirmation),
             Request::AdoptOutcome(outcome) => self.adopt_outcome(outcome),
             Request::SwapWatermark { expected, new } => self.swap_watermark(*expected, new),
         };
@@ -107,9 +113,16 @@ impl Replica {
     }
 
     fn require_caught_up(&self) -> Result<&DurableState, Refusal> {
-        (self.state.as_ref())
-            .filter(|_| self.is_caught_up)
-            .ok_or(Refusal::NotCaughtUp)
+        let state = (self.state.as_ref())
+            .filter(|_| self.role != Role::Starting)
+            .ok_or(Refusal::NotCaughtUp)?;
+        let registry = &state.registry;
+        if self.role == Role::Voter
+            && registry.supersedes(self.boot.replica_index(), registry.own_incarnation)
+        {
+            return Err(Refusal::Superseded);
+        }
+        Ok(state)
     }
 
     /// Returns the state if `round` is among the first `round_count` rounds without an outcome.
@@ -129,9 +142,15 @@ impl Replica {
         Ok(state)
     }
 
-    /// Returns the state if `round` is the one round in which the replica may vote.
+    /// Returns the state if `round` is the first without an outcome.
     fn require_next_round(&self, round: RoundNumber) -> Result<&DurableState, Refusal> {
         self.require_round_within(round, 1)
+    }
+
+    /// Returns the state if the replica may vote in `round`.
+    fn require_voter(&self, round: RoundNumber) -> Result<&DurableState, Refusal> {
+        let state = self.require_next_round(round)?;
+        ((self.role == Role::Voter).then_some(state)).ok_or(Refusal::NotRegistered)
     }
 
     /// Replaces the state, and erases the accumulators and keys of finished rounds.
@@ -144,16 +163,16 @@ impl Replica {
 impl Hash for Replica {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         // The identity determines the keys, and a member set determines its accumulator.
+        // No rule reads the export count.
         let public_state = (self.state.as_ref()).map(|state| {
-            let votes = (state.voted_release, state.voted_outcome);
             (
                 &state.last_outcome,
-                &state.releases,
-                votes,
+                &state.acceptors,
+                &state.registry,
                 &state.watermarks,
             )
         });
-        let fields = (&self.boot.identity, self.is_caught_up, public_state);
+        let fields = (&self.boot.identity, &self.role, public_state);
         borsh::to_vec(&fields).ok().hash(hasher);
         for (round, accumulator) in &self.accumulators {
             (round, accumulator.to_set()).hash(hasher);
@@ -167,6 +186,7 @@ struct Boot {
     identity: Signed<EnclaveIdentity>,
     voting_key: SigningKey,
     secret: Secret,
+    host_id: Digest,
 }
 
 impl Boot {
@@ -182,11 +202,14 @@ impl Boot {
         Vote::sign(statement, self.replica_index(), &self.voting_key)
     }
 
-    fn verify_certificate<'a, T: Statement>(
+    fn derive_nonce(&self) -> Digest {
+        Digest(*(self.secret.derive_secret(BOOT_NONCE_CONTEXT, &[])).as_bytes())
+    }
+
+    fn verify_proof<'a, const PHASE: u8>(
         &self,
-        certificate: &'a Certificate<T>,
-    ) -> Result<&'a T, Refusal> {
-        (certificate.verify(self.task()))
-            .map_err(|error| Refusal::InvalidCertificate(error.to_string()))
+        proof: &'a Proof<PHASE>,
+    ) -> Result<&'a Proposal, Refusal> {
+        (proof.verify(self.task())).map_err(Refusal::from_invalid_certificate)
     }
 }

@@ -1,46 +1,51 @@
-//! Ends each round with one outcome, chained to the previous one.
+//! Which outcomes are valid, and the public certificate of the one that was decided.
 //!
-//! A vote needs the release certificate but not the entries, so a replica can cast it straight
-//! after a restart, and after the ledger is lost.
+//! Validation needs the decided release but not the entries, so a replica can vote straight after
+//! a restart, and after the ledger is lost.
 
 use onesum_protocol::{
-    AbortReason, Certificate, Hashable, MIN_MEMBER_COUNT, Outcome, Release, Task, Verdict,
+    AbortReason, Certificate, Hashable, MIN_MEMBER_COUNT, Outcome, Task, Verdict,
 };
 
 use super::Replica;
-use crate::message::{Refusal, Reply};
+use crate::DurableState;
+use crate::message::{Confirmation, Refusal, Reply, Subject, Value};
 
 impl Replica {
-    pub(super) fn vote_outcome(
-        &mut self,
+    pub(super) fn validate_outcome(
+        &self,
+        state: &DurableState,
         outcome: &Outcome,
-        release: Option<&Certificate<Release>>,
-    ) -> Result<Reply, Refusal> {
-        let last_outcome = (self.require_caught_up()?.last_outcome.as_ref())
-            .map(|certificate| certificate.statement);
-        // A finalizer that lost a race to another can still assemble the same certificate.
-        if last_outcome.as_ref() == Some(outcome) {
-            return Ok(Reply::Vote(self.boot.sign_vote(outcome)));
-        }
-        let mut state = self.require_next_round(outcome.round())?.clone();
-        let task = self.boot.task();
-        let (descriptor, _) = state.ratchet.derive_round(task, outcome.round());
-        let previous_digest = last_outcome.map(|last| last.digest()).unwrap_or_default();
-        if outcome.descriptor != descriptor || outcome.previous_digest != previous_digest {
+        release: Option<&Confirmation>,
+    ) -> Result<(), Refusal> {
+        let (task, round) = (self.boot.task(), state.next_round());
+        let (descriptor, _) = state.ratchet.derive_round(task, round);
+        let previous_digest = (state.last_outcome.as_ref()).map(|last| last.statement.digest());
+        if outcome.descriptor != descriptor
+            || outcome.previous_digest != previous_digest.unwrap_or_default()
+        {
             return Err(Refusal::BrokenChain);
         }
-        if let Some(release) = release {
-            self.boot.verify_certificate(release)?;
-            state.record_release(release);
+        let decided = release
+            .map(|release| self.boot.verify_proof(release))
+            .transpose()?;
+        let decided = decided.filter(|decided| decided.round == round);
+        if !is_justified(outcome, decided.map(|decided| decided.value), task) {
+            return Err(Refusal::UnjustifiedVerdict);
         }
-        match state.voted_outcome {
-            Some(voted_outcome) if voted_outcome == *outcome => {}
-            Some(_) => return Err(Refusal::ConflictingDecision),
-            None if is_justified(outcome, &state.releases, task) => {}
-            None => return Err(Refusal::UnjustifiedVerdict),
+        Ok(())
+    }
+
+    /// The only source of the votes that devices verify on an outcome.
+    pub(super) fn sign_outcome(&self, confirmation: &Confirmation) -> Result<Reply, Refusal> {
+        let decided = self.boot.verify_proof(confirmation)?;
+        let Value::Outcome(outcome) = &decided.value else {
+            return Err(Refusal::from_invalid_certificate("it confirms no outcome"));
+        };
+        let acceptor = (self.require_next_round(decided.round)?).get_acceptor(Subject::Outcome);
+        if (acceptor.pinned_value).is_some_and(|pinned| pinned != decided.value) {
+            return Err(Refusal::Conflict(Box::new(acceptor)));
         }
-        state.voted_outcome = Some(*outcome);
-        self.replace_state(state);
         Ok(Reply::Vote(self.boot.sign_vote(outcome)))
     }
 
@@ -49,25 +54,19 @@ impl Replica {
         certificate: &Certificate<Outcome>,
     ) -> Result<Reply, Refusal> {
         let mut state = self.require_caught_up()?.clone();
-        self.boot.verify_certificate(certificate)?;
+        (certificate.verify(self.boot.task())).map_err(Refusal::from_invalid_certificate)?;
         state.record_outcome(certificate);
         self.replace_state(state);
         Ok(Reply::Done)
     }
 }
 
-/// Whether the verdict agrees with the member count and with the round's certified `releases`.
-fn is_justified(outcome: &Outcome, releases: &[Certificate<Release>], task: &Task) -> bool {
+/// Whether the verdict agrees with the member count and with the round's `decided_release`.
+fn is_justified(outcome: &Outcome, decided_release: Option<Value>, task: &Task) -> bool {
     let member_count = outcome.members.count;
-    match (outcome.verdict, releases) {
-        (Verdict::Published { .. }, [release]) => outcome.to_release() == Some(release.statement),
-        (Verdict::Aborted(AbortReason::CommitmentMismatch), [release]) => {
-            outcome.members == release.statement.members
-        }
-        (Verdict::Aborted(AbortReason::TooFewMembers), []) => member_count < MIN_MEMBER_COUNT,
-        (Verdict::Aborted(AbortReason::StorageLost), _) => {
-            member_count <= task.parameters().max_clients
-        }
-        _ => false,
+    match outcome.verdict {
+        Verdict::Aborted(AbortReason::StorageLost) => member_count <= task.parameters().max_clients,
+        Verdict::Aborted(AbortReason::TooFewMembers) if member_count >= MIN_MEMBER_COUNT => false,
+        _ => decided_release.is_some_and(|release| release.permits_outcome(outcome)),
     }
 }

@@ -5,13 +5,14 @@
 use std::sync::LazyLock;
 
 use onesum_enclave::message::{
-    Confirmation, MAX_APPEND_COUNT, Refusal, Reply, Request, Status, StatusReply,
+    Ack, Ballot, BallotNumber, MAX_APPEND_COUNT, Proof, Proposal, Refusal, Reply, Request, Role,
+    Status, StatusReply, Value, VoteRequest,
 };
 use onesum_enclave::{DurableState, Replica, Secret};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    AbortReason, Certificate, Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Entry, Hashable,
-    MemberList, MemberSet, Outcome, Release, Round, RoundNumber, Signed, Verdict,
+    AbortReason, Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Entry, Hashable, MemberList,
+    MemberSet, Outcome, Release, Round, RoundNumber, Signed, Verdict,
 };
 use onesum_quorum::testing::{build_entries, share_members};
 
@@ -42,15 +43,7 @@ pub static FED_REPLICA: LazyLock<Replica> = LazyLock::new(|| {
 });
 
 /// The release of the first 1,000 members of round 1.
-pub static RELEASE: LazyLock<Release> = LazyLock::new(|| {
-    match FED_REPLICA
-        .clone()
-        .handle_request(&build_release_request(ROUND, 1_000))
-    {
-        Reply::ReleaseVote(release, _) => release,
-        reply => panic!("expected a vote, got {reply:?}"),
-    }
-});
+pub static RELEASE: LazyLock<Release> = LazyLock::new(|| build_release(ROUND, 1_000));
 
 /// The outcome that publishes [`RELEASE`].
 pub static PUBLISHED: LazyLock<Outcome> = LazyLock::new(|| {
@@ -77,6 +70,15 @@ pub fn create_genesis() -> DurableState {
 
 /// Starts a replica. Each `boot_count` gives it another boot secret.
 pub fn start_replica(replica_index: u8, boot_count: u8, state: Option<DurableState>) -> Replica {
+    start_on_host(replica_index, boot_count, 0, state)
+}
+
+pub fn start_on_host(
+    replica_index: u8,
+    boot_count: u8,
+    host: u8,
+    state: Option<DurableState>,
+) -> Replica {
     let boot_secret = Secret::from_bytes([replica_index; 32]).derive_secret("test", &[boot_count]);
     let voting_key = FIXTURE.voting_keys[usize::from(replica_index)].clone();
     let identity = EnclaveIdentity {
@@ -93,6 +95,7 @@ pub fn start_replica(replica_index: u8, boot_count: u8, state: Option<DurableSta
         identity,
         voting_key,
         boot_secret,
+        Digest([host; 32]),
         state,
     )
 }
@@ -117,10 +120,44 @@ pub fn restart_replica(replica: &Replica) -> Replica {
 
 fn catch_up_from_genesis(mut replica: Replica) -> Replica {
     let replica_index = inspect_replica(&replica).identity.statement.replica_index;
-    let peers = [1, 2].map(|offset| start_from_genesis((replica_index + offset) % 4));
-    let request = build_catch_up(&replica, peers.each_ref()).unwrap();
-    assert_eq!(replica.handle_request(&request), Reply::Done);
+    let mut peers = [1, 2].map(|offset| start_from_genesis((replica_index + offset) % 4));
+    assert_eq!(join_peers(&mut replica, peers.each_mut()), Role::Voter);
     replica
+}
+
+/// Starts four voters that have all registered each other.
+pub fn start_voters() -> [Replica; 4] {
+    let mut replicas = [0, 1, 2, 3].map(start_from_genesis);
+    for _ in 0..replicas.len() {
+        let [replica, peers @ ..] = &mut replicas;
+        assert_eq!(join_peers(replica, peers.each_mut()), Role::Voter);
+        replicas.rotate_left(1);
+    }
+    replicas
+}
+
+/// Has `replica` claim an incarnation, and `peers` register it. Returns its role.
+pub fn join_peers<const COUNT: usize>(
+    replica: &mut Replica,
+    mut peers: [&mut Replica; COUNT],
+) -> Role {
+    exchange_statuses(replica, &mut peers);
+    exchange_statuses(replica, &mut peers)
+}
+
+/// Sends `peers` the claim of `replica`, if it has one, and relays their statuses. Returns its role.
+pub fn exchange_statuses(replica: &mut Replica, peers: &mut [&mut Replica]) -> Role {
+    let mut statuses = Vec::new();
+    for peer in peers {
+        if let Role::Candidate(claim) = inspect_replica(replica).role {
+            peer.handle_request(&Request::Register(*claim));
+        }
+        statuses.extend(fetch_peer_status(replica, peer));
+    }
+    match replica.handle_request(&Request::CatchUp(statuses)) {
+        Reply::Role(role) => role,
+        reply => panic!("expected a role, got {reply:?}"),
+    }
 }
 
 pub fn inspect_replica(replica: &Replica) -> StatusReply {
@@ -153,7 +190,7 @@ pub fn fetch_peer_status(replica: &Replica, peer: &Replica) -> Option<Signed<Sta
 
 pub fn build_catch_up(replica: &Replica, peers: [&Replica; 2]) -> Option<Request> {
     let [first, second] = peers.map(|peer| fetch_peer_status(replica, peer));
-    Some(Request::CatchUp(Box::new([first?, second?])))
+    Some(Request::CatchUp(vec![first?, second?]))
 }
 
 pub fn get_members(round: RoundNumber) -> &'static MemberList {
@@ -182,14 +219,82 @@ pub fn feed_prefix(replica: &mut Replica, round: RoundNumber, count: u32) {
     }
 }
 
+/// Builds the release of the first `count` members. Under the floor, its sums are those of 1,000.
+pub fn build_release(round: RoundNumber, count: u32) -> Release {
+    let mut replica = start_caught_up(0);
+    if round > ROUND {
+        let first_outcome = build_abort(None, AbortReason::StorageLost, 0);
+        replica.handle_request(&Request::AdoptOutcome(FIXTURE.certify(first_outcome)));
+    }
+    let members = get_prefix_set(round, count.max(1_000));
+    feed_prefix(&mut replica, round, members.count);
+    match replica.handle_request(&Request::DescribeRelease { round, members }) {
+        Reply::Release(release) => Release {
+            members: get_prefix_set(round, count),
+            ..release
+        },
+        reply => panic!("expected a release, got {reply:?}"),
+    }
+}
+
+pub fn build_ballot(number: u64) -> Ballot {
+    let task_digest = FIXTURE.trust.task.digest();
+    Ballot((number > 0).then(|| {
+        FIXTURE.certify(BallotNumber {
+            task_digest,
+            number,
+        })
+    }))
+}
+
+/// Signs a lock or a confirmation as replicas 0 to 2.
+pub fn build_proof<const PHASE: u8>(value: Value, ballot_number: u64) -> Proof<PHASE> {
+    let proposal = Proposal {
+        task_digest: FIXTURE.trust.task.digest(),
+        round: get_round(value),
+        ballot_number,
+        value,
+    };
+    let acks = [0, 1, 2].map(|index| {
+        let voting_key = &FIXTURE.voting_keys[usize::from(index)];
+        Proof::<PHASE>::sign_ack(proposal, Default::default(), index, voting_key)
+    });
+    Proof { proposal, acks }
+}
+
+fn get_round(value: Value) -> RoundNumber {
+    match value {
+        Value::Release(release) => release.map_or(ROUND, |release| release.descriptor.round),
+        Value::Outcome(outcome) => outcome.round(),
+    }
+}
+
+pub fn build_vote(value: Value, ballot_number: u64) -> Request {
+    Request::CastVote(Box::new(VoteRequest {
+        ballot: build_ballot(ballot_number),
+        ..VoteRequest::new(get_round(value), value)
+    }))
+}
+
+pub fn build_hold(value: Value, ballot_number: u64) -> Request {
+    Request::HoldLock(Box::new(build_proof(value, ballot_number)))
+}
+
 pub fn build_release_request(round: RoundNumber, count: u32) -> Request {
-    let members = get_prefix_set(round, count);
-    Request::VoteRelease { round, members }
+    build_vote(Value::Release(Some(build_release(round, count))), 0)
 }
 
 pub fn build_key_request(release: Release) -> Request {
-    let tokens = Default::default();
-    Request::ReleaseKey(FIXTURE.certify(Confirmation { release, tokens }))
+    Request::ReleaseKey(Box::new(build_proof(Value::Release(Some(release)), 0)))
+}
+
+pub fn build_sign_request(outcome: Outcome) -> Request {
+    Request::SignOutcome(Box::new(build_proof(Value::Outcome(outcome), 0)))
+}
+
+/// Builds one of many different values that need no justification in round 1.
+pub fn build_abort_value(count: u32) -> Value {
+    Value::Outcome(build_abort(None, AbortReason::StorageLost, count))
 }
 
 /// Builds an abort of round 1, or of round 2 if `previous` is given.
@@ -204,9 +309,26 @@ pub fn build_abort(previous: Option<&Outcome>, reason: AbortReason, count: u32) 
     }
 }
 
+/// Proposes `outcome` in ballot 0, after the decision to release `release` or nothing.
 pub fn build_outcome_request(outcome: Outcome, release: Option<Release>) -> Request {
-    let release: Option<Certificate<Release>> = release.map(|release| FIXTURE.certify(release));
-    Request::VoteOutcome { outcome, release }
+    Request::CastVote(Box::new(VoteRequest {
+        release: Some(build_proof(Value::Release(release), 0)),
+        ..VoteRequest::new(outcome.round(), Value::Outcome(outcome))
+    }))
+}
+
+#[track_caller]
+pub fn expect_ack(replica: &mut Replica, request: &Request) -> Ack {
+    match replica.handle_request(request) {
+        Reply::Ack(ack) => ack,
+        reply => panic!("expected an acknowledgement, got {reply:?}"),
+    }
+}
+
+#[track_caller]
+pub fn expect_conflict(replica: &Replica, request: &Request) {
+    let refusal = expect_refusal(replica, request);
+    assert!(matches!(refusal, Refusal::Conflict(_)), "{refusal}");
 }
 
 /// Hashes everything that distinguishes one replica state from another.

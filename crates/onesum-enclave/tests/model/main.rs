@@ -1,171 +1,227 @@
-//! An exhaustive model check of the real state machine against a hostile aggregator.
+//! A model check of the real state machine against a hostile aggregator.
 //!
-//! The scenarios that expect a violation show that the model can find one, and mark the limits that
-//! `docs/enclave.md` states. Run with `--nocapture` for the number of states.
+//! The scenarios that expect a violation show that the model can find one, that each rule is needed,
+//! and where the limits in `docs/enclave.md` are. Run with `--nocapture` for the number of states.
+//! Scenarios with faults decide outcomes, which follow the same rules as releases but need no entries.
 
 #[path = "../common/mod.rs"]
 mod common;
+mod properties;
 mod replicas;
 mod system;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use replicas::{Ending, Set};
+use properties::{AGREEMENT, LIVENESS, LOCKED, LOCKING, VALIDITY};
+use replicas::Choice::{Abort, NoSet, SecondAbort, Set, TooFew};
+use replicas::Proposal;
 use stateright::{Checker, HasDiscoveries, Model};
-use system::Fault::{self, Clone, Restart, RollBack, Wipe};
-use system::{DECIDED, FLOOR, ONE_KEY, ONE_OUTCOME, ORDER, Scenario, TWO_CERTIFICATES};
+use system::Fault::{self, Clone, Replace, Restart, RollBack, Wipe};
+use system::{Scenario, Weakening};
 
-const SINGLE_FAULTS: [&[Fault]; 3] = [&[Wipe, Restart], &[RollBack, Restart], &[Clone]];
-
-const RESTARTS_WITH_FAULTS: [[Fault; 2]; 4] = [
-    [Restart, Wipe],
-    [Restart, RollBack],
-    [Restart, Clone],
-    [Clone, Restart],
-];
+/// Two conflicting decisions are either in one ballot or in two.
+const SAME_BALLOT: &[Proposal] = &[Proposal(Abort(0), 0), Proposal(Abort(1), 0)];
+const LATER_BALLOT: &[Proposal] = &[Proposal(Abort(0), 0), Proposal(Abort(1), 1)];
 
 #[test]
-fn one_key_is_released_with_one_faulty_replica() {
-    for faults in SINGLE_FAULTS {
-        assert_safe(build_release_scenario(faults));
+fn split_votes_never_halt_a_round() {
+    let three_values = [0, 1, 2].map(|count| Proposal(Abort(count), 0));
+    let two_ballots =
+        [(0, 0), (1, 0), (0, 1), (1, 1)].map(|(count, ballot)| Proposal(Abort(count), ballot));
+    let three_ballots =
+        [(0, 0), (1, 1), (0, 2)].map(|(count, ballot)| Proposal(Abort(count), ballot));
+    for proposals in [&three_values[..], &two_ballots, &three_ballots] {
+        assert_correct(build_scenario(proposals, &[]));
     }
+    assert_violation(
+        build_scenario(&three_values, &[]),
+        Some(Weakening::NoBallots),
+        LIVENESS,
+    );
 }
 
 #[test]
-fn one_outcome_is_certified_with_one_faulty_replica() {
-    for faults in SINGLE_FAULTS {
-        assert_safe(build_outcome_scenario(faults));
+fn any_single_fault_is_tolerated() {
+    for fault in [Restart(0), Wipe(0), RollBack(0), Replace(0), Clone(0)] {
+        assert_tolerated(&[fault]);
     }
+    assert_violation(
+        build_scenario(SAME_BALLOT, &[]),
+        Some(Weakening::QuorumOfTwo),
+        AGREEMENT,
+    );
 }
 
 #[test]
-fn second_round_is_released_only_after_the_first_outcome() {
-    assert_safe(build_second_release_scenario(&[]));
+fn successive_wipes_are_tolerated_only_with_fencing() {
+    assert_fencing_is_needed(&[Wipe(0), Wipe(1)]);
 }
 
 #[test]
-fn one_key_is_released_although_two_lost_disks_allow_two_certificates() {
-    for faults in [[Wipe, Wipe], [RollBack, RollBack]] {
-        assert_safe(build_release_scenario(&faults));
-        assert_discovery(build_release_scenario(&faults), TWO_CERTIFICATES);
-    }
+fn two_replacements_beside_their_old_processes_are_tolerated_only_with_fencing() {
+    assert_fencing_is_needed(&[Replace(0), Replace(1)]);
 }
 
 #[test]
-fn quorum_of_two_is_unsafe() {
-    let lower_quorum = |scenario| Scenario {
-        quorum_size: 2,
-        ..scenario
-    };
-    assert_discovery(lower_quorum(build_release_scenario(&[])), ONE_KEY);
-    assert_discovery(lower_quorum(build_outcome_scenario(&[])), ONE_OUTCOME);
+fn lock_alone_is_no_decision() {
+    assert_violation(
+        build_scenario(LATER_BALLOT, &[]),
+        Some(Weakening::NoHold),
+        AGREEMENT,
+    );
 }
 
 #[test]
 fn faults_beyond_the_stated_limits_are_unsafe() {
-    let simultaneous_rollbacks = Scenario {
-        are_rollbacks_sequential: false,
-        ..build_release_scenario(&[RollBack, RollBack])
-    };
-    assert_discovery(simultaneous_rollbacks, ONE_KEY);
-    assert_discovery(build_outcome_scenario(&[Wipe, Wipe]), ONE_OUTCOME);
+    let rollbacks = build_reduced_scenario(LATER_BALLOT, &[RollBack(0), RollBack(1)]);
+    assert_violation(rollbacks, Some(Weakening::OverlappingRollbacks), LOCKING);
+    assert_violation(
+        build_reduced_scenario(LATER_BALLOT, &[Clone(0), Clone(1)]),
+        None,
+        LOCKING,
+    );
+}
+
+#[test]
+fn one_set_or_none_is_released() {
+    let sets = [999, 1_000, 1_001].map(|count| Set { round: 1, count });
+    let choices = sets.into_iter().chain([NoSet, TooFew]);
+    assert_correct(Scenario {
+        proposals: choices.map(|choice| Proposal(choice, 0)).collect(),
+        ..Scenario::default()
+    });
+}
+
+#[test]
+fn second_round_gets_votes_only_after_the_first_outcome() {
+    assert_correct(build_two_round_scenario(&[]));
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn one_key_is_released_with_a_restart_and_a_faulty_replica() {
-    for faults in RESTARTS_WITH_FAULTS {
-        assert_safe(build_release_scenario(&faults));
+fn second_round_gets_votes_only_after_the_first_outcome_despite_a_wipe() {
+    let mut scenario = build_two_round_scenario(&[Wipe(0)]);
+    scenario
+        .proposals
+        .retain(|proposal| proposal.0.is_outcome());
+    assert_correct(scenario);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn successive_wipes_are_tolerated_without_the_reduction() {
+    assert_tolerated(&[Wipe(0), Wipe(1)]);
+    assert_tolerated(&[Wipe(0), Wipe(0)]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_replacements_are_tolerated_without_the_reduction() {
+    assert_tolerated(&[Replace(0), Replace(1)]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn mixed_faults_are_tolerated() {
+    for faults in [
+        [RollBack(0), RollBack(1)],
+        [Replace(0), Wipe(1)],
+        [Wipe(0), Replace(1)],
+        [Replace(0), RollBack(1)],
+        [Clone(0), Restart(1)],
+    ] {
+        for proposals in [SAME_BALLOT, LATER_BALLOT] {
+            assert_correct(build_reduced_scenario(proposals, &faults));
+        }
     }
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn one_outcome_is_certified_with_a_restart_and_a_faulty_replica() {
-    for faults in RESTARTS_WITH_FAULTS {
-        assert_safe(build_outcome_scenario(&faults));
-    }
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn second_round_is_released_only_after_the_first_outcome_despite_a_rollback() {
-    assert_safe(build_second_release_scenario(&[RollBack]));
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn one_key_is_released_after_three_lost_disks() {
-    assert_safe(build_release_scenario(&[Wipe, Wipe, Wipe]));
-}
-
-/// Three sets compete in round 1, one of them under the floor.
-fn build_release_scenario(faults: &[Fault]) -> Scenario {
+fn build_scenario(proposals: &[Proposal], faults: &[Fault]) -> Scenario {
     Scenario {
-        quorum_size: 3,
-        sets: [999, 1_000, 1_001]
-            .map(|count| Set { round: 1, count })
-            .into(),
-        endings: Vec::new(),
+        proposals: proposals.to_vec(),
         faults: faults.to_vec(),
-        are_rollbacks_sequential: true,
+        checks_liveness: true,
+        ..Scenario::default()
     }
 }
 
-/// Two chains of outcomes compete over two rounds.
-fn build_outcome_scenario(faults: &[Fault]) -> Scenario {
-    let endings = [(1, false), (1, true), (2, false), (2, true)];
+fn build_reduced_scenario(proposals: &[Proposal], faults: &[Fault]) -> Scenario {
     Scenario {
-        sets: Vec::new(),
-        endings: endings
-            .map(|(round, is_first_published)| Ending {
-                round,
-                is_first_published,
-            })
-            .into(),
-        ..build_release_scenario(faults)
+        is_reduced: true,
+        ..build_scenario(proposals, faults)
     }
 }
 
-/// A release of round 2 is requested at any time while the chains compete.
-fn build_second_release_scenario(faults: &[Fault]) -> Scenario {
+/// Two chains of outcomes compete, and a release of round 2 is requested at any time.
+fn build_two_round_scenario(faults: &[Fault]) -> Scenario {
+    let second_set = Set {
+        round: 2,
+        count: 1_000,
+    };
+    let choices = [
+        Abort(0),
+        Abort(1),
+        second_set,
+        SecondAbort(0),
+        SecondAbort(1),
+    ];
     Scenario {
-        sets: vec![Set {
-            round: 2,
-            count: 1_000,
-        }],
-        ..build_outcome_scenario(faults)
+        proposals: choices.map(|choice| Proposal(choice, 0)).into(),
+        faults: faults.to_vec(),
+        can_adopt_outcomes: true,
+        ..Scenario::default()
     }
 }
 
-/// Concurrent checks would only contend for the shared cache of transitions.
-fn lock_checker() -> MutexGuard<'static, ()> {
-    static CHECKER: Mutex<()> = Mutex::new(());
-    CHECKER.lock().unwrap_or_else(PoisonError::into_inner)
+fn assert_tolerated(faults: &[Fault]) {
+    for proposals in [SAME_BALLOT, LATER_BALLOT] {
+        assert_correct(build_scenario(proposals, faults));
+    }
 }
 
-fn assert_safe(scenario: Scenario) {
-    let _guard = lock_checker();
-    let name = format!("{:?}", scenario.faults);
-    let checker = scenario.checker().finish_when(HasDiscoveries::AnyFailures);
+fn assert_correct(scenario: Scenario) {
+    let checker = run_checker(scenario, HasDiscoveries::AnyFailures);
+    for property in [AGREEMENT, LOCKING, VALIDITY, LIVENESS] {
+        checker.assert_no_discovery(property);
+    }
+    checker.assert_any_discovery(LOCKED);
+}
+
+fn assert_fencing_is_needed(faults: &[Fault]) {
+    for proposals in [SAME_BALLOT, LATER_BALLOT] {
+        assert_correct(build_reduced_scenario(proposals, faults));
+        assert_violation(
+            build_reduced_scenario(proposals, faults),
+            Some(Weakening::NoFencing),
+            LOCKING,
+        );
+    }
+}
+
+fn assert_violation(scenario: Scenario, weakening: Option<Weakening>, property: &'static str) {
+    let scenario = Scenario {
+        weakening,
+        checks_liveness: property == LIVENESS,
+        ..scenario
+    };
+    run_checker(scenario, HasDiscoveries::AnyOf([property].into())).assert_any_discovery(property);
+}
+
+fn run_checker(scenario: Scenario, end_condition: HasDiscoveries) -> impl Checker<Scenario> {
+    let name = format!(
+        "{:?}",
+        (&scenario.faults, scenario.weakening, &scenario.proposals)
+    );
     let start = Instant::now();
-    let checker = checker.spawn_dfs().join();
+    let checker = scenario
+        .checker()
+        .finish_when(end_condition)
+        .spawn_dfs()
+        .join();
     println!(
         "{name}: {} states in {:.1?}",
         checker.unique_state_count(),
         start.elapsed()
     );
-    for property in [ONE_KEY, FLOOR, ONE_OUTCOME, ORDER] {
-        checker.assert_no_discovery(property);
-    }
-    checker.assert_any_discovery(DECIDED);
-}
-
-fn assert_discovery(scenario: Scenario, property: &'static str) {
-    let _guard = lock_checker();
-    let checker = scenario
-        .checker()
-        .finish_when(HasDiscoveries::AnyOf([property].into()));
-    checker.spawn_bfs().join().assert_any_discovery(property);
+    checker
 }

@@ -1,161 +1,255 @@
 //! Runs the real state machine for the model, once per distinct replica state and request.
 //!
-//! The model names replica states by fingerprint and requests symbolically, so that the millions of
-//! transitions that it explores share a few thousand runs of the real cryptography.
+//! The model names replica states by number and requests symbolically, so that the millions of
+//! transitions that it explores share some thousands of runs of the real cryptography.
 
 use std::collections::HashMap;
-use std::sync::{LazyLock, Mutex};
 
 use onesum_enclave::Replica;
-use onesum_enclave::message::{Confirmation, Refusal, Reply, Request};
-use onesum_protocol::{AbortReason, Digest, Outcome, Release, RoundNumber};
+use onesum_enclave::message::{
+    Ack, Refusal, Reply, Request, Role, Status, Subject, Value, VoteRequest,
+};
+use onesum_protocol::{AbortReason, Digest, Outcome, RoundNumber, Signed};
 
 use crate::common::*;
 
-/// The fingerprint of a replica state.
-pub type ReplicaId = u64;
+/// An index into [`Replicas::states`].
+pub type StateId = u32;
 
-/// The first `count` members of a round. Sets that differ in one member are the worst case.
+/// An index into [`Replicas::acks`].
+pub type AckId = u8;
+
+/// A symbolic [`Value`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Set {
-    pub round: u8,
-    pub count: u16,
+pub enum Choice {
+    /// The release of a round's first members. Sets that differ in one member are the worst case.
+    Set { round: u8, count: u16 },
+    /// No release in round 1.
+    NoSet,
+    /// Round 1 aborts with too few members.
+    TooFew,
+    /// Round 1 aborts with lost storage and this member count.
+    Abort(u8),
+    /// Round 2 aborts, chained to `Abort` of this count.
+    SecondAbort(u8),
 }
 
-/// An outcome: round 1 is published or aborted, and round 2 is an abort chained to either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Ending {
-    pub round: u8,
-    pub is_first_published: bool,
+impl Choice {
+    pub fn round(self) -> RoundNumber {
+        match self {
+            Self::Set { round, .. } => RoundNumber(round.into()),
+            Self::SecondAbort(_) => ROUND.next(),
+            _ => ROUND,
+        }
+    }
+
+    pub fn is_outcome(self) -> bool {
+        !matches!(self, Self::Set { .. } | Self::NoSet)
+    }
+
+    fn to_outcome(self) -> Outcome {
+        match self {
+            Self::TooFew => build_abort(None, AbortReason::TooFewMembers, 0),
+            Self::Abort(count) => build_abort(None, AbortReason::StorageLost, count.into()),
+            Self::SecondAbort(count) => build_abort(
+                Some(&Self::Abort(count).to_outcome()),
+                AbortReason::StorageLost,
+                0,
+            ),
+            _ => panic!("{self:?} is not an outcome"),
+        }
+    }
 }
 
-/// By replica index, the start whose token a confirmation carries.
-pub type Tokens = [Option<u8>; 4];
+/// A choice and a ballot number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Proposal(pub Choice, pub u8);
 
 /// A request. Certificates in it are signed with the fixture's keys, so the model sends it only
-/// once it has collected a quorum of real votes; this lets the model vary the quorum's size.
+/// once it has collected real acknowledgements; this lets the model weaken what a proof requires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Message {
-    VoteRelease(Set),
-    Hold(Set),
-    Confirm(Set, Tokens),
-    ReleaseKey(Set),
-    VoteOutcome(Ending),
-    Adopt(Ending),
-    /// The statuses of two peers, each in the state in which it was asked.
-    CatchUp([ReplicaId; 2]),
+    /// Shows the lock of the same choice in the given ballot, if any.
+    Vote(Proposal, Option<u8>),
+    Hold(Proposal),
+    /// Asks for the key of a confirmed release, or the public vote on a confirmed outcome.
+    Redeem(Proposal),
+    Adopt(Choice),
+    /// The claim of the candidate in this state.
+    Register(StateId),
+    /// By replica index, the states in which peers gave their statuses.
+    CatchUp([Option<StateId>; 4]),
 }
 
-/// Shared by all scenarios, because feeding a member set takes a tenth of a second.
-pub static REPLICAS: LazyLock<Mutex<Replicas>> = LazyLock::new(Mutex::default);
+/// A replica state, with what the model needs to know about it.
+pub struct ReplicaState {
+    replica: Replica,
+    pub index: u8,
+    pub role: Role,
+    pub outcome_lock: Option<Proposal>,
+    boot_nonce: Digest,
+}
 
 #[derive(Default)]
 pub struct Replicas {
-    /// Each state, with its replica index and boot count.
-    states: HashMap<ReplicaId, (Replica, u8, u8)>,
-    starts: HashMap<(u8, u8, Option<ReplicaId>), ReplicaId>,
-    transitions: HashMap<(ReplicaId, Message), Option<ReplicaId>>,
-    releases: HashMap<Set, Release>,
-    tokens: HashMap<(Set, u8, u8), Digest>,
+    pub states: Vec<ReplicaState>,
+    /// One acknowledgement for each signer and incarnation vector.
+    pub acks: Vec<Ack>,
+    ids_by_fingerprint: HashMap<u64, StateId>,
+    starts: HashMap<(u8, u8, u8, Option<StateId>), StateId>,
+    transitions: HashMap<(StateId, Message), Option<Transition>>,
+    /// By peer state, the recipient's boot nonce and whether the recipient is empty.
+    statuses: HashMap<(StateId, Digest, bool), Option<Signed<Status>>>,
+    values: HashMap<Choice, Value>,
 }
 
+/// A replica's next state, and its acknowledgement if it gave one.
+pub type Transition = (StateId, Option<AckId>);
+
 impl Replicas {
-    pub fn insert_caught_up(&mut self, replica_index: u8) -> ReplicaId {
-        self.insert_state(start_caught_up(replica_index), replica_index, 0)
+    pub fn get_state(&self, id: StateId) -> &ReplicaState {
+        &self.states[id as usize]
+    }
+
+    pub fn insert_state(&mut self, replica: Replica) -> StateId {
+        let entry = self.ids_by_fingerprint.entry(compute_fingerprint(&replica));
+        *entry.or_insert_with(|| {
+            let reply = inspect_replica(&replica);
+            let acceptors = reply.status.map(|status| status.statement.acceptors);
+            let lock =
+                acceptors.and_then(|mut acceptors| acceptors.remove(&Subject::Outcome)?.lock);
+            let outcome_lock = lock.map(|lock| {
+                let (choice, _) = (self
+                    .values
+                    .iter()
+                    .find(|(_, value)| **value == lock.proposal.value))
+                .expect("the model proposed the value");
+                Proposal(*choice, lock.proposal.ballot_number as u8)
+            });
+            self.states.push(ReplicaState {
+                replica,
+                index: reply.identity.statement.replica_index,
+                role: reply.role,
+                outcome_lock,
+                boot_nonce: reply.boot_nonce,
+            });
+            self.states.len() as StateId - 1
+        })
     }
 
     /// Starts a replica on the disk of state `disk`, or on an empty one.
-    pub fn start(&mut self, index: u8, boot_count: u8, disk: Option<ReplicaId>) -> ReplicaId {
-        if let Some(&id) = self.starts.get(&(index, boot_count, disk)) {
+    pub fn start_replica(
+        &mut self,
+        index: u8,
+        boot_count: u8,
+        host: u8,
+        disk: Option<StateId>,
+    ) -> StateId {
+        if let Some(&id) = self.starts.get(&(index, boot_count, host, disk)) {
             return id;
         }
-        let state = disk.and_then(|id| self.states[&id].0.durable_state().cloned());
-        let id = self.insert_state(start_replica(index, boot_count, state), index, boot_count);
-        self.starts.insert((index, boot_count, disk), id);
+        let state = disk.and_then(|id| self.get_state(id).replica.durable_state().cloned());
+        let id = self.insert_state(start_on_host(index, boot_count, host, state));
+        self.starts.insert((index, boot_count, host, disk), id);
         id
     }
 
-    pub fn is_empty(&self, id: ReplicaId) -> bool {
-        self.states[&id].0.durable_state().is_none()
-    }
-
-    /// Returns the replica's next state, or `None` if it refuses.
-    pub fn deliver(&mut self, id: ReplicaId, message: Message) -> Option<ReplicaId> {
-        if let Some(&next_id) = self.transitions.get(&(id, message)) {
-            return next_id;
+    /// Returns `None` if the replica refuses.
+    pub fn deliver_message(&mut self, id: StateId, message: Message) -> Option<Transition> {
+        if let Some(&transition) = self.transitions.get(&(id, message)) {
+            return transition;
         }
-        let next_id = self.run_message(id, message);
-        self.transitions.insert((id, message), next_id);
-        next_id
+        let transition = self.run_message(id, message);
+        self.transitions.insert((id, message), transition);
+        transition
     }
 
-    fn run_message(&mut self, id: ReplicaId, message: Message) -> Option<ReplicaId> {
-        let (mut replica, index, boot_count) = self.states[&id].clone();
-        let request = self.build_request(&replica, message)?;
+    fn run_message(&mut self, id: StateId, message: Message) -> Option<Transition> {
+        let request = self.build_request(id, message)?;
+        let mut replica = self.get_state(id).replica.clone();
         let mut reply = replica.handle_request(&request);
         // The aggregator can feed any list at any time, so accumulators are not part of the state.
         if let Reply::Refused(Refusal::NeedEntries(_)) = reply
-            && let Message::VoteRelease(set) | Message::ReleaseKey(set) = message
+            && let Message::Vote(proposal, _) | Message::Redeem(proposal) = message
+            && let Choice::Set { count, .. } = proposal.0
         {
-            let (round, count) = (RoundNumber(set.round.into()), set.count.into());
+            let (round, count) = (proposal.0.round(), count.into());
             feed_prefix(&mut replica, round, count);
             reply = replica.handle_request(&request);
             let expected = get_prefix_set(round, count);
             replica.handle_request(&Request::ResetEntries { round, expected });
         }
-        match (reply, message) {
-            (Reply::Refused(_), _) => return None,
-            (Reply::ReleaseVote(release, _), Message::VoteRelease(set)) => {
-                assert_eq!(release.members.count, u32::from(set.count));
-                assert_eq!(*self.releases.entry(set).or_insert(release), release);
-            }
-            (Reply::Held(token), Message::Hold(set)) => {
-                self.tokens.insert((set, index, boot_count), token);
-            }
-            _ => {}
-        }
-        Some(self.insert_state(replica, index, boot_count))
+        let ack_id = match reply {
+            Reply::Refused(_) => return None,
+            Reply::Ack(ack) => Some(self.insert_ack(ack)),
+            _ => None,
+        };
+        Some((self.insert_state(replica), ack_id))
     }
 
-    fn build_request(&self, replica: &Replica, message: Message) -> Option<Request> {
+    fn insert_ack(&mut self, ack: Ack) -> AckId {
+        let get_key = |ack: &Ack| (ack.vote.replica_index, ack.incarnations);
+        let position = self
+            .acks
+            .iter()
+            .position(|known| get_key(known) == get_key(&ack));
+        position.unwrap_or_else(|| {
+            self.acks.push(ack);
+            self.acks.len() - 1
+        }) as AckId
+    }
+
+    fn build_request(&mut self, id: StateId, message: Message) -> Option<Request> {
         Some(match message {
-            Message::VoteRelease(set) => {
-                build_release_request(RoundNumber(set.round.into()), set.count.into())
+            Message::Vote(Proposal(choice, ballot), lock_ballot) => {
+                let value = self.build_value(choice);
+                Request::CastVote(Box::new(VoteRequest {
+                    round: choice.round(),
+                    ballot: build_ballot(ballot.into()),
+                    value,
+                    lock: lock_ballot.map(|ballot| build_proof(value, ballot.into())),
+                    release: (choice == Choice::TooFew)
+                        .then(|| build_proof(Value::Release(None), 0)),
+                }))
             }
-            Message::Hold(set) => Request::HoldRelease(FIXTURE.certify(self.releases[&set])),
-            Message::Confirm(set, starts) => Request::ConfirmRelease(Confirmation {
-                release: self.releases[&set],
-                tokens: std::array::from_fn(|index| {
-                    let get_token = |boot_count| self.tokens[&(set, index as u8, boot_count)];
-                    starts[index].map(get_token).unwrap_or_default()
-                }),
-            }),
-            Message::ReleaseKey(set) => build_key_request(self.releases[&set]),
-            Message::VoteOutcome(ending) => {
-                let outcome = build_outcome(ending);
-                build_outcome_request(outcome, outcome.to_release())
+            Message::Hold(Proposal(choice, ballot)) => {
+                build_hold(self.build_value(choice), ballot.into())
             }
-            Message::Adopt(ending) => Request::AdoptOutcome(FIXTURE.certify(build_outcome(ending))),
-            Message::CatchUp(peers) => {
-                build_catch_up(replica, peers.map(|id| &self.states[&id].0))?
+            Message::Redeem(Proposal(choice, ballot)) => {
+                let confirmation = Box::new(build_proof(self.build_value(choice), ballot.into()));
+                match choice.is_outcome() {
+                    true => Request::SignOutcome(confirmation),
+                    false => Request::ReleaseKey(confirmation),
+                }
+            }
+            Message::Adopt(choice) => Request::AdoptOutcome(FIXTURE.certify(choice.to_outcome())),
+            Message::Register(candidate_id) => match &self.get_state(candidate_id).role {
+                Role::Candidate(claim) => Request::Register((**claim).clone()),
+                _ => return None,
+            },
+            Message::CatchUp(peer_ids) => {
+                let own = &self.states[id as usize];
+                let is_empty = own.replica.durable_state().is_none();
+                let fetch_status = |peer_id: StateId| {
+                    let peer = &self.states[peer_id as usize].replica;
+                    let entry = self.statuses.entry((peer_id, own.boot_nonce, is_empty));
+                    entry
+                        .or_insert_with(|| fetch_peer_status(&own.replica, peer))
+                        .clone()
+                };
+                let statuses = peer_ids.into_iter().flatten().map(fetch_status);
+                Request::CatchUp(statuses.collect::<Option<_>>()?)
             }
         })
     }
 
-    fn insert_state(&mut self, replica: Replica, index: u8, boot_count: u8) -> ReplicaId {
-        let id = compute_fingerprint(&replica);
-        self.states.insert(id, (replica, index, boot_count));
-        id
-    }
-}
-
-fn build_outcome(ending: Ending) -> Outcome {
-    let first_outcome = match ending.is_first_published {
-        true => *PUBLISHED,
-        false => build_abort(None, AbortReason::StorageLost, 0),
-    };
-    match ending.round {
-        1 => first_outcome,
-        _ => build_abort(Some(&first_outcome), AbortReason::TooFewMembers, 0),
+    fn build_value(&mut self, choice: Choice) -> Value {
+        *self.values.entry(choice).or_insert_with(|| match choice {
+            Choice::Set { count, .. } => {
+                Value::Release(Some(build_release(choice.round(), count.into())))
+            }
+            Choice::NoSet => Value::Release(None),
+            _ => Value::Outcome(choice.to_outcome()),
+        })
     }
 }

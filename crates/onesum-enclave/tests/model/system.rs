@@ -1,69 +1,105 @@
 //! The model: four replicas, their faults, and an aggregator that sends whatever it can build.
+//!
+//! Three reductions keep it finite and small. A new process claims its incarnation at once, from
+//! any two peers. It receives each peer's registration reply as soon as there are two. And only a
+//! process's first acknowledgement of a proposal is kept, since a later one knows no less.
 
-use std::collections::BTreeMap;
+use std::sync::Mutex;
 
+use onesum_enclave::message::{Ack, MIN_PEER_COUNT, Role};
+use onesum_protocol::QUORUM_SIZE;
 use stateright::{Model, Property};
 
-use crate::replicas::{Ending, Message, REPLICAS, ReplicaId, Replicas, Set, Tokens};
+use crate::common::start_voters;
+use crate::properties::list_properties;
+use crate::replicas::{AckId, Choice, Message, Proposal, Replicas, StateId};
 
-pub const ONE_KEY: &str = "at most one set's key is released per round";
-pub const FLOOR: &str = "no vote or key is for fewer than 1,000 members";
-pub const ONE_OUTCOME: &str = "at most one outcome is certified per round";
-pub const ORDER: &str = "round 2 gets votes only after, and chained to, round 1's outcome";
-pub const DECIDED: &str = "a key is released, or round 2 ends, after the faults";
-pub const TWO_CERTIFICATES: &str = "two releases are certified in one round";
-
-/// The `n`th fault of a scenario may strike any of the first `n` replicas, which by symmetry covers
-/// every choice.
+/// Each names a replica index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    Restart,
-    Wipe,
+    Restart(u8),
+    Wipe(u8),
     /// To any earlier disk of that replica.
-    RollBack,
-    /// A second instance, from any earlier disk.
-    Clone,
+    RollBack(u8),
+    /// An empty process on another host, while the old one runs on.
+    Replace(u8),
+    /// A second process from a block-level copy of the host with any earlier disk, or an empty one.
+    Clone(u8),
 }
 
+impl Fault {
+    fn replica_index(self) -> u8 {
+        let (Self::Restart(index)
+        | Self::Wipe(index)
+        | Self::RollBack(index)
+        | Self::Replace(index)
+        | Self::Clone(index)) = self;
+        index
+    }
+}
+
+/// A rule or an assumption that a negative control removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weakening {
+    QuorumOfTwo,
+    /// Acknowledgements of superseded processes count.
+    NoFencing,
+    /// A lock counts as the decision.
+    NoHold,
+    /// The honest aggregator has only ballot 0.
+    NoBallots,
+    /// A rolled-back replica need not catch up before the next fault.
+    OverlappingRollbacks,
+}
+
+#[derive(Default)]
 pub struct Scenario {
-    pub quorum_size: u32,
-    pub sets: Vec<Set>,
-    pub endings: Vec<Ending>,
+    pub proposals: Vec<Proposal>,
     /// In this order, each at any time.
     pub faults: Vec<Fault>,
-    /// Whether a fault waits until every rolled-back replica has caught up.
-    pub are_rollbacks_sequential: bool,
+    pub weakening: Option<Weakening>,
+    /// Whether the aggregator may end a round by sending its outcome.
+    pub can_adopt_outcomes: bool,
+    /// Sends replica 2 only the first proposal and replica 3 only the second, so that their quorums
+    /// share just the faulty replicas, and has no lock of the last ballot held.
+    pub is_reduced: bool,
+    pub checks_liveness: bool,
+    pub replicas: Mutex<Replicas>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    instances: Vec<Instance>,
-    fault_count: u8,
-    /// For each request, the bit set of replica indexes that have granted it.
-    grants: BTreeMap<Message, u8>,
-    /// The tokens that the aggregator has: (set, replica index, boot count), sorted.
-    tokens: Vec<(Set, u8, u8)>,
+    pub processes: Vec<Process>,
+    pub fault_count: u8,
+    /// Sorted, and only for phases without a proof.
+    pub acks: Vec<(Proposal, Phase, AckId)>,
+    /// Sorted. Which replicas signed a proof makes no difference afterwards.
+    pub proofs: Vec<(Proposal, Phase)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Instance {
-    index: u8,
-    boot_count: u8,
-    id: ReplicaId,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Phase {
+    Vote,
+    Hold,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Process {
+    pub id: StateId,
     /// Earlier states, kept only while a later fault can restore one of their disks.
-    history: Vec<ReplicaId>,
-    is_caught_up: bool,
-    is_stale: bool,
-    /// The peer status that the aggregator fetched first and has withheld since.
-    withheld_status: Option<ReplicaId>,
+    history: Vec<StateId>,
+    /// By replica index, the states in which peers registered this process's claim.
+    registered_by: [Option<StateId>; 4],
 }
 
-/// Each names an instance first.
+/// Each names a process first.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Send(usize, Message),
-    WithholdStatus(usize, ReplicaId),
-    Strike(usize, Fault, Option<ReplicaId>),
+    /// Registers a candidate at the second process.
+    Register(usize, usize),
+    /// Applies the next fault, with this disk.
+    Inject(usize, Option<StateId>),
 }
 
 impl Model for Scenario {
@@ -71,310 +107,310 @@ impl Model for Scenario {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut replicas = REPLICAS.lock().unwrap();
-        let start_instance = |index| Instance {
-            index,
-            boot_count: 0,
-            id: replicas.insert_caught_up(index),
-            history: Vec::new(),
-            is_caught_up: true,
-            is_stale: false,
-            withheld_status: None,
-        };
+        let mut replicas = self.replicas.lock().unwrap();
+        let processes = start_voters().map(|replica| Process {
+            id: replicas.insert_state(replica),
+            ..Process::default()
+        });
         vec![State {
-            instances: (0..4).map(start_instance).collect(),
-            fault_count: 0,
-            grants: BTreeMap::new(),
-            tokens: Vec::new(),
+            processes: processes.into(),
+            ..State::default()
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let mut messages = Vec::new();
-        for &set in &self.sets {
-            messages.push(Message::VoteRelease(set));
-            messages.extend(
-                self.is_certified(state, Message::VoteRelease(set))
-                    .then_some(Message::Hold(set)),
-            );
+        let replicas = self.replicas.lock().unwrap();
+        let get_role = |process: &Process| &replicas.get_state(process.id).role;
+        let is_claim_due = self.weakening != Some(Weakening::OverlappingRollbacks)
+            && state
+                .processes
+                .iter()
+                .any(|process| *get_role(process) == Role::Starting);
+        for (position, process) in state.processes.iter().enumerate() {
+            match get_role(process) {
+                Role::Starting | Role::Learner => {
+                    list_catch_ups(state, position, &replicas, actions)
+                }
+                _ if is_claim_due => {}
+                Role::Candidate(_) => actions.extend(
+                    (0..state.processes.len()).map(|peer| Action::Register(position, peer)),
+                ),
+                Role::Voter => {
+                    let mut messages = self.list_messages(state);
+                    if self.is_reduced {
+                        let index = replicas.get_state(process.id).index;
+                        messages.retain(|&message| self.is_in_reduced_model(index, message));
+                    }
+                    actions.extend(
+                        messages
+                            .into_iter()
+                            .map(|message| Action::Send(position, message)),
+                    );
+                }
+            }
         }
-        for &ending in &self.endings {
-            let vote = Message::VoteOutcome(ending);
-            messages.push(vote);
-            messages.extend(
-                self.is_certified(state, vote)
-                    .then_some(Message::Adopt(ending)),
-            );
+        if !is_claim_due {
+            self.list_faults(state, &replicas, actions);
         }
-        for (position, instance) in state.instances.iter().enumerate() {
-            actions.extend(
-                messages
-                    .iter()
-                    .map(|&message| Action::Send(position, message)),
-            );
-            let peers = state.instances.iter().filter(|_| !instance.is_caught_up);
-            actions.extend(peers.map(|peer| match instance.withheld_status {
-                None => Action::WithholdStatus(position, peer.id),
-                Some(first) => Action::Send(position, Message::CatchUp([first, peer.id])),
-            }));
-        }
-        self.list_faults(state, actions);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut replicas = REPLICAS.lock().unwrap();
-        let mut state = match action {
+        let replicas = &mut self.replicas.lock().unwrap();
+        match action {
             Action::Send(position, message) => {
-                let next_id = replicas.deliver(state.instances[position].id, message)?;
-                let instance = &state.instances[position];
-                if next_id == instance.id && state.has_reply(instance, message) {
-                    return None;
-                }
-                self.record_reply(state.clone(), position, message, next_id)
+                self.send_message(state, position, message, replicas)
             }
-            Action::WithholdStatus(position, peer_id) => {
-                if replicas.is_empty(peer_id) || peer_id == state.instances[position].id {
-                    return None;
-                }
-                let mut state = state.clone();
-                state.instances[position].withheld_status = Some(peer_id);
-                state
+            Action::Register(position, peer) => {
+                self.register_claim(state, position, peer, replicas)
             }
-            Action::Strike(position, fault, disk) => {
-                apply_fault(state.clone(), position, fault, disk, &mut replicas)
-            }
-        };
-        for instance in &mut state.instances {
-            if !self.may_restore(state.fault_count, instance.index) {
-                instance.history.clear();
+            Action::Inject(position, disk) => {
+                Some(self.inject_fault(state, position, disk, replicas))
             }
         }
-        self.request_keys(&mut state, &mut replicas);
-        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(ONE_KEY, |_, state: &State| {
-                are_rounds_distinct(state.list_released_sets().map(|set| set.round))
-            }),
-            Property::always(FLOOR, |_, state: &State| {
-                state.grants.keys().all(|message| match message {
-                    Message::VoteRelease(set) | Message::ReleaseKey(set) => set.count >= 1_000,
-                    _ => true,
-                })
-            }),
-            Property::always(ONE_OUTCOME, |model: &Self, state: &State| {
-                are_rounds_distinct(model.list_outcomes(state).map(|ending| ending.round))
-            }),
-            Property::always(ORDER, |model: &Self, state: &State| {
-                state.grants.keys().all(|message| match *message {
-                    Message::VoteOutcome(ending @ Ending { round: 2, .. }) => model
-                        .is_certified(state, Message::VoteOutcome(Ending { round: 1, ..ending })),
-                    Message::VoteRelease(Set { round: 2, .. }) => {
-                        model.list_outcomes(state).count() > 0
-                    }
-                    _ => true,
-                })
-            }),
-            Property::sometimes(DECIDED, |model: &Self, state: &State| {
-                let is_decided = state.list_released_sets().count() > 0
-                    || model.list_outcomes(state).any(|ending| ending.round == 2);
-                is_decided
-                    && usize::from(state.fault_count) == model.faults.len()
-                    && state.instances.iter().all(|instance| instance.is_caught_up)
-            }),
-            Property::sometimes(TWO_CERTIFICATES, |model: &Self, state: &State| {
-                let is_certified =
-                    |set: &&Set| model.is_certified(state, Message::VoteRelease(**set));
-                !are_rounds_distinct(model.sets.iter().filter(is_certified).map(|set| set.round))
-            }),
-        ]
+        list_properties()
     }
 }
 
 impl Scenario {
-    fn is_certified(&self, state: &State, vote: Message) -> bool {
-        (state.grants.get(&vote)).is_some_and(|voters| voters.count_ones() >= self.quorum_size)
+    /// Lists the choices for which the aggregator can get a key or public votes.
+    pub fn list_decisions(&self, state: &State) -> impl Iterator<Item = Choice> + Clone {
+        let is_lock_enough = self.weakening == Some(Weakening::NoHold);
+        (state.proofs.iter())
+            .filter(move |(_, phase)| *phase == Phase::Hold || is_lock_enough)
+            .map(|(proposal, _)| proposal.0)
     }
 
-    fn list_outcomes(&self, state: &State) -> impl Iterator<Item = Ending> {
-        (self.endings.iter().copied())
-            .filter(|&ending| self.is_certified(state, Message::VoteOutcome(ending)))
+    fn list_messages(&self, state: &State) -> Vec<Message> {
+        let decisions = self.list_decisions(state);
+        let mut messages: Vec<_> = state.list_locks().map(Message::Hold).collect();
+        for &proposal in &self.proposals {
+            if proposal.0 != Choice::TooFew
+                || decisions.clone().any(|choice| choice == Choice::NoSet)
+            {
+                messages.push(Message::Vote(proposal, None));
+            }
+            let earlier_locks = state
+                .list_locks()
+                .filter(|lock| lock.0 == proposal.0 && lock.1 < proposal.1);
+            messages.extend(earlier_locks.map(|lock| Message::Vote(proposal, Some(lock.1))));
+        }
+        if self.can_adopt_outcomes {
+            messages.extend(
+                decisions
+                    .filter(|choice| choice.is_outcome())
+                    .map(Message::Adopt),
+            );
+        }
+        messages
     }
 
-    fn list_faults(&self, state: &State, actions: &mut Vec<Action>) {
-        let Some(&fault) = self.faults.get(usize::from(state.fault_count)) else {
+    fn is_in_reduced_model(&self, replica_index: u8, message: Message) -> bool {
+        match message {
+            Message::Hold(lock) if lock.1 == self.proposals[1].1 => false,
+            Message::Hold(proposal) | Message::Vote(proposal, _) => {
+                replica_index < 2 || proposal == self.proposals[usize::from(replica_index) - 2]
+            }
+            _ => true,
+        }
+    }
+
+    fn list_faults(&self, state: &State, replicas: &Replicas, actions: &mut Vec<Action>) {
+        let (past_faults, [fault, ..]) = self.faults.split_at(state.fault_count.into()) else {
             return;
         };
-        if self.are_rollbacks_sequential && state.instances.iter().any(|instance| instance.is_stale)
+        let is_stale = |fault: &Fault| {
+            let process = &state.processes[usize::from(fault.replica_index())];
+            matches!(fault, Fault::RollBack(_))
+                && replicas.get_state(process.id).role != Role::Voter
+        };
+        if self.weakening != Some(Weakening::OverlappingRollbacks)
+            && past_faults.iter().any(is_stale)
         {
             return;
         }
-        for (position, instance) in state.instances.iter().enumerate() {
-            if position < 4 && instance.index > state.fault_count {
-                continue;
-            }
-            let disks = match fault {
-                Fault::Restart => vec![Some(instance.id)],
-                Fault::Wipe => vec![None],
-                Fault::RollBack | Fault::Clone => instance
-                    .history
-                    .iter()
-                    .chain([&instance.id])
-                    .copied()
-                    .map(Some)
-                    .collect(),
-            };
-            actions.extend(
-                disks
-                    .into_iter()
-                    .map(|disk| Action::Strike(position, fault, disk)),
-            );
-        }
+        let position = usize::from(fault.replica_index());
+        let process = &state.processes[position];
+        let all_disks = process
+            .history
+            .iter()
+            .chain([&process.id])
+            .copied()
+            .map(Some);
+        let disks = match fault {
+            Fault::Restart(_) => vec![Some(process.id)],
+            Fault::Wipe(_) | Fault::Replace(_) => vec![None],
+            Fault::RollBack(_) => all_disks.collect(),
+            Fault::Clone(_) => all_disks.chain([None]).collect(),
+        };
+        actions.extend(disks.into_iter().map(|disk| Action::Inject(position, disk)));
     }
 
-    fn may_restore(&self, fault_count: u8, replica_index: u8) -> bool {
-        let remaining_faults =
-            &self.faults[usize::from(fault_count.max(replica_index)).min(self.faults.len())..];
-        (remaining_faults.iter()).any(|fault| matches!(fault, Fault::RollBack | Fault::Clone))
-    }
-
-    fn record_reply(
+    fn inject_fault(
         &self,
-        mut state: State,
+        state: &State,
         position: usize,
-        message: Message,
-        next_id: ReplicaId,
+        disk: Option<StateId>,
+        replicas: &mut Replicas,
     ) -> State {
-        let instance = &mut state.instances[position];
-        if next_id != instance.id {
-            instance
-                .history
-                .push(std::mem::replace(&mut instance.id, next_id));
+        let mut state = state.clone();
+        let fault = self.faults[usize::from(state.fault_count)];
+        state.fault_count += 1;
+        let host = u8::from(matches!(fault, Fault::Replace(_)));
+        let id = replicas.start_replica(fault.replica_index(), state.fault_count, host, disk);
+        if let Fault::Replace(_) | Fault::Clone(_) = fault {
+            state.processes.push(Process {
+                id,
+                ..Process::default()
+            });
+        } else {
+            self.set_process_state(&mut state, position, id);
+            state.processes[position].registered_by = [None; 4];
         }
-        match message {
-            Message::CatchUp(_) => {
-                (instance.is_caught_up, instance.is_stale) = (true, false);
-                instance.withheld_status = None;
-            }
-            Message::Hold(set) => {
-                state
-                    .tokens
-                    .push((set, instance.index, instance.boot_count));
-                state.tokens.sort();
-                state.tokens.dedup();
-            }
-            Message::Adopt(_) => {}
-            _ => {
-                let voters = state.grants.entry(message).or_default();
-                *voters |= 1 << instance.index;
-                // Which replicas signed a certificate makes no difference afterwards.
-                if voters.count_ones() >= self.quorum_size {
-                    *voters = 0b1111;
-                }
-            }
+        if !self.may_restore(&state, position) {
+            state.processes[position].history.clear();
         }
         state
     }
 
-    /// Confirmations and key requests change no replica, so the aggregator loses nothing by trying
-    /// all of them after every step.
-    fn request_keys(&self, state: &mut State, replicas: &mut Replicas) {
-        for &set in &self.sets {
-            if state.grants.contains_key(&Message::ReleaseKey(set)) {
-                continue;
-            }
-            for tokens in self.list_token_choices(state, set) {
-                let confirm = Message::Confirm(set, tokens);
-                for instance in &state.instances {
-                    if replicas.deliver(instance.id, confirm).is_some() {
-                        *state.grants.entry(confirm).or_default() |= 1 << instance.index;
-                    }
-                }
-                let release_key = Message::ReleaseKey(set);
-                let mut instances = state.instances.iter();
-                if self.is_certified(state, confirm)
-                    && instances
-                        .any(|instance| replicas.deliver(instance.id, release_key).is_some())
-                {
-                    state.grants.insert(release_key, 0b1111);
-                    (state.grants).retain(|message, _| !matches!(message, Message::Confirm(other, _) if *other == set));
-                    break;
-                }
-            }
-        }
-        // Tokens for a released set have no further use.
-        let grants = &state.grants;
-        (state.tokens).retain(|token| !grants.contains_key(&Message::ReleaseKey(token.0)));
-    }
-
-    /// Lists every way to fill a confirmation with a quorum of tokens, from current or past starts.
-    fn list_token_choices(&self, state: &State, set: Set) -> Vec<Tokens> {
-        let mut choices = vec![Tokens::default()];
-        for &(_, index, boot_count) in state.tokens.iter().filter(|token| token.0 == set) {
-            for position in 0..choices.len() {
-                let mut choice = choices[position];
-                if choice[usize::from(index)].replace(boot_count).is_none() {
-                    choices.push(choice);
-                }
-            }
-        }
-        choices.retain(|choice| choice.iter().flatten().count() == self.quorum_size as usize);
-        choices
-    }
-}
-
-impl State {
-    /// Whether a reply to `message` would teach the aggregator nothing.
-    fn has_reply(&self, instance: &Instance, message: Message) -> bool {
-        match message {
-            Message::Hold(set) => {
-                self.tokens
-                    .contains(&(set, instance.index, instance.boot_count))
-                    || self.grants.contains_key(&Message::ReleaseKey(set))
-            }
-            Message::Adopt(_) => true,
-            _ => {
-                (self.grants.get(&message)).is_some_and(|voters| voters >> instance.index & 1 == 1)
-            }
-        }
-    }
-
-    fn list_released_sets(&self) -> impl Iterator<Item = Set> {
-        self.grants.keys().filter_map(|message| match message {
-            Message::ReleaseKey(set) => Some(*set),
+    fn send_message(
+        &self,
+        state: &State,
+        position: usize,
+        message: Message,
+        replicas: &mut Replicas,
+    ) -> Option<State> {
+        let (id, ack_id) = replicas.deliver_message(state.processes[position].id, message)?;
+        let ack = match (message, ack_id) {
+            (Message::Vote(proposal, _), Some(ack_id)) => Some((proposal, Phase::Vote, ack_id)),
+            (Message::Hold(proposal), Some(ack_id)) => Some((proposal, Phase::Hold, ack_id)),
             _ => None,
+        };
+        let new_ack = ack.filter(|&(proposal, phase, ack_id)| {
+            let get_signer = |ack: Ack| {
+                (
+                    ack.vote.replica_index,
+                    ack.incarnations[usize::from(ack.vote.replica_index)],
+                )
+            };
+            let signer = get_signer(replicas.acks[usize::from(ack_id)]);
+            !state.proofs.contains(&(proposal, phase))
+                && state
+                    .list_acks(proposal, phase, replicas)
+                    .all(|known| get_signer(known) != signer)
+        });
+        if id == state.processes[position].id && new_ack.is_none() {
+            return None;
+        }
+        let mut state = state.clone();
+        self.set_process_state(&mut state, position, id);
+        if let Some(ack @ (proposal, phase, _)) = new_ack {
+            state.acks.push(ack);
+            state.acks.sort();
+            let acks: Vec<_> = state.list_acks(proposal, phase, replicas).collect();
+            if self.contains_quorum(&[], &acks) {
+                state.acks.retain(|ack| (ack.0, ack.1) != (proposal, phase));
+                state.proofs.push((proposal, phase));
+                state.proofs.sort();
+            }
+        }
+        Some(state)
+    }
+
+    /// Whether some of `others` extend `chosen` to a proof.
+    fn contains_quorum(&self, chosen: &[Ack], others: &[Ack]) -> bool {
+        if chosen.len() == QUORUM_SIZE - usize::from(self.weakening == Some(Weakening::QuorumOfTwo))
+        {
+            return self.weakening == Some(Weakening::NoFencing) || Ack::are_consistent(chosen);
+        }
+        others.iter().enumerate().any(|(position, next)| {
+            (chosen.iter()).all(|ack| ack.vote.replica_index != next.vote.replica_index)
+                && self.contains_quorum(&[chosen, &[*next]].concat(), &others[position + 1..])
+        })
+    }
+
+    fn register_claim(
+        &self,
+        state: &State,
+        position: usize,
+        peer: usize,
+        replicas: &mut Replicas,
+    ) -> Option<State> {
+        let (id, peer_id) = (state.processes[position].id, state.processes[peer].id);
+        let mut registered_by = state.processes[position].registered_by;
+        let peer_index = replicas.get_state(peer_id).index;
+        if peer_index == replicas.get_state(id).index
+            || registered_by[usize::from(peer_index)].is_some()
+        {
+            return None;
+        }
+        let (peer_id, _) = replicas.deliver_message(peer_id, Message::Register(id))?;
+        let mut state = state.clone();
+        self.set_process_state(&mut state, peer, peer_id);
+        registered_by[usize::from(peer_index)] = Some(peer_id);
+        if registered_by.iter().flatten().count() >= MIN_PEER_COUNT {
+            let (next_id, _) = replicas.deliver_message(id, Message::CatchUp(registered_by))?;
+            self.set_process_state(&mut state, position, next_id);
+            if replicas.get_state(next_id).role != replicas.get_state(id).role {
+                registered_by = [None; 4];
+            }
+        }
+        state.processes[position].registered_by = registered_by;
+        Some(state)
+    }
+
+    fn set_process_state(&self, state: &mut State, position: usize, id: StateId) {
+        let previous_id = std::mem::replace(&mut state.processes[position].id, id);
+        if previous_id != id && self.may_restore(state, position) {
+            state.processes[position].history.push(previous_id);
+        }
+    }
+
+    fn may_restore(&self, state: &State, position: usize) -> bool {
+        self.faults[state.fault_count.into()..].iter().any(|fault| {
+            matches!(*fault, Fault::RollBack(index) | Fault::Clone(index) if usize::from(index) == position)
         })
     }
 }
 
-fn apply_fault(
-    mut state: State,
-    position: usize,
-    fault: Fault,
-    disk: Option<ReplicaId>,
-    replicas: &mut Replicas,
-) -> State {
-    state.fault_count += 1;
-    let old = &state.instances[position];
-    let started = Instance {
-        index: old.index,
-        boot_count: state.fault_count,
-        id: replicas.start(old.index, state.fault_count, disk),
-        history: old.history.clone(),
-        is_caught_up: false,
-        is_stale: fault == Fault::RollBack,
-        withheld_status: None,
-    };
-    match fault {
-        Fault::Clone => state.instances.push(started),
-        _ => state.instances[position] = started,
+impl State {
+    pub fn list_locks(&self) -> impl Iterator<Item = Proposal> {
+        (self.proofs.iter().filter(|proof| proof.1 == Phase::Vote)).map(|proof| proof.0)
     }
-    state
+
+    fn list_acks(
+        &self,
+        proposal: Proposal,
+        phase: Phase,
+        replicas: &Replicas,
+    ) -> impl Iterator<Item = Ack> {
+        (self
+            .acks
+            .iter()
+            .filter(move |ack| (ack.0, ack.1) == (proposal, phase)))
+        .map(|ack| replicas.acks[usize::from(ack.2)])
+    }
 }
 
-fn are_rounds_distinct(mut rounds: impl Iterator<Item = u8>) -> bool {
-    let mut seen_rounds = [false; 3];
-    rounds.all(|round| !std::mem::replace(&mut seen_rounds[usize::from(round)], true))
+/// Offers the process at `position` the current statuses of every two peers.
+fn list_catch_ups(state: &State, position: usize, replicas: &Replicas, actions: &mut Vec<Action>) {
+    let get_index = |process: &Process| usize::from(replicas.get_state(process.id).index);
+    let own_index = get_index(&state.processes[position]);
+    let peers = state
+        .processes
+        .iter()
+        .filter(|peer| get_index(peer) != own_index);
+    for first in peers.clone() {
+        for second in peers
+            .clone()
+            .filter(|second| get_index(first) < get_index(second))
+        {
+            let mut peer_ids = [None; 4];
+            peer_ids[get_index(first)] = Some(first.id);
+            peer_ids[get_index(second)] = Some(second.id);
+            actions.push(Action::Send(position, Message::CatchUp(peer_ids)));
+        }
+    }
 }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use onesum_crypto::Commitment;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{
-    Certificate, Digest, Entry, MemberList, MemberSecrets, Outcome, Release, Round, Verdict,
-};
+use onesum_protocol::{Digest, Entry, MemberList, MemberSecrets, Outcome, Release, Round, Verdict};
 use parking_lot::RwLock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -37,18 +35,14 @@ pub fn share_members(entries: &[Entry]) -> SharedMembers {
 }
 
 /// Builds the outcome that publishes `release`, with zero for the digests of its list and sum.
-pub fn build_outcome(
-    release: &Certificate<Release>,
-    key: &ReleasedKey,
-    previous_digest: Digest,
-) -> Outcome {
+pub fn build_outcome(release: &Release, key: &ReleasedKey, previous_digest: Digest) -> Outcome {
     Outcome {
-        descriptor: release.statement.descriptor,
+        descriptor: release.descriptor,
         previous_digest,
-        members: release.statement.members,
+        members: release.members,
         list_digest: Digest::default(),
         verdict: Verdict::Published {
-            commitment_sum: release.statement.commitment_sum,
+            commitment_sum: release.commitment_sum,
             blinding_sum: key.blinding_sum.to_bytes(),
             sum_digest: Digest::default(),
         },

@@ -9,7 +9,7 @@ use onesum_enclave::message::{Reply, Request};
 use onesum_enclave::{DurableState, Enclave, Platform, Provision, Sealer, Secret};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT, Signed,
+    Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT, Signed,
     SigningKey, TaskParameters, Trust,
 };
 use parking_lot::Mutex;
@@ -54,6 +54,7 @@ impl TestReplicas {
                 replica_index: index as u8,
                 root_secret: root_secrets[index].clone(),
                 platform_key: fixture.platform_keys[index].clone(),
+                host_id: Digest::default(),
                 disk: Arc::new(Mutex::new(disk)),
             })
         });
@@ -113,12 +114,20 @@ impl TestReplica {
         self.restart();
     }
 
-    /// Starts a second instance with the same keys and a copy of the disk.
+    /// Starts a second instance from a block-level copy of the whole host.
     pub fn start_clone(&self) -> Arc<Self> {
         Self::start(MemoryPlatform {
             disk: Arc::new(Mutex::new(self.platform.disk.lock().clone())),
             ..self.platform.clone()
         })
+    }
+
+    /// Starts a second instance with the same keys and an empty disk, on another host.
+    pub fn start_replacement(&self) -> Arc<Self> {
+        let mut platform = self.platform.clone();
+        platform.host_id = Digest(*platform.generate_secret().as_bytes());
+        platform.disk = Arc::default();
+        Self::start(platform)
     }
 
     /// While the replica is paused, requests through its link wait.
@@ -175,7 +184,7 @@ impl ReplicaLink for TestReplica {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Disk {
     sealed_state: Option<Vec<u8>>,
     is_full: bool,
@@ -187,6 +196,7 @@ struct MemoryPlatform {
     replica_index: u8,
     root_secret: Secret,
     platform_key: SigningKey,
+    host_id: Digest,
     disk: Arc<Mutex<Disk>>,
 }
 
@@ -197,6 +207,7 @@ impl Platform for MemoryPlatform {
             &self.trust,
             self.root_secret.clone(),
             sealed_state,
+            self.host_id,
         ))
     }
 

@@ -179,13 +179,6 @@ impl Checker {
                 let Some(status) = reply.status.as_ref().map(|signed| &signed.statement) else {
                     return;
                 };
-                for held in &status.releases {
-                    get_evidence(rounds, held.statement.descriptor.round).add_release_votes(
-                        &held.statement,
-                        &held.votes,
-                        task,
-                    );
-                }
                 if let Some(held) = &status.last_outcome {
                     get_evidence(rounds, held.statement.round()).add_outcome_votes(
                         &held.statement,
@@ -196,11 +189,10 @@ impl Checker {
             }
             (request, reply) => {
                 let round = match request {
-                    ReplicaRequest::VoteRelease { round, .. } => *round,
-                    ReplicaRequest::VoteOutcome { outcome, .. } => outcome.round(),
-                    ReplicaRequest::ReleaseKey(confirmation) => {
-                        confirmation.statement.release.descriptor.round
-                    }
+                    ReplicaRequest::DescribeRelease { round, .. } => *round,
+                    ReplicaRequest::CastVote(request) => request.round,
+                    ReplicaRequest::ReleaseKey(confirmation)
+                    | ReplicaRequest::SignOutcome(confirmation) => confirmation.proposal.round,
                     _ => return,
                 };
                 get_evidence(rounds, round).add_replica_reply(request, reply, task)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
-use onesum_enclave::message::Request as ReplicaRequest;
+use onesum_enclave::message::{Request as ReplicaRequest, Value};
 use onesum_protocol::MIN_MEMBER_COUNT;
 use onesum_protocol::api::ErrorCode;
 use serde::{Deserialize, Serialize};
@@ -79,15 +79,18 @@ impl Coverage {
                 (record.exchanges.iter()).for_each(|exchange| self.count_exchange(exchange))
             }
             Event::Observation(observation) => self.count_exchange(&observation.exchange),
-            Event::Replica(exchange) => match exchange.request {
-                ReplicaRequest::VoteRelease { members, .. } if members.count < MIN_MEMBER_COUNT => {
-                    self.floor_request_count += 1
+            Event::Replica(exchange) => {
+                if let ReplicaRequest::CastVote(request) = &exchange.request {
+                    match request.value {
+                        Value::Release(Some(release))
+                            if release.members.count < MIN_MEMBER_COUNT =>
+                        {
+                            self.floor_request_count += 1
+                        }
+                        _ => self.second_vote_request_count += 1,
+                    }
                 }
-                ReplicaRequest::VoteRelease { .. } | ReplicaRequest::VoteOutcome { .. } => {
-                    self.second_vote_request_count += 1
-                }
-                _ => {}
-            },
+            }
             Event::Fault(fault) => *self.fault_counts.entry(fault.format_class()).or_default() += 1,
             Event::DiskScan(scan) => self.scanned_bytes += scan.byte_count,
             Event::Document(_)

@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
+use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest, Value};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     AbortReason, Certificate, DeviceId, Digest, Document, Hashable, MIN_MEMBER_COUNT, MemberSet,
@@ -97,29 +97,33 @@ impl RoundEvidence {
         task: &Task,
     ) {
         match (request, reply) {
-            (_, ReplicaReply::ReleaseVote(release, vote)) => {
-                self.add_release_votes(release, &[*vote], task)
+            (_, ReplicaReply::Release(release)) => self.check_floor(release),
+            (ReplicaRequest::CastVote(request), ReplicaReply::Ack(_)) => {
+                if let Value::Release(Some(release)) = &request.value {
+                    self.check_floor(release);
+                }
             }
-            (ReplicaRequest::VoteOutcome { outcome, .. }, ReplicaReply::Vote(vote)) => {
-                self.add_outcome_votes(outcome, &[*vote], task)
+            (ReplicaRequest::SignOutcome(confirmation), ReplicaReply::Vote(vote)) => {
+                if let Value::Outcome(outcome) = &confirmation.proposal.value {
+                    self.add_outcome_votes(outcome, &[*vote], task);
+                }
             }
             (ReplicaRequest::ReleaseKey(confirmation), ReplicaReply::Key { .. }) => {
-                let release = &confirmation.statement.release;
-                self.releases.mark_decided(release);
-                self.unmasked_sets.push(release.members);
+                if let Value::Release(Some(release)) = &confirmation.proposal.value {
+                    self.releases.mark_decided(release);
+                    self.unmasked_sets.push(release.members);
+                }
             }
             _ => {}
         }
     }
 
-    pub fn add_release_votes(&mut self, release: &Release, votes: &[Vote], task: &Task) {
+    fn check_floor(&mut self, release: &Release) {
         let count = release.members.count;
-        if !self.releases.add_votes(release, votes, task) {
-            self.report(Promise::History, "a release vote is not authentic");
-        } else if count < MIN_MEMBER_COUNT {
+        if count < MIN_MEMBER_COUNT {
             self.report(
                 Promise::P4,
-                format!("a replica voted to release {count} members"),
+                format!("a replica accepted a release of {count} members"),
             );
         }
     }

@@ -4,11 +4,15 @@
 //! by itself, and in time.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
 use onesum_client::{Transport, join_url};
 use onesum_cluster::Role;
-use onesum_protocol::api::{STATUS_PATH, Status};
+use onesum_enclave::message::{Reply, Request, Role as ReplicaRole};
+use onesum_protocol::{Digest, Document};
+use onesum_quorum::{HttpLink, ReplicaLink};
+use onesum_transport::build_client;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
@@ -44,26 +48,23 @@ impl Injector {
         result.inspect_err(|_| tracing::error!("these blobs lack a copy: {paths:?}"))
     }
 
-    /// Waits until the replica holds the outcome of a round that is open now, or of a later one.
+    /// Waits until the aggregators have made the replica a voter.
     pub(super) async fn wait_for_catch_up(&self, replica: &Component) -> Result<(), FaultError> {
-        let index = (self
-            .list_components(Role::Enclave)
-            .position(|other| other == replica))
-        .expect("the replica is a component");
-        let mut first_open_round = None;
+        let client = build_client(Some(&self.etcd.tls)).map_err(io::Error::other)?;
+        let link = HttpLink::new(client, &self.get_url(&replica.name)).map_err(io::Error::other)?;
+        let request = Request::GetStatus {
+            challenge: Digest::default(),
+            recipient: None,
+        };
         self.wait_until(&format!("the catch-up of {}", replica.name), async || {
-            for url in self.fleet.urls.iter() {
-                let status = self.fetch_text(url, STATUS_PATH).await.unwrap_or_default();
-                if let Ok(status) = serde_json::from_str::<Status>(&status)
-                    && let (None, Some(open_round)) = (status.unready_reason, status.open_round)
-                    && let Some(replica) = status.replicas.get(index)
-                    && replica.next_round > Some(*first_open_round.get_or_insert(open_round.round))
-                    && replica.error.is_none()
-                {
-                    return Some(());
-                }
-            }
-            None
+            let reply = timeout(
+                REQUEST_TIMEOUT,
+                link.send_request(request.to_bytes().into()),
+            )
+            .await;
+            let reply = Reply::from_bytes(&reply.ok()?.ok()?.frame).ok()?;
+            matches!(reply, Reply::Status(status) if status.role == ReplicaRole::Voter)
+                .then_some(())
         })
         .await
     }

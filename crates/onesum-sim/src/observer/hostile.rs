@@ -1,9 +1,9 @@
 //! Uses an aggregator's credentials to ask the replicas for what they must refuse: a vote on a set
 //! under the floor, on a second member set, or on a second outcome.
 //!
-//! It asks for a second decision only once three replicas hold the first. Earlier, it could split
-//! the votes and halt the task, which the threat model concedes to a hostile aggregator. From then
-//! on, a replica that loses its state must learn the decision from any two others.
+//! It asks for a second decision only once three replicas hold the first. Earlier, its own value
+//! could be decided, which the threat model concedes to a hostile aggregator. From then on, a
+//! replica that loses its state must learn the decision from any two others.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -14,16 +14,18 @@ use std::time::Duration;
 use futures::future::join_all;
 use onesum_aggregator::AggregatorConfig;
 use onesum_enclave::message::{
-    Confirmation, MAX_APPEND_COUNT, Reply, Request, Status, StatusReply,
+    Ack, Ballot, BallotNumber, Confirmation, Lock, MAX_APPEND_COUNT, MIN_PEER_COUNT, Reply,
+    Request, Role, Status, StatusReply, Subject, Value, VoteRequest,
 };
 use onesum_protocol::{
     AbortReason, Certificate, Descriptor, Device, Digest, Document, Entry, Hashable,
     MIN_MEMBER_COUNT, MemberSecrets, MemberSet, Outcome, QUORUM_SIZE, REPLICA_COUNT, Release,
-    Round, RoundNumber, SigningKey, Verdict, Vote,
+    Round, RoundNumber, SigningKey, Verdict,
 };
 use onesum_quorum::{HttpLink, ReplicaLink};
 use onesum_transport::{ClientTls, build_client};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::EventLog;
@@ -45,7 +47,8 @@ pub(crate) struct HostileObserver {
     progress: Mutex<Progress>,
     /// Valid entries of the latest targeted round. All replicas are offered the same ones.
     entries: tokio::sync::Mutex<(Option<RoundNumber>, Vec<Entry>)>,
-    second_votes: Mutex<HashMap<Digest, Vec<Vote>>>,
+    second_ballot: OnceCell<Certificate<BallotNumber>>,
+    second_votes: Mutex<HashMap<Digest, Vec<Ack>>>,
 }
 
 /// Counts decisions: round N's release is number 2N - 1, and its outcome is number 2N.
@@ -78,6 +81,7 @@ impl HostileObserver {
             enrolment_key,
             progress: Mutex::default(),
             entries: Default::default(),
+            second_ballot: OnceCell::new(),
             second_votes: Mutex::default(),
         })
     }
@@ -91,7 +95,8 @@ impl HostileObserver {
         let (mut last_reply, mut last_attempt) = (None, None);
         for poll_count in 0_u64.. {
             sleep(POLL_INTERVAL).await;
-            let Some(reply) = self.fetch_status(index, Digest::default()).await else {
+            let request = build_status_request(Digest::default());
+            let Some(reply) = self.fetch_status(index, &request).await else {
                 continue;
             };
             let Some(status) = reply.status.as_ref().map(|signed| &signed.statement) else {
@@ -100,7 +105,6 @@ impl HostileObserver {
             let round = status.next_round();
             let settled_count = self.update_progress(index, status);
             if last_reply.as_ref() != Some(&reply) {
-                let request = build_status_request(Digest::default());
                 self.record(index, round, request, Reply::Status(reply.clone()));
             }
             let has_outcome = settled_count >= 2 * round.0;
@@ -124,7 +128,7 @@ impl HostileObserver {
     fn update_progress(&self, index: usize, status: &Status) -> u64 {
         let mut progress = self.progress.lock();
         progress.held_counts[index] =
-            2 * (status.next_round().0 - 1) + u64::from(!status.releases.is_empty());
+            2 * (status.next_round().0 - 1) + u64::from(status.holds_lock(Subject::Release));
         let mut counts = progress.held_counts;
         counts.sort_unstable_by_key(|&count| Reverse(count));
         progress.settled_count = progress.settled_count.max(counts[QUORUM_SIZE - 1]);
@@ -136,8 +140,19 @@ impl HostileObserver {
             .append_entries(index, round, MemberSet::default(), &[])
             .await;
         if let Some(members) = members.filter(|members| members.count < MIN_MEMBER_COUNT) {
-            self.call_recorded(index, round, Request::VoteRelease { round, members })
+            self.call_recorded(index, round, Request::DescribeRelease { round, members })
                 .await;
+            if let Some(descriptor) = self.fetch_descriptor(index, round).await {
+                let release = Release {
+                    descriptor,
+                    members,
+                    commitment_sum: [0; 32],
+                    blinding_digest: Digest::default(),
+                };
+                let request = VoteRequest::new(round, Value::Release(Some(release)));
+                self.call_recorded(index, round, Request::CastVote(Box::new(request)))
+                    .await;
+            }
         }
     }
 
@@ -149,28 +164,20 @@ impl HostileObserver {
         status: &Status,
         has_outcome: bool,
     ) -> Option<()> {
-        if !reply.is_caught_up {
-            self.catch_up_from_laggards(index, reply.boot_nonce).await;
+        if reply.role != Role::Voter {
+            self.catch_up_from_laggards(index, reply).await?;
         }
         let round = status.next_round();
-        let Reply::Descriptor { descriptor, .. } =
-            self.call(index, &Request::DescribeRound(round)).await?
-        else {
-            return None;
-        };
+        let descriptor = self.fetch_descriptor(index, round).await?;
+        let ballot = self.open_second_ballot().await?;
         let members = self.build_second_set(index, descriptor).await?;
-        let request = Request::VoteRelease { round, members };
-        if let Reply::ReleaseVote(release, vote) = self.call_recorded(index, round, request).await?
+        let request = Request::DescribeRelease { round, members };
+        if let Reply::Release(release) = self.call_recorded(index, round, request).await?
+            && let value = Value::Release(Some(release))
+            && let Some(confirmation) = self.propose_value(index, round, &ballot, value).await
         {
-            let certificate = {
-                let mut second_votes = self.second_votes.lock();
-                let votes = second_votes.entry(release.digest()).or_default();
-                votes.push(vote);
-                Certificate::assemble(release, votes.iter().copied())
-            };
-            if let Some(certificate) = certificate {
-                self.request_key(index, certificate).await;
-            }
+            self.call_recorded(index, round, Request::ReleaseKey(confirmation))
+                .await;
         }
         if has_outcome {
             let previous = status.last_outcome.as_ref();
@@ -183,17 +190,33 @@ impl HostileObserver {
                 list_digest: Digest::default(),
                 verdict: Verdict::Aborted(AbortReason::StorageLost),
             };
-            let release = None;
-            self.call_recorded(index, round, Request::VoteOutcome { outcome, release })
-                .await?;
+            let value = Value::Outcome(outcome);
+            if let Some(confirmation) = self.propose_value(index, round, &ballot, value).await {
+                let request = Request::SignOutcome(confirmation);
+                let sign_outcome = |signer| self.call_recorded(signer, round, request.clone());
+                join_all((0..REPLICA_COUNT).map(sign_outcome)).await;
+            }
         }
         Some(())
     }
 
-    /// Gives a restarted replica the statuses of the two peers that know least.
-    async fn catch_up_from_laggards(&self, index: usize, boot_nonce: Digest) {
+    /// Registers a restarted replica with the statuses of the two peers that know least. Returns
+    /// `None` unless it has become a voter.
+    async fn catch_up_from_laggards(&self, index: usize, own: &StatusReply) -> Option<()> {
+        let mut role = self
+            .relay_laggards(index, &build_status_request(own.boot_nonce))
+            .await?;
+        if let Role::Candidate(claim) = role {
+            role = self
+                .relay_laggards(index, &Request::Register(*claim))
+                .await?;
+        }
+        (role == Role::Voter).then_some(())
+    }
+
+    async fn relay_laggards(&self, index: usize, status_request: &Request) -> Option<Role> {
         let peers = (0..REPLICA_COUNT).filter(|&peer| peer != index);
-        let replies = join_all(peers.map(|peer| self.fetch_status(peer, boot_nonce))).await;
+        let replies = join_all(peers.map(|peer| self.fetch_status(peer, status_request))).await;
         let mut statuses: Vec<_> = replies
             .into_iter()
             .filter_map(|reply| reply?.status)
@@ -201,13 +224,65 @@ impl HostileObserver {
         statuses.sort_by_key(|signed| {
             (
                 signed.statement.next_round(),
-                signed.statement.releases.len(),
+                signed.statement.holds_lock(Subject::Release),
             )
         });
-        if let Some(pair) = statuses.first_chunk() {
-            self.call(index, &Request::CatchUp(Box::new(pair.clone())))
-                .await;
+        statuses.truncate(MIN_PEER_COUNT);
+        match self.call(index, &Request::CatchUp(statuses)).await? {
+            Reply::Role(role) => Some(role),
+            _ => None,
         }
+    }
+
+    /// In a ballot after the honest one, only a lock stops a replica from voting for another value.
+    async fn open_second_ballot(&self) -> Option<Ballot> {
+        let endorse_ballot = async || {
+            let request = Request::EndorseBallot(Ballot::default());
+            let replies =
+                join_all((0..REPLICA_COUNT).map(|index| self.call(index, &request))).await;
+            let votes = replies.into_iter().filter_map(|reply| match reply? {
+                Reply::Vote(vote) => Some(vote),
+                _ => None,
+            });
+            let number = Ballot::default().to_successor(&self.fleet.trust.task);
+            Certificate::assemble(number, votes).ok_or(())
+        };
+        let certificate = self.second_ballot.get_or_try_init(endorse_ballot).await;
+        Some(Ballot(Some(certificate.ok()?.clone())))
+    }
+
+    /// Asks one replica to vote for `value`. If that completes a lock, has its voters hold it.
+    async fn propose_value(
+        &self,
+        index: usize,
+        round: RoundNumber,
+        ballot: &Ballot,
+        value: Value,
+    ) -> Option<Box<Confirmation>> {
+        let request = VoteRequest {
+            ballot: ballot.clone(),
+            ..VoteRequest::new(round, value)
+        };
+        let proposal = request.to_proposal(&self.fleet.trust.task);
+        let request = Request::CastVote(Box::new(request));
+        let Reply::Ack(vote) = self.call_recorded(index, round, request).await? else {
+            return None;
+        };
+        let lock = {
+            let mut second_votes = self.second_votes.lock();
+            let votes = second_votes.entry(value.digest()).or_default();
+            votes.retain(|earlier| earlier.vote.replica_index != vote.vote.replica_index);
+            votes.push(vote);
+            Lock::assemble(proposal, votes)?
+        };
+        let request = Request::HoldLock(Box::new(lock.clone()));
+        let mut acks = Vec::new();
+        for voter in lock.acks.map(|ack| usize::from(ack.vote.replica_index)) {
+            if let Reply::Ack(ack) = self.call(voter, &request).await? {
+                acks.push(ack);
+            }
+        }
+        Confirmation::assemble(proposal, &acks).map(Box::new)
     }
 
     /// Adds one device to the replica's set. If that set is under the floor or full, replaces it
@@ -234,40 +309,6 @@ impl HostileObserver {
             .await;
         // The replica refuses the device if an earlier attempt added it. The vote is still asked for.
         Some(extended.unwrap_or(members))
-    }
-
-    /// Takes a certified second set through the remaining steps to its key.
-    async fn request_key(&self, index: usize, certificate: Certificate<Release>) -> Option<Reply> {
-        let (release, voters) = (
-            certificate.statement,
-            certificate
-                .votes
-                .map(|vote| usize::from(vote.replica_index)),
-        );
-        let mut confirmation = Confirmation {
-            release,
-            tokens: Default::default(),
-        };
-        for voter in voters {
-            if let Reply::Held(token) = self
-                .call(voter, &Request::HoldRelease(certificate.clone()))
-                .await?
-            {
-                confirmation.tokens[voter] = token;
-            }
-        }
-        let mut votes = Vec::new();
-        for voter in voters {
-            if let Reply::Vote(vote) = self
-                .call(voter, &Request::ConfirmRelease(confirmation))
-                .await?
-            {
-                votes.push(vote);
-            }
-        }
-        let request = Request::ReleaseKey(Certificate::assemble(confirmation, votes)?);
-        self.call_recorded(index, release.descriptor.round, request)
-            .await
     }
 
     /// Returns the first `count` of the round's extra entries.
@@ -321,8 +362,15 @@ impl HostileObserver {
         }
     }
 
-    async fn fetch_status(&self, index: usize, challenge: Digest) -> Option<Box<StatusReply>> {
-        match self.call(index, &build_status_request(challenge)).await? {
+    async fn fetch_descriptor(&self, index: usize, round: RoundNumber) -> Option<Descriptor> {
+        match self.call(index, &Request::DescribeRound(round)).await? {
+            Reply::Descriptor { descriptor, .. } => Some(descriptor),
+            _ => None,
+        }
+    }
+
+    async fn fetch_status(&self, index: usize, request: &Request) -> Option<Box<StatusReply>> {
+        match self.call(index, request).await? {
             Reply::Status(reply) => Some(reply),
             _ => None,
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_cluster::Backend;
-use onesum_quorum::{QuorumError, Refusal, ReplicaError, SharedMembers};
+use onesum_quorum::{QuorumError, SharedMembers};
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
@@ -71,8 +71,7 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
 
     let release_key = async |service: &Service, members| {
         let quorum = service.connect_quorum(service.workspace.read_trust());
-        let release = quorum.certify_release(round.number(), members).await?;
-        let key = quorum.fetch_key(&release, members).await?;
+        let (_, key) = quorum.release_key(round.number(), members).await?;
         Ok(key.key_sum.to_bytes())
     };
     let key = release_key(&service, &first_set).await.unwrap();
@@ -88,12 +87,7 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
 
 #[track_caller]
 fn assert_conflict(error: QuorumError) {
-    let conflict = ReplicaError::Refused(Refusal::ConflictingDecision);
-    assert!(
-        matches!(&error, QuorumError::NoQuorum { failures }
-            if failures.iter().filter(|(_, failure)| *failure == conflict).count() >= 2),
-        "{error}"
-    );
+    assert!(matches!(error, QuorumError::OtherRelease), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -60,8 +60,13 @@ async fn restored_storage_aborts_a_round_whose_release_is_certified() {
     service.run_operator_command("close 1");
     let quorum = service.connect_quorum(service.workspace.read_trust());
     wait_until_async("the replicas hold the release", async || {
-        let survey = quorum.survey().await;
-        survey.is_ok_and(|survey| survey.release.is_some())
+        let states = quorum.probe_replicas().await;
+        states
+            .iter()
+            .flatten()
+            .filter(|state| state.holds_release)
+            .count()
+            >= 3
     })
     .await;
 

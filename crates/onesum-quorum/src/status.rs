@@ -1,0 +1,158 @@
+//! Fetches and verifies what the replicas report about themselves.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use onesum_enclave::message::{
+    Refusal, Registration, Reply, Request, Role, Status, StatusReply, Subject, Watermark,
+};
+use onesum_protocol::{
+    Certificate, Digest, EnclaveIdentity, Outcome, RoundNumber, Signed, generate_secret,
+};
+use tokio::time::timeout;
+
+use crate::gather::{gather_quorum, require_replica};
+use crate::quorum::list_replicas;
+use crate::{LinkError, Quorum, QuorumError, ReplicaError};
+
+/// Bounds a probe, which unlike every other call waits for all four replicas.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a voting replica reports about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaState {
+    /// The first round whose outcome it does not hold.
+    pub next_round: RoundNumber,
+    /// Whether it holds a lock in that round's release decision.
+    pub holds_release: bool,
+    /// Its watermarks of unfinished rounds, whose signatures the caller must verify.
+    pub watermarks: Vec<Signed<Watermark>>,
+    /// The enclave process's peak resident memory, if its host reports it.
+    pub peak_memory_bytes: Option<u64>,
+}
+
+impl Quorum {
+    /// Returns the latest outcome that three replicas, or this client, know of.
+    pub async fn fetch_last_outcome(&self) -> Result<Option<Certificate<Outcome>>, QuorumError> {
+        self.fetch_quorum_status().await?;
+        Ok(self.get_last_outcome())
+    }
+
+    /// Reports on all four replicas, within two seconds. It also catches up those that restarted or
+    /// fell behind, and resumes feeding them, so call it periodically. `Ok` means that one can vote.
+    pub async fn probe_replicas(&self) -> Vec<Result<ReplicaState, ReplicaError>> {
+        let statuses = join_all(list_replicas().map(|index| self.probe_replica(index))).await;
+        let describe_replica = |index: usize| {
+            let status = statuses[index].clone()?;
+            let is_superseded = (statuses.iter().flatten())
+                .filter_map(|peer| peer.registry.registrations[index].as_ref())
+                .filter(|held| held.statement.incarnation > status.registry.own_incarnation)
+                .any(|held| Registration::is_authentic(held, self.task(), index));
+            if is_superseded {
+                return Err(Refusal::Superseded.into());
+            }
+            Ok(ReplicaState {
+                next_round: status.next_round(),
+                holds_release: status.holds_lock(Subject::Release),
+                watermarks: status.watermarks,
+                peak_memory_bytes: *self.0.connections[index].peak_memory_bytes.lock(),
+            })
+        };
+        (0..statuses.len()).map(describe_replica).collect()
+    }
+
+    /// Fetches the fresh statuses of three voters, each with its replica index.
+    pub(crate) async fn fetch_quorum_status(&self) -> Result<Vec<(u8, Status)>, QuorumError> {
+        gather_quorum(|index| self.fetch_current_status(index)).await
+    }
+
+    pub(crate) async fn fetch_status(
+        &self,
+        replica_index: u8,
+        challenge: Digest,
+    ) -> Result<StatusReply, ReplicaError> {
+        let request = Request::GetStatus {
+            challenge,
+            recipient: None,
+        };
+        self.call_for_status(replica_index, &request, challenge)
+            .await
+    }
+
+    /// Sends `request`, and verifies the identity and the status for `challenge` in the reply.
+    pub(crate) async fn call_for_status(
+        &self,
+        replica_index: u8,
+        request: &Request,
+        challenge: Digest,
+    ) -> Result<StatusReply, ReplicaError> {
+        let Reply::Status(reply) = self.call_replica(replica_index, request).await? else {
+            return Err(ReplicaError::from_unexpected_reply());
+        };
+        self.verify_identity(&reply.identity, replica_index)?;
+        if let Some(signed) = &reply.status {
+            let status = Status::verify(signed, self.task(), challenge).ok_or_else(|| {
+                ReplicaError::from_invalid("its status is stale or not authentic")
+            })?;
+            require_replica(status.replica_index, replica_index)?;
+            if let Some(outcome) = &status.last_outcome {
+                self.remember_outcome(outcome);
+            }
+            self.log_ratchet_exports(status);
+        }
+        Ok(*reply)
+    }
+
+    pub(crate) fn verify_identity(
+        &self,
+        identity: &Signed<EnclaveIdentity>,
+        replica_index: u8,
+    ) -> Result<(), ReplicaError> {
+        require_replica(identity.statement.replica_index, replica_index)?;
+        (identity.verify_identity(&self.0.trust, replica_index))
+            .map(drop)
+            .map_err(ReplicaError::from_invalid)
+    }
+
+    /// The holder of a platform secret can ask for the ratchet, and only this count reveals it.
+    fn log_ratchet_exports(&self, status: &Status) {
+        let (replica_index, export_count) = (status.replica_index, status.ratchet_export_count);
+        let last_count = &self.0.connections[usize::from(replica_index)].ratchet_export_count;
+        if export_count > std::mem::replace(&mut *last_count.lock(), export_count) {
+            tracing::warn!(
+                replica_index,
+                export_count,
+                "a replica has exported the ratchet; this is expected only after another started empty"
+            );
+        }
+    }
+
+    async fn probe_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+        let probe = timeout(PROBE_TIMEOUT, self.update_replica(replica_index)).await;
+        let status =
+            probe.map_err(|_| LinkError(format!("not ready within {PROBE_TIMEOUT:?}")))??;
+        self.resume_feeding(replica_index);
+        Ok(status)
+    }
+
+    /// Brings a replica up to the latest known outcome, and returns its status.
+    async fn update_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+        let status = self.fetch_current_status(replica_index).await?;
+        if !(self.send_last_outcome(replica_index, status.next_round())).await? {
+            return Ok(status);
+        }
+        self.fetch_current_status(replica_index).await
+    }
+
+    /// Fetches the status of a voter, catching the replica up first if necessary.
+    async fn fetch_current_status(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+        let challenge = Digest(*generate_secret());
+        let mut reply = self.fetch_status(replica_index, challenge).await?;
+        if reply.role != Role::Voter {
+            self.catch_up(replica_index).await?;
+            reply = self.fetch_status(replica_index, challenge).await?;
+        }
+        let status = reply.status.filter(|_| reply.role == Role::Voter);
+        Ok(status.ok_or(Refusal::NotRegistered)?.statement)
+    }
+}

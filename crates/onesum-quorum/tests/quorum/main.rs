@@ -1,0 +1,10 @@
+//! The quorum client against in-process replicas with faults.
+//!
+//! Tokio's clock is paused, so it advances only when every task is waiting for a timeout.
+
+mod decisions;
+mod harness;
+mod replacements;
+mod rounds;
+mod upgrade;
+mod watermarks;

@@ -1,0 +1,69 @@
+//! Replicas that are replaced while their old processes still run.
+
+use onesum_quorum::Refusal;
+use onesum_quorum::testing::{TestReplica, build_entries, share_members};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn three_replacements_before_or_after_the_release_allow_one_set() {
+    for start_process in [TestReplica::start_replacement, TestReplica::start_clone] {
+        for is_released_first in [true, false] {
+            let (enclave, _, round) = start_round().await;
+            let entries = build_entries(&enclave.fixture, &round, 0..1_001);
+            let (old_set, new_set) = (share_members(&entries), share_members(&entries[1..]));
+            let old_quorum = connect_without(&enclave, &enclave.replicas, 3);
+            let new_processes = [0, 1, 2].map(|index| start_process(&enclave.replicas[index]));
+            if is_released_first {
+                old_quorum.release_key(ROUND, &old_set).await.unwrap();
+            }
+            let mut replicas = enclave.replicas.clone();
+            for (index, process) in new_processes.into_iter().enumerate() {
+                replicas[index] = process;
+                assert!(connect_to(&enclave, &replicas).probe_replicas().await[index].is_ok());
+            }
+
+            assert!(old_quorum.release_key(ROUND, &old_set).await.is_err());
+            let result = connect_without(&enclave, &replicas, 3)
+                .release_key(ROUND, &new_set)
+                .await;
+            match is_released_first {
+                true => assert_other_release(result),
+                false => assert_eq!(result.unwrap().0.members.count, 1_000),
+            }
+            assert_eq!(
+                old_quorum.probe_replicas().await[0],
+                Err(Refusal::Superseded.into())
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replacements_form_no_second_quorum_across_a_partition() {
+    let (enclave, _, round) = start_round().await;
+    let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
+    for (replaced_index, absent_index) in [(0, 3), (1, 2)] {
+        let mut replicas = enclave.replicas.clone();
+        replicas[replaced_index] = replicas[replaced_index].start_replacement();
+        let quorum = connect_without(&enclave, &replicas, absent_index);
+        // Intake goes on.
+        fetch_round(&enclave, &quorum, ROUND.next()).await;
+        assert!(quorum.release_key(ROUND, &members).await.is_err());
+        assert_eq!(
+            quorum.probe_replicas().await[replaced_index],
+            Err(Refusal::NotRegistered.into())
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replacements_at_once_both_become_voters() {
+    let (enclave, _, _) = start_round().await;
+    let mut replicas = enclave.replicas.clone();
+    for replica in &mut replicas[..2] {
+        *replica = replica.start_replacement();
+    }
+    let states = connect_to(&enclave, &replicas).probe_replicas().await;
+    assert!(states.iter().all(Result::is_ok), "{states:?}");
+}

@@ -1,0 +1,66 @@
+//! The replicas' watermark registers.
+
+use onesum_protocol::{Digest, MemberList, MemberSet, RoundNumber, Signed, SigningKey};
+use onesum_quorum::{Refusal, Watermark};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn watermark_changes_only_by_a_matching_swap_and_survives_a_wipe() {
+    let (enclave, quorum, _) = start_round().await;
+    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    for (index, expected, new, held) in [
+        (0, Some(low.statement), &high, None),
+        (0, None, &low, Some(&low)),
+        (0, None, &high, Some(&low)),
+        (1, None, &low, Some(&low)),
+        (1, Some(low.statement), &high, Some(&high)),
+    ] {
+        let result = quorum.swap_watermark(index, expected, new.clone()).await;
+        assert_eq!(result.unwrap().as_ref(), held);
+    }
+    enclave.replicas[3].stop();
+    enclave.replicas[2].wipe();
+    quorum.probe_replicas().await;
+    enclave.replicas[0].restart();
+    let states = quorum.probe_replicas().await;
+    for (state, expected) in states.into_iter().zip([low, high.clone(), high]) {
+        assert_eq!(state.unwrap().watermarks, [expected]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
+    let (enclave, quorum, round) = start_round().await;
+    quorum.probe_replicas().await;
+    enclave.replicas[2].stop();
+    enclave.replicas[3].stop();
+    let [first, second, ninth] = [1, 2, 9].map(|round| sign_watermark(RoundNumber(round), 1));
+    let swap_watermark = |new: &Signed<Watermark>| quorum.swap_watermark(0, None, new.clone());
+    swap_watermark(&first).await.unwrap();
+    swap_watermark(&second).await.unwrap();
+    swap_watermark(&ninth).await.unwrap_err();
+
+    let fixture = &enclave.fixture;
+    let abort = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+    quorum.observe_outcome(&fixture.certify(abort));
+    swap_watermark(&ninth).await.unwrap();
+    let next_round = ROUND.next();
+    let refusal = Refusal::RoundFinished { next_round };
+    assert_eq!(swap_watermark(&first).await, Err(refusal.into()));
+    let state = quorum.probe_replicas().await.swap_remove(0);
+    assert_eq!(state.unwrap().watermarks, [second, ninth]);
+}
+
+fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
+    let watermark = Watermark {
+        task_digest: Digest::default(),
+        round,
+        members: MemberSet {
+            count,
+            ..MemberSet::default()
+        },
+        is_final: false,
+    };
+    Signed::sign(watermark, &SigningKey::from_seed(&[1; 32]))
+}
