@@ -1,4 +1,4 @@
-"""The commitment to a vector (docs/cryptography.md#commitment)."""
+"""The commitment to a vector (docs/cryptography-v1.md#commitment)."""
 
 import struct
 from collections.abc import Sequence
@@ -21,7 +21,7 @@ _PACKED_BIAS = int.from_bytes(_DIGIT_BIAS.to_bytes(_DIGIT_BYTES, "little") * RIN
 
 @dataclass(frozen=True)
 class Layout:
-    """The task parameters that the commitment depends on (docs/cryptography.md#layout)."""
+    """The task parameters that the commitment depends on (docs/cryptography-v1.md#layout)."""
 
     dimension: int
     value_bits: int

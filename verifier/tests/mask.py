@@ -1,4 +1,4 @@
-"""The mask of docs/cryptography.md#mask, to check that page against the test vectors."""
+"""The mask of docs/cryptography-v1.md#mask, to check that page against the test vectors."""
 
 import math
 import struct

@@ -1,4 +1,4 @@
-"""Checks test-vectors/crypto.json against docs/cryptography.md."""
+"""Checks test-vectors/crypto-v1.json against docs/cryptography-v1.md."""
 
 import struct
 

@@ -10,7 +10,7 @@ Case = dict[str, Any]
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROTOCOL: Case = json.loads((REPOSITORY / "test-vectors/protocol.json").read_bytes())
-CRYPTO: Case = json.loads((REPOSITORY / "test-vectors/crypto.json").read_bytes())
+CRYPTO: Case = json.loads((REPOSITORY / "test-vectors/crypto-v1.json").read_bytes())
 TRUST = parse_trust(PROTOCOL["trust"].encode())
 
 

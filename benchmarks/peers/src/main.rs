@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cpu_time::ThreadTime;
-use onesum_crypto::{Layout, baseline::PlainPedersen};
+use onesum_crypto::baseline::PlainPedersen;
+use onesum_crypto::v1::Layout;
 use rand::prelude::*;
 
 use masked::{CommitmentScheme, MaskScheme};

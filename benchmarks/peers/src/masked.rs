@@ -3,10 +3,11 @@
 //! Signatures and key encapsulation are left out. They are the same in every variant.
 
 use anyhow::ensure;
+use onesum_crypto::Commitment;
 use onesum_crypto::baseline::{PlainPedersen, add_aes_mask};
-use onesum_crypto::{
-    Blinding, Commitment, KeySum, Layout, MaskSeed, add_masked, commit_update, mask_update,
-    unmask_sum, verify_opening,
+use onesum_crypto::v1::{
+    Blinding, KeySum, Layout, MaskSeed, add_masked, commit_update, mask_update, unmask_sum,
+    verify_opening,
 };
 
 use crate::{Cost, measure_cpu};

@@ -5,7 +5,8 @@ use std::ptr::NonNull;
 
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
-use onesum_crypto::{Layout, UpdateError};
+use onesum_crypto::UpdateError;
+use onesum_crypto::v1::Layout;
 use onesum_tensors::{DataType, Tensor, Values, f16};
 use pyo3::prelude::*;
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use onesum_crypto::UnmaskError;
+use onesum_crypto::v1::UnmaskError;
 use onesum_protocol::{AnnouncementError, DecodeError, Digest, RoundNumber, VerificationError};
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError};

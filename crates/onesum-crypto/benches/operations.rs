@@ -5,8 +5,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use onesum_crypto::Backend;
 use onesum_crypto::baseline::{PlainPedersen, add_aes_mask};
-use onesum_crypto::*;
+use onesum_crypto::v1::*;
 use rand::prelude::*;
 
 const FULL_DIMENSION: usize = 2_000_000;

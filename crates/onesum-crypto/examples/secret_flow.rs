@@ -7,7 +7,8 @@
 use std::alloc::{self, GlobalAlloc, System};
 use std::hint::black_box;
 
-use onesum_crypto::{Backend, Blinding, Layout, MaskSeed, commit_update, mask_update};
+use onesum_crypto::Backend;
+use onesum_crypto::v1::{Blinding, Layout, MaskSeed, commit_update, mask_update};
 
 /// One whose commitment packs the values, and one whose commitment hashes them.
 const DIMENSIONS: [usize; 2] = [1_000, 100_000];

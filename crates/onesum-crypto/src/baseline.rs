@@ -3,11 +3,12 @@
 use curve25519_dalek::ristretto::RistrettoPoint;
 use curve25519_dalek::scalar::Scalar;
 
+use crate::Commitment;
 use crate::buffer::Buffer;
-use crate::commitment::{SCALAR_BITS, count_scalars, pack_values};
 use crate::pedersen::{derive_generator, multiply_public, multiply_secret};
 use crate::simd::dispatch;
-use crate::{Blinding, Commitment, Layout, MaskSeed};
+use crate::v1::commitment::{SCALAR_BITS, count_scalars, pack_values};
+use crate::v1::{Blinding, Layout, MaskSeed};
 
 /// A Pedersen vector commitment without compression. Its time and memory are linear in the dimension.
 pub struct PlainPedersen {
@@ -25,7 +26,7 @@ impl PlainPedersen {
 
     /// Derives one generator for as many values as a scalar can hold the sums of.
     pub fn new_packed(layout: &Layout) -> Self {
-        Self::with_field_bits(layout, layout.sum_bits())
+        Self::with_field_bits(layout, layout.shape.sum_bits())
     }
 
     /// Commits to `update` in constant time.

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use onesum_crypto::{Blinding, Commitment, KeySum};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, KeySum};
 use onesum_protocol::{
     DeviceId, Entry, Hashable, MemberSet, MerkleFrontier, Release, Round, RoundSecretKey,
     hash_blinding_sum,

@@ -111,9 +111,9 @@ pub enum Reply {
     Vote(Vote),
     /// The secrets that unmask a released set's sum.
     Key {
-        /// An encoded [`onesum_crypto::KeySum`].
+        /// An encoded [`onesum_crypto::v1::KeySum`].
         key_sum: Vec<u8>,
-        /// An encoded [`onesum_crypto::Blinding`].
+        /// An encoded [`onesum_crypto::v1::Blinding`].
         blinding_sum: [u8; 32],
     },
 }

@@ -3,7 +3,8 @@
 mod common;
 
 use common::*;
-use onesum_crypto::{Blinding, Commitment, KeySum};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, KeySum};
 use onesum_enclave::message::{Confirmation, MAX_APPEND_COUNT, Refusal, Reply, Request};
 use onesum_protocol::AbortReason::{CommitmentMismatch, StorageLost, TooFewMembers};
 use onesum_protocol::{
@@ -314,7 +315,7 @@ fn member_that_cancels_the_other_commitments_gets_no_published_vote() {
         .collect();
     let decode_commitment = |entry: &Entry| Commitment::from_bytes(&entry.commitment).unwrap();
     let chosen_blinding = Blinding::from_uniform_bytes(&[9; 64]);
-    let chosen_total = onesum_crypto::commit_update(layout, &[-5], &chosen_blinding).unwrap();
+    let chosen_total = onesum_crypto::v1::commit_update(layout, &[-5], &chosen_blinding).unwrap();
     let cancelling = chosen_total - entries.iter().map(decode_commitment).sum();
     let encapsulation = get_members(ROUND).entries()[999].encapsulation;
     let device = FIXTURE.derive_device(999);
@@ -347,7 +348,8 @@ fn member_that_cancels_the_other_commitments_gets_no_published_vote() {
         panic!("the set is releasable");
     };
     assert_eq!(release.commitment_sum, chosen_total.to_bytes());
-    onesum_crypto::verify_opening(layout, 1_000, &[-5], &chosen_blinding, &chosen_total).unwrap();
+    onesum_crypto::v1::verify_opening(layout, 1_000, &[-5], &chosen_blinding, &chosen_total)
+        .unwrap();
     let verdict = Verdict::Published {
         commitment_sum: release.commitment_sum,
         blinding_sum: chosen_blinding.to_bytes(),

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use hpke::rand_core::CryptoRng;
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
-use onesum_crypto::{Blinding, MaskSeed};
+use onesum_crypto::v1::{Blinding, MaskSeed};
 use zeroize::Zeroizing;
 
 use crate::codec::define_byte_string;

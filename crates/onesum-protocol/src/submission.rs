@@ -1,7 +1,8 @@
 //! A device's whole computation for a round: encapsulate, commit, mask and sign.
 
 use hpke::rand_core::CryptoRng;
-use onesum_crypto::{UpdateError, commit_update, mask_update};
+use onesum_crypto::UpdateError;
+use onesum_crypto::v1::{commit_update, mask_update};
 
 use crate::{Device, Digest, EncapsulationError, Entry, MemberSecrets, Round, RoundNumber};
 

@@ -1,7 +1,8 @@
 //! The task: the parameters and keys that stay fixed over all rounds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::{Layout, LayoutError};
+use onesum_crypto::LayoutError;
+use onesum_crypto::v1::Layout;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Hashable, PublicKey};

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 
 use hpke::rand_core::utils::next_word_via_fill;
 use hpke::rand_core::{TryCryptoRng, TryRng};
-use onesum_crypto::{Blinding, Commitment};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::Blinding;
 use rand::prelude::*;
 
 use crate::{

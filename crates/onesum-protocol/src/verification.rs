@@ -5,7 +5,8 @@
 //! [`audit_members`](VerifiedOutcome::audit_members), and so does not rely on the enclave for the
 //! validity of the entries or the sum of their commitments.
 
-use onesum_crypto::{Blinding, Commitment, OpeningError, verify_opening};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, OpeningError, verify_opening};
 
 use crate::{
     AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Hashable,

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
-use onesum_crypto::{Blinding, KeySum};
+use onesum_crypto::v1::{Blinding, KeySum};
 use onesum_enclave::message::{Confirmation, Reply, Request};
 use onesum_protocol::{
     Announcement, Certificate, Digest, Outcome, REPLICA_COUNT, Release, RoundNumber, Statement,

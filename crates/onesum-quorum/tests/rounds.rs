@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_crypto::{add_masked, unmask_sum};
+use onesum_crypto::v1::{add_masked, unmask_sum};
 use onesum_enclave::message::{Reply, Request};
 use onesum_protocol::{
     Certificate, Digest, Document, Entry, Hashable, MemberList, MemberSet, Outcome, Round,

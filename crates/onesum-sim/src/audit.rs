@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{Bundle, Client};
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::{DeviceId, MemberList, RoundNumber, VerifiedOutcome};
 
 use crate::discrepancy::{Discrepancy, compare_sums};

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::RoundNumber;
 use rand::Rng;
 use rayon::prelude::*;

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use half::f16;
-use onesum_crypto::{Layout, MAX_DIMENSION};
+use onesum_crypto::MAX_DIMENSION;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::{Digest, Task};
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! Sums of encoded updates decode to the weighted mean of the original tensors.
 
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::{Digest, SigningKey};
 use onesum_tensors::DataType::{Float16, Float32, Float64, Int32, Int64};
 use onesum_tensors::{

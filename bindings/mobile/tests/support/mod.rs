@@ -7,7 +7,8 @@ pub mod jvm;
 use std::path::Path;
 
 use onesum_client::verify_outcome;
-use onesum_crypto::{Blinding, Commitment};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::Blinding;
 use onesum_mobile::{HttpReply, HttpRequest, Participant, ParticipantConfig, ReplyBody, Step};
 use onesum_protocol::api::{CurrentRound, ENTRY_HEADER, decode_base64, encode_base64};
 use onesum_protocol::testing::Fixture;

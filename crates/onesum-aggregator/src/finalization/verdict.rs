@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use onesum_crypto::parallel::{unmask_sum, verify_opening};
-use onesum_crypto::{Commitment, add_masked};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::add_masked;
+use onesum_crypto::v1::parallel::{unmask_sum, verify_opening};
 use onesum_protocol::{
     AbortReason, Certificate, Digest, Document, MIN_MEMBER_COUNT, Outcome, Release, Round, Verdict,
     encode_sum,

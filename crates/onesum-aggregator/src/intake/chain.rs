@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use onesum_crypto::{add_masked, add_masked_batch};
+use onesum_crypto::v1::{add_masked, add_masked_batch};
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_storage::{BlobBuffer, BlobStore};
 use rayon::prelude::*;

@@ -103,7 +103,7 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
     let mut expected_sum = vec![0; phones[0].body.len()];
     phones
         .iter()
-        .for_each(|phone| onesum_crypto::add_masked(&mut expected_sum, &phone.body));
+        .for_each(|phone| onesum_crypto::v1::add_masked(&mut expected_sum, &phone.body));
     let log = crate::ledger::RoundLog::new(phones[0].round, u32::MAX);
     log.catch_up(&cluster.ledger).await.unwrap();
     assert_eq!(

@@ -1,7 +1,7 @@
 //! Updates as NumPy writes them, and files that are not updates.
 
 use onesum_client::npy::{encode_sum, read_sum, read_update};
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::testing::generate_mutants;
 use tempfile::NamedTempFile;
 

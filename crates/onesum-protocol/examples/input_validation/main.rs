@@ -14,7 +14,7 @@ use std::time::Instant;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use ethnum::U256;
-use onesum_crypto::*;
+use onesum_crypto::v1::*;
 use onesum_protocol::encode_sum;
 use rand::prelude::*;
 

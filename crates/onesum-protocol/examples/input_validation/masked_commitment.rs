@@ -4,7 +4,8 @@
 //! no enclave. The commitment is linear, so one check covers a whole group commit.
 
 use ethnum::U256;
-use onesum_crypto::{Blinding, Commitment, Layout, WORD_SIZE, commit_update, verify_opening};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, Layout, WORD_SIZE, commit_update, verify_opening};
 
 const LIMB_SIZE: usize = size_of::<i32>();
 

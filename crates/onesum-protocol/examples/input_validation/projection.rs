@@ -6,7 +6,7 @@
 //! probability at least 1/2. The constants are for 32-bit values and 65,535 clients.
 
 use ethnum::U256;
-use onesum_crypto::WORD_SIZE;
+use onesum_crypto::v1::WORD_SIZE;
 
 pub const GUARD_BITS: u32 = 16;
 const SLOT_BITS: u32 = 48;

@@ -1,7 +1,7 @@
 //! HPKE: an accepted encapsulation always gives secrets, and they belong to one device and round.
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION, X25519_BASEPOINT};
-use onesum_crypto::KeySum;
+use onesum_crypto::v1::KeySum;
 use onesum_protocol::*;
 use rand::prelude::*;
 

@@ -1,7 +1,8 @@
 //! What an aggregator can try against a published round, alone or with a colluding member.
 
 use aes::cipher::{KeyIvInit, StreamCipher};
-use onesum_crypto::{Blinding, Commitment, OpeningError, commit_update, verify_opening};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, OpeningError, commit_update, verify_opening};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::*;
 
@@ -201,7 +202,7 @@ fn a_collision_of_the_linear_hash_fails_the_range_check() {
     ));
 }
 
-/// Builds `(g_1, -g_0, 0, 0)` from the polynomials' definition in `docs/cryptography.md`.
+/// Builds `(g_1, -g_0, 0, 0)` from the polynomials' definition in `docs/cryptography-v1.md`.
 fn build_hash_collision() -> Vec<i64> {
     const DEGREE: usize = 4096;
     let key = blake3::derive_key("onesum v1 commitment polynomial", &[]);

@@ -1,6 +1,6 @@
 //! Result verification, from the certificate to the receipt.
 
-use onesum_crypto::OpeningError;
+use onesum_crypto::v1::OpeningError;
 use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
 

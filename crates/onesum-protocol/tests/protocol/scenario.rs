@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use onesum_crypto::{KeySum, add_masked, unmask_sum};
+use onesum_crypto::v1::{KeySum, add_masked, unmask_sum};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::*;
 

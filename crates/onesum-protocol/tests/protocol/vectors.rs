@@ -132,13 +132,13 @@ fn describe_submission() -> Value {
     context.export(b"mask seed", &mut mask_seed).unwrap();
     context.export(b"blinding", &mut blinding_bytes).unwrap();
     let (layout, update) = (ROUND.task().layout(), build_update(device_index));
-    let blinding = onesum_crypto::Blinding::from_uniform_bytes(&blinding_bytes);
-    let commitment = onesum_crypto::commit_update(layout, &update, &blinding).unwrap();
+    let blinding = onesum_crypto::v1::Blinding::from_uniform_bytes(&blinding_bytes);
+    let commitment = onesum_crypto::v1::commit_update(layout, &update, &blinding).unwrap();
     let (seed, mut masked) = (
-        onesum_crypto::MaskSeed::from_bytes(mask_seed),
+        onesum_crypto::v1::MaskSeed::from_bytes(mask_seed),
         vec![0; body.len()],
     );
-    onesum_crypto::mask_update(
+    onesum_crypto::v1::mask_update(
         layout,
         &ROUND.descriptor_digest().0,
         &seed,

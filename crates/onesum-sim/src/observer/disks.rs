@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::RoundNumber;
 
 use crate::Scenario;
@@ -86,7 +86,7 @@ fn build_patterns(scenario: &Scenario, layout: Layout, rounds: &[RoundNumber]) -
 
 #[cfg(test)]
 mod tests {
-    use onesum_crypto::{MaskSeed, mask_update};
+    use onesum_crypto::v1::{MaskSeed, mask_update};
 
     use super::*;
 

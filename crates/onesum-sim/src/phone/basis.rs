@@ -3,7 +3,8 @@
 
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 use curve25519_dalek::scalar::Scalar;
-use onesum_crypto::{Blinding, Commitment, commit_update};
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::{Blinding, commit_update};
 use rayon::prelude::*;
 
 use crate::update::{SEGMENT_COUNT, UpdateId, UpdateSource, VARIANT_COUNT};
@@ -59,7 +60,7 @@ impl CommitmentBasis {
 
 #[cfg(test)]
 mod tests {
-    use onesum_crypto::Layout;
+    use onesum_crypto::v1::Layout;
 
     use super::*;
 

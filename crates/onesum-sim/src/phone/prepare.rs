@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{ClientError, MemoryDevice, PreparedUpload, UploadTicket, prepare_upload};
-use onesum_crypto::{commit_update, mask_update};
+use onesum_crypto::v1::{commit_update, mask_update};
 use onesum_protocol::{Device, Digest, Entry, MemberSecrets, Round, SubmissionError};
 
 use super::basis::CommitmentBasis;

@@ -106,7 +106,7 @@ async fn serve_connection(
         expected_bytes.set((file.len() - offset - piece.len()) as u64);
         stream.read_exact(piece).await?;
         hasher.update(piece);
-        onesum_crypto::add_masked(&mut sum.borrow_mut()[offset..][..piece.len()], piece);
+        onesum_crypto::v1::add_masked(&mut sum.borrow_mut()[offset..][..piece.len()], piece);
     }
     std::hint::black_box(hasher.finalize());
     stream.write_all(SUCCESS_REPLY).await?;

@@ -20,7 +20,7 @@ use clap::Parser;
 use futures::future::try_join_all;
 use onesum_client::Client;
 use onesum_cluster::{Cluster, Enroller, InitOptions};
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use onesum_protocol::{Digest, Entry, api, prepare_submission};
 
 use bare::BareServer;

@@ -3,10 +3,11 @@
 use std::hint::black_box;
 
 use anyhow::ensure;
+use onesum_crypto::Commitment;
 use onesum_crypto::baseline::{PlainPedersen, add_aes_mask};
-use onesum_crypto::{
-    Blinding, Commitment, KeySum, Layout, MaskSeed, add_masked, commit_update, mask_update,
-    unmask_sum, verify_opening,
+use onesum_crypto::v1::{
+    Blinding, KeySum, Layout, MaskSeed, add_masked, commit_update, mask_update, unmask_sum,
+    verify_opening,
 };
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{

@@ -1,8 +1,5 @@
 //! The shape of a task, and the checks of an update against it.
 
-use crate::packing::Packing;
-use crate::word::WORD_SIZE;
-
 /// The largest permitted `max_clients`.
 pub const MAX_CLIENTS: u32 = 500_000;
 
@@ -11,10 +8,10 @@ pub const MAX_DIMENSION: usize = 1 << 25;
 
 /// The validated shape of a task: vector length, value width and client limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Layout {
-    dimension: usize,
-    value_bits: u32,
-    max_clients: u32,
+pub(crate) struct Shape {
+    pub dimension: usize,
+    pub value_bits: u32,
+    pub max_clients: u32,
 }
 
 /// A task parameter is outside its permitted range.
@@ -74,7 +71,7 @@ pub struct MemberCountError {
     pub max_clients: u32,
 }
 
-impl Layout {
+impl Shape {
     /// Describes sums of up to `max_clients` vectors of `dimension` signed `value_bits`-bit values.
     pub fn new(dimension: usize, value_bits: u32, max_clients: u32) -> Result<Self, LayoutError> {
         if !(1..=MAX_DIMENSION).contains(&dimension) {
@@ -91,26 +88,6 @@ impl Layout {
             value_bits,
             max_clients,
         })
-    }
-
-    /// The number of values in an update.
-    pub fn dimension(&self) -> usize {
-        self.dimension
-    }
-
-    /// The width of a value in bits, including its sign.
-    pub fn value_bits(&self) -> u32 {
-        self.value_bits
-    }
-
-    /// The largest number of updates in one sum.
-    pub fn max_clients(&self) -> u32 {
-        self.max_clients
-    }
-
-    /// The size of a masked update in bytes, a multiple of [`WORD_SIZE`].
-    pub fn upload_size(&self) -> usize {
-        self.dimension.div_ceil(self.get_packing().slot_count) * WORD_SIZE
     }
 
     /// Checks the length and the range of `update`. The time does not depend on valid values.
@@ -140,7 +117,7 @@ impl Layout {
         })
     }
 
-    pub(crate) fn check_member_count(&self, member_count: u32) -> Result<(), MemberCountError> {
+    pub fn check_member_count(&self, member_count: u32) -> Result<(), MemberCountError> {
         if member_count > self.max_clients {
             return Err(MemberCountError {
                 member_count,
@@ -150,22 +127,16 @@ impl Layout {
         Ok(())
     }
 
-    pub(crate) fn min_value(&self) -> i32 {
+    pub fn min_value(&self) -> i32 {
         i32::MIN >> (i32::BITS - self.value_bits)
     }
 
-    pub(crate) fn max_value(&self) -> i32 {
+    pub fn max_value(&self) -> i32 {
         !self.min_value()
     }
 
     /// The width that holds the difference of any two possible sums.
-    pub(crate) fn sum_bits(&self) -> u32 {
+    pub fn sum_bits(&self) -> u32 {
         self.value_bits + self.max_clients.next_power_of_two().ilog2()
-    }
-
-    pub(crate) fn get_packing(&self) -> Packing {
-        // The rounding error of n masks is between 0 and n inclusive.
-        let guard_bits = self.max_clients.ilog2() + 1;
-        Packing::new(guard_bits, self.sum_bits(), self.min_value())
     }
 }

@@ -1,7 +1,10 @@
 //! Masking, adding and unmasking.
 
 use num_bigint::BigUint;
-use onesum_crypto::*;
+use onesum_crypto::v1::*;
+use onesum_crypto::{
+    Backend, LayoutError, MAX_CLIENTS, MAX_DIMENSION, MemberCountError, UpdateError,
+};
 use rand::prelude::*;
 
 use crate::reference::{self, KEY_DEGREE};

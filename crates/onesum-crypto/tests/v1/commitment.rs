@@ -2,7 +2,10 @@
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use num_bigint::BigInt;
-use onesum_crypto::*;
+use onesum_crypto::v1::*;
+use onesum_crypto::{
+    Backend, Commitment, MAX_CLIENTS, MAX_DIMENSION, MemberCountError, UpdateError,
+};
 use rand::prelude::*;
 
 use crate::reference::{self, HASH_DEGREE};

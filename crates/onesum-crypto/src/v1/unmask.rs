@@ -1,13 +1,14 @@
-//! Masks one update, and unmasks a sum of them.
+//! Unmasks a sum of updates.
 //!
 //! An upload is `pack(update) + F(key)`, word by word. Invariant: the sum of up to `max_clients`
 //! uploads decodes exactly, because the guard bits hold the worst-case rounding error of F.
 
-use crate::key::{KeySum, MaskSeed};
-use crate::layout::{Layout, MemberCountError, UpdateError};
-use crate::prf::Prf;
+use crate::shape::MemberCountError;
 use crate::simd::dispatch;
-use crate::tile::TILE_LENGTH;
+use crate::v1::key::KeySum;
+use crate::v1::layout::Layout;
+use crate::v1::prf::Prf;
+use crate::v1::tile::TILE_LENGTH;
 
 /// The arguments of [`unmask_sum`] do not fit the layout.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,40 +26,10 @@ pub enum UnmaskError {
     MemberCount(#[from] MemberCountError),
 }
 
-/// Overwrites `output` with `update`, packed and masked, in time independent of `seed` and `update`.
-///
-/// All members of a round use one `context`. Never use `seed` for two different updates: the
-/// difference of the uploads would be the difference of the updates.
-pub fn mask_update(
-    layout: &Layout,
-    context: &[u8; 32],
-    seed: &MaskSeed,
-    update: &[i32],
-    output: &mut [u8],
-) -> Result<(), UpdateError> {
-    layout.check_update(update)?;
-    if output.len() != layout.upload_size() {
-        return Err(UpdateError::OutputSize {
-            expected: layout.upload_size(),
-            actual: output.len(),
-        });
-    }
-    let mut key = KeySum::default();
-    key.add_seed(seed);
-    let packing = layout.get_packing();
-    let mut prf = Prf::new(context, &key, 0);
-    let words = output.as_chunks_mut().0.chunks_mut(TILE_LENGTH);
-    for (words, values) in words.zip(update.chunks(TILE_LENGTH * packing.slot_count)) {
-        let masks = prf.compute_next_tile();
-        dispatch!(|_simd| packing.pack_masked(values, masks, words));
-    }
-    Ok(())
-}
-
 /// Recovers the exact sum of `member_count` updates from the sums of their uploads and their keys.
 ///
 /// Inconsistent arguments give a meaningless sum, not an error: check the result with
-/// [`crate::verify_opening`].
+/// [`crate::v1::verify_opening`].
 pub fn unmask_sum(
     layout: &Layout,
     context: &[u8; 32],
@@ -84,7 +55,7 @@ pub(crate) fn allocate_sum(
             actual: masked_sum.len(),
         });
     }
-    layout.check_member_count(member_count)?;
+    layout.shape.check_member_count(member_count)?;
     Ok(vec![0; layout.dimension()])
 }
 

@@ -8,8 +8,8 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
-use crate::layout::MAX_CLIENTS;
 use crate::prime::MAX_DEGREE;
+use crate::shape::MAX_CLIENTS;
 use crate::simd::dispatch;
 
 /// The number of coefficients in a key.

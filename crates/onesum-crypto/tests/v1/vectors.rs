@@ -1,7 +1,8 @@
-//! Pins `test-vectors/crypto.json`. After a deliberate change of format, run this test with
-//! `ONESUM_WRITE_VECTORS=1`. docs/cryptography.md describes the fields.
+//! Pins `test-vectors/crypto-v1.json`. After a deliberate change of format, run this test with
+//! `ONESUM_WRITE_VECTORS=1`. docs/cryptography-v1.md describes the fields.
 
-use onesum_crypto::*;
+use onesum_crypto::Commitment;
+use onesum_crypto::v1::*;
 use serde_json::{Value, json};
 
 use crate::mask::{Total, create_upload};
@@ -9,7 +10,7 @@ use crate::{CONTEXT, get_value_range, reference};
 
 const PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
-    "/../../test-vectors/crypto.json"
+    "/../../test-vectors/crypto-v1.json"
 );
 
 #[test]

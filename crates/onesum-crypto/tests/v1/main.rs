@@ -5,7 +5,7 @@ mod mask;
 mod reference;
 mod vectors;
 
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 use rand::prelude::*;
 
 const CONTEXT: [u8; 32] = [7; 32];

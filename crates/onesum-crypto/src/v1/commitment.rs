@@ -8,13 +8,14 @@ use curve25519_dalek::scalar::Scalar;
 use zeroize::Zeroizing;
 
 use crate::buffer::Buffer;
-use crate::hash::{HASH_DEGREE, compute_hash, get_hash_bits};
-use crate::layout::{Layout, MemberCountError, UpdateError};
 use crate::modular::Coefficient;
 use crate::pedersen::{
     Blinding, Commitment, MAX_SCALAR_COUNT, get_generator, multiply_public, multiply_secret,
 };
-use crate::word::Word;
+use crate::shape::{MemberCountError, UpdateError};
+use crate::v1::hash::{HASH_DEGREE, compute_hash, get_hash_bits};
+use crate::v1::layout::Layout;
+use crate::v1::word::Word;
 
 /// Why a sum does not open a commitment.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,7 +74,7 @@ pub fn verify_opening(
     blinding: &Blinding,
     commitment: &Commitment,
 ) -> Result<(), OpeningError> {
-    let hash_sum = || compute_hash(sum, layout.sum_bits(), 0);
+    let hash_sum = || compute_hash(sum, layout.shape.sum_bits(), 0);
     verify_with_hash(layout, member_count, sum, blinding, commitment, hash_sum)
 }
 
@@ -92,9 +93,9 @@ pub(crate) fn verify_with_hash(
             actual: sum.len(),
         });
     }
-    layout.check_member_count(member_count)?;
-    let minimum = i64::from(member_count) * i64::from(layout.min_value());
-    let maximum = i64::from(member_count) * i64::from(layout.max_value());
+    layout.shape.check_member_count(member_count)?;
+    let minimum = i64::from(member_count) * i64::from(layout.shape.min_value());
+    let maximum = i64::from(member_count) * i64::from(layout.shape.max_value());
     if let Some(index) = sum
         .iter()
         .position(|value| !(minimum..=maximum).contains(value))
@@ -127,9 +128,10 @@ fn encode_scalars<C: Coefficient>(
     values: &[C],
     hash_values: impl FnOnce() -> Buffer<Word>,
 ) -> Zeroizing<Vec<Scalar>> {
-    let hash_bits = get_hash_bits(layout.dimension(), layout.sum_bits());
-    if count_scalars(values.len(), layout.sum_bits()) <= count_scalars(HASH_DEGREE, hash_bits) {
-        pack_values(values, layout.sum_bits())
+    let hash_bits = get_hash_bits(layout.dimension(), layout.shape.sum_bits());
+    if count_scalars(values.len(), layout.shape.sum_bits()) <= count_scalars(HASH_DEGREE, hash_bits)
+    {
+        pack_values(values, layout.shape.sum_bits())
     } else {
         pack_scalars(&hash_values(), hash_bits, |word| word)
     }

@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::word::Word;
+use crate::v1::word::Word;
 
 /// The number of words in a tile.
 pub(crate) const TILE_LENGTH: usize = 64;

@@ -10,7 +10,7 @@ use crate::modular::{Coefficient, add_products, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::prime::{PRIMES, Prime};
 use crate::simd::dispatch;
-use crate::word::Word;
+use crate::v1::word::Word;
 
 pub(crate) const HASH_DEGREE: usize = 4096;
 

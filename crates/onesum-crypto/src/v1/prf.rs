@@ -7,14 +7,14 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::buffer::Buffer;
-use crate::key::{KEY_DEGREE, KeySum};
 use crate::keystream::Keystream;
 use crate::modular::{Coefficient, multiply_residues, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::prime::{PRIME_COUNT, PRIMES, Prime};
 use crate::simd::dispatch;
-use crate::tile::{Field, TILE_LENGTH, Tile};
-use crate::word::{WORD_BITS, Word};
+use crate::v1::key::{KEY_DEGREE, KeySum};
+use crate::v1::tile::{Field, TILE_LENGTH, Tile};
+use crate::v1::word::{WORD_BITS, Word};
 
 /// Yields the words of F(key) in order, holding one block at a time.
 pub(crate) struct Prf<'a> {
@@ -180,7 +180,8 @@ mod tests {
     use num_bigint::BigUint;
 
     use super::*;
-    use crate::{Layout, MAX_CLIENTS};
+    use crate::MAX_CLIENTS;
+    use crate::v1::Layout;
 
     fn compute_modulus() -> BigUint {
         PRIMES
@@ -224,7 +225,7 @@ mod tests {
 
                 for value_bits in [2, 16, 32] {
                     let layout = Layout::new(3, value_bits, max_clients).unwrap();
-                    for value in [layout.min_value(), layout.max_value()] {
+                    for value in [layout.shape.min_value(), layout.shape.max_value()] {
                         let packing = layout.get_packing();
                         let (mut words, mut sums) = ([[0; 32]], vec![0; packing.slot_count]);
                         packing.pack_masked(&vec![value; packing.slot_count], &mask, &mut words);

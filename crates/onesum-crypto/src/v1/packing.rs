@@ -3,8 +3,8 @@
 //! From the least significant bit, a word holds guard bits, which absorb the rounding error of the
 //! masks, and then slots of `value - min_value`. Unused bits are zero.
 
-use crate::tile::{Field, Row, Tile};
-use crate::word::{WORD_BITS, WORD_SIZE, Word};
+use crate::v1::tile::{Field, Row, Tile};
+use crate::v1::word::{WORD_BITS, WORD_SIZE, Word};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Packing {

@@ -1,10 +1,10 @@
-//! docs/cryptography.md in big integers and schoolbook products. It shares no code with the crate.
+//! docs/cryptography-v1.md in big integers and schoolbook products. It shares no code with the crate.
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use num_bigint::{BigInt, BigUint, Sign};
-use onesum_crypto::Layout;
+use onesum_crypto::v1::Layout;
 
 pub const KEY_DEGREE: usize = 16384;
 pub const HASH_DEGREE: usize = 4096;

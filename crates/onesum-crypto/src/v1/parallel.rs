@@ -5,14 +5,15 @@
 
 use rayon::prelude::*;
 
+use crate::Commitment;
 use crate::buffer::Buffer;
-use crate::commitment::verify_with_hash;
-use crate::hash::{HASH_DEGREE, compute_hash};
-use crate::key::KEY_DEGREE;
-use crate::mask::{allocate_sum, unmask_blocks};
-use crate::prf::Prf;
-use crate::word::Word;
-use crate::{Blinding, Commitment, KeySum, Layout, OpeningError, UnmaskError, WORD_SIZE};
+use crate::v1::commitment::verify_with_hash;
+use crate::v1::hash::{HASH_DEGREE, compute_hash};
+use crate::v1::key::KEY_DEGREE;
+use crate::v1::prf::Prf;
+use crate::v1::unmask::{allocate_sum, unmask_blocks};
+use crate::v1::word::Word;
+use crate::v1::{Blinding, KeySum, Layout, OpeningError, UnmaskError, WORD_SIZE};
 
 /// A job first transforms the key, which takes about as long as one block.
 const MASK_BLOCKS_PER_JOB: usize = 8;
@@ -20,7 +21,7 @@ const MASK_BLOCKS_PER_JOB: usize = 8;
 /// A job ends with inverse transforms and a reconstruction, which take as long as a few blocks.
 const HASH_BLOCKS_PER_JOB: usize = 64;
 
-/// See [`crate::unmask_sum`].
+/// See [`crate::v1::unmask_sum`].
 pub fn unmask_sum(
     layout: &Layout,
     context: &[u8; 32],
@@ -42,7 +43,7 @@ pub fn unmask_sum(
     Ok(sum)
 }
 
-/// See [`crate::verify_opening`].
+/// See [`crate::v1::verify_opening`].
 pub fn verify_opening(
     layout: &Layout,
     member_count: u32,
@@ -55,7 +56,11 @@ pub fn verify_opening(
             .enumerate()
             .with_max_len(1)
             .map(|(job_index, values)| {
-                compute_hash(values, layout.sum_bits(), job_index * HASH_BLOCKS_PER_JOB)
+                compute_hash(
+                    values,
+                    layout.shape.sum_bits(),
+                    job_index * HASH_BLOCKS_PER_JOB,
+                )
             })
             .reduce_with(add_hashes)
             .expect("the dimension is positive")
@@ -75,7 +80,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::{MaskSeed, commit_update, mask_update};
+    use crate::v1::{MaskSeed, commit_update, mask_update};
 
     #[test]
     fn several_jobs_recover_and_verify_the_update() {
