@@ -1,166 +1,149 @@
-//! Times each operation: `cargo bench -p onesum-crypto --features baseline [-- pedersen]`.
+//! Times each role: `cargo bench -p onesum-crypto --bench operations [-- DIMENSION BACKEND]`.
 //!
-//! The first call in the process, which fills the tables, is reported separately.
+//! The first call, which fills the tables and the enclave's cache, is reported separately.
 
-use std::hint::black_box;
-use std::time::Instant;
+mod timing;
 
-use onesum_crypto::Backend;
-use onesum_crypto::baseline::{PlainPedersen, add_aes_mask};
-use onesum_crypto::v1::*;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use onesum_crypto::*;
 use rand::prelude::*;
+use timing::measure;
 
 const FULL_DIMENSION: usize = 2_000_000;
-const MAX_CLIENTS: u32 = 65_535;
-const CONTEXT: [u8; 32] = [7; 32];
+const CHUNK_SIZE: usize = 256 << 10;
+const BATCH_LENGTH: usize = 26;
+const CHALLENGE_SEED: [u8; 32] = [2; 32];
+const ID: &[u8] = b"device";
 
 fn main() {
+    let arguments: Vec<_> = std::env::args().collect();
+    if let Some(dimension) = arguments.iter().find_map(|argument| argument.parse().ok()) {
+        let backend = Backend::list_supported()
+            .find(|backend| arguments.iter().any(|name| name == backend.name()));
+        return backend
+            .unwrap_or_else(Backend::get_current)
+            .run_scoped(|| measure_round(dimension));
+    }
     for backend in Backend::list_supported() {
         backend.run_scoped(|| measure_round(FULL_DIMENSION));
     }
-    for dimension in [1, 100, 1000, 10_000, 100_000] {
+    for dimension in [2, 1000, 100_000] {
         measure_round(dimension);
     }
-    measure_server();
-    measure_addition();
-    measure_finalization(10 * FULL_DIMENSION);
-    if std::env::args().any(|argument| argument == "pedersen") {
-        measure_plain_pedersen();
+}
+
+#[derive(Clone)]
+struct Upload(ProvenUpload, Vec<u8>);
+
+impl StagedUpload for &Upload {
+    fn proven_upload(&self) -> &ProvenUpload {
+        &self.0
+    }
+
+    fn read_range<'a>(
+        &'a self,
+        range: Range<usize>,
+        _scratch: &'a mut Vec<u8>,
+    ) -> std::io::Result<&'a [u8]> {
+        Ok(&self.1[range])
     }
 }
 
 fn measure_round(dimension: usize) {
-    println!("dimension {dimension}, {}", Backend::get_current().name());
-    let (layout, update, blinding) = create_inputs(dimension);
-    let seed = MaskSeed::from_bytes([1; 32]);
-    let mut key = KeySum::default();
-    key.add_seed(&seed);
-    let mut upload = vec![1; layout.upload_size()];
-
-    measure("mask_update", 15, || {
-        mask_update(&layout, &CONTEXT, &seed, &update, &mut upload).unwrap()
-    });
-    let commitment = measure("commit_update", 15, || {
-        commit_update(&layout, &update, &blinding).unwrap()
-    });
-    let sum = measure("unmask_sum", 15, || {
-        unmask_sum(&layout, &CONTEXT, &key, 1, &upload).unwrap()
-    });
-    measure("verify_opening", 15, || {
-        verify_opening(&layout, 1, &sum, &blinding, &commitment).unwrap()
-    });
-}
-
-fn measure_server() {
-    println!("one member of dimension {FULL_DIMENSION}");
-    let seed = MaskSeed::from_bytes([1; 32]);
-    let mut key_sum = KeySum::default();
-    measure("add_seed", 1001, || key_sum.add_seed(&seed));
-    let mut mask_sum = vec![1; FULL_DIMENSION];
-    measure("baseline: add_aes_mask", 15, || {
-        add_aes_mask(&seed, &mut mask_sum)
-    });
-}
-
-/// Adds uploads to one chunk of the sum at a time, as the aggregator does. Together they exceed the
-/// last-level cache, so each is read from memory.
-fn measure_addition() {
-    const UPLOAD_COUNT: usize = 26;
-    const CHUNK_SIZE: usize = 256 << 10;
-
-    println!("{UPLOAD_COUNT} uploads of dimension {FULL_DIMENSION}");
-    let size = create_inputs(FULL_DIMENSION).0.upload_size();
-    let uploads = vec![vec![1u8; size]; UPLOAD_COUNT];
-    let mut sum = vec![1; size];
-    let mut measure_kernel = |name, kernel: fn(&mut [u8], &[&[u8]])| {
-        measure(name, 15, || {
-            for (index, chunk) in black_box(&mut sum).chunks_mut(CHUNK_SIZE).enumerate() {
-                let addends: Vec<_> = (uploads.iter())
-                    .map(|upload| &upload[index * CHUNK_SIZE..][..chunk.len()])
-                    .collect();
-                kernel(chunk, &addends);
-            }
-        })
+    let (max_clients, run_count) = match dimension {
+        ..=1000 => (1000, 1001),
+        1001..=FULL_DIMENSION => (65_535, 15),
+        _ => (65_535, 3),
     };
-    measure_kernel("add_masked", |sum, addends| {
-        addends.iter().for_each(|addend| add_masked(sum, addend))
-    });
-    measure_kernel("add_masked_batch", add_masked_batch);
-    measure_kernel("roofline: read", |sum, addends| {
-        for group in addends.chunks(4) {
-            let offsets = (0..sum.len()).step_by(64);
-            black_box(offsets.fold(0, |bits, offset| {
-                group
-                    .iter()
-                    .fold(bits, |bits, addend| bits ^ addend[offset])
-            }));
-        }
-    });
-}
-
-/// Times the aggregator's unmasking and check on one thread, and on `RAYON_NUM_THREADS` threads.
-fn measure_finalization(dimension: usize) {
-    println!("finalization of dimension {dimension}");
-    let (layout, update, blinding) = create_inputs(dimension);
-    let commitment = commit_update(&layout, &update, &blinding).unwrap();
-    let sum: Vec<i64> = update.into_iter().map(i64::from).collect();
-    let (key, upload) = (KeySum::default(), vec![1; layout.upload_size()]);
-    measure("unmask_sum", 3, || {
-        unmask_sum(&layout, &CONTEXT, &key, 1, &upload).unwrap()
-    });
-    measure("parallel::unmask_sum", 3, || {
-        parallel::unmask_sum(&layout, &CONTEXT, &key, 1, &upload).unwrap()
-    });
-    measure("verify_opening", 3, || {
-        verify_opening(&layout, 1, &sum, &blinding, &commitment).unwrap()
-    });
-    measure("parallel::verify_opening", 3, || {
-        parallel::verify_opening(&layout, 1, &sum, &blinding, &commitment).unwrap()
-    });
-}
-
-fn measure_plain_pedersen() {
-    let (layout, update, blinding) = create_inputs(FULL_DIMENSION);
-    let sum: Vec<i64> = update.iter().copied().map(i64::from).collect();
-    for (name, create) in [
-        ("plain", PlainPedersen::new as fn(&_) -> _),
-        ("packed", PlainPedersen::new_packed),
-    ] {
-        println!("baseline: {name} Pedersen");
-        let scheme = measure("derive generators", 1, || create(&layout));
-        let commitment = measure("commit_update", 1, || {
-            scheme.commit_update(&update, &blinding)
-        });
-        measure("verify_opening", 1, || {
-            assert!(scheme.verify_opening(&sum, &blinding, &commitment))
-        });
-    }
-}
-
-fn create_inputs(dimension: usize) -> (Layout, Vec<i32>, Blinding) {
-    let update = StdRng::seed_from_u64(1)
+    let layout = Layout::new(dimension, 32, max_clients, None).unwrap();
+    println!(
+        "dimension {dimension}, {}, {} bytes",
+        Backend::get_current().name(),
+        layout.upload_size()
+    );
+    let round = RoundParameters::new(&layout, &[7; 32]);
+    let values: Vec<i32> = StdRng::seed_from_u64(1)
         .random_iter()
         .take(dimension)
         .collect();
-    let layout = Layout::new(dimension, 32, MAX_CLIENTS).unwrap();
-    (layout, update, Blinding::from_uniform_bytes(&[2; 64]))
-}
-
-/// Prints the times of `run_count` calls, and returns the last result.
-fn measure<R>(name: &str, run_count: usize, mut operation: impl FnMut() -> R) -> R {
-    let mut times = Vec::new();
-    let results = (0..run_count).map(|_| {
-        let start = Instant::now();
-        let result = black_box(operation());
-        times.push(start.elapsed().as_secs_f64() * 1e3);
-        result
+    let mut body = vec![1; layout.upload_size()];
+    let mut run_attempt = |attempt_index| {
+        let update = ClippedUpdate::new(&layout, &values).unwrap();
+        let seed = *update.derive_key_material(&[1; 32], attempt_index);
+        let claim = prepare_upload(&round, ID, Seed::from_bytes(seed), &update, &mut body);
+        claim.map(|claim| (Seed::from_bytes(seed), claim))
+    };
+    let mut attempt_index = 0;
+    let (seed, claim) = measure("device: prepare", run_count, || {
+        loop {
+            match run_attempt(attempt_index) {
+                Ok(prepared) => break prepared,
+                Err(Restart) => attempt_index += 1,
+            }
+        }
     });
-    let result = results
-        .reduce(|_, latest| latest)
-        .expect("run_count is positive");
-    let first = times[0];
-    times.sort_by(f64::total_cmp);
-    let (minimum, median) = (times[0], times[run_count / 2]);
-    println!("  {name:24} first {first:9.4} ms  median {median:9.4} ms  minimum {minimum:9.4} ms");
-    result
+
+    let responder = Responder::new(NonZeroUsize::MIN);
+    let header = Header::from_bytes(body.first_chunk().unwrap());
+    let reply = measure("enclave: reply", run_count, || {
+        responder
+            .answer_query(&round, ID, &seed, &header, &CHALLENGE_SEED)
+            .unwrap()
+            .to_bytes()
+    });
+    let key_sum = measure("enclave: add_seed", run_count, || {
+        let mut key_sum = KeySum::default();
+        key_sum.add_seed(&seed);
+        key_sum
+    });
+
+    let challenge = Challenge::new(&round, &CHALLENGE_SEED);
+    measure("roofline: BLAKE3", run_count, || blake3::hash(&body));
+    let proven = measure("validate", run_count, || {
+        let mut validator = Validator::new(&challenge, ID, &claim);
+        body.chunks(CHUNK_SIZE)
+            .for_each(|chunk| validator.update(chunk));
+        validator
+            .finalize()
+            .unwrap()
+            .check_reply(&Reply::from_bytes(&layout, &reply).unwrap())
+            .unwrap()
+    });
+    let batch_length = if dimension > FULL_DIMENSION {
+        2
+    } else {
+        BATCH_LENGTH
+    };
+    let uploads = vec![Upload(proven, body); batch_length];
+    let [_, batch] = [batch_length, 1].map(|length| {
+        measure(&format!("check_batch of {length}"), run_count, || {
+            check_batch(&round, uploads[..length].iter().collect())
+                .unwrap()
+                .accepted
+        })
+    });
+
+    let mut sum = RunningSum::new(&round);
+    sum.add_batch(batch).unwrap();
+    let (mut total, mut addends) = (sum.clone(), vec![sum.clone(); 3]);
+    measure("merge", addends.len(), || {
+        total.merge(addends.pop().unwrap()).unwrap()
+    });
+    let sum = sum.close(1, &claim.commitment).unwrap();
+    let certified = CertifiedSum {
+        member_count: 1,
+        commitment_sum: claim.commitment,
+        key_digest: key_sum.compute_digest(),
+        masked_sum_digest: measure("compute_digest", run_count, || sum.compute_digest()),
+    };
+    let bytes = measure("decode_result", run_count, || sum.decode_result(&key_sum)).to_bytes();
+    let parse_result = || RoundResult::from_bytes(&round, &bytes).unwrap();
+    measure("verifier: parse", run_count, parse_result);
+    let mut results: Vec<_> = (0..run_count).map(|_| parse_result()).collect();
+    let verified = measure("verifier: verify", run_count, || {
+        results.pop().unwrap().verify(&certified).unwrap()
+    });
+    assert!(verified.into_iter().eq(values.into_iter().map(i64::from)));
 }

@@ -6,8 +6,9 @@ use curve25519_dalek::scalar::Scalar;
 use crate::Commitment;
 use crate::buffer::Buffer;
 use crate::pedersen::{derive_generator, multiply_public, multiply_secret};
+use crate::scalar::SCALAR_BITS;
 use crate::simd::dispatch;
-use crate::v1::commitment::{SCALAR_BITS, count_scalars, pack_values};
+use crate::v1::commitment::{count_scalars, pack_values};
 use crate::v1::{Blinding, Layout, MaskSeed};
 
 /// A Pedersen vector commitment without compression. Its time and memory are linear in the dimension.

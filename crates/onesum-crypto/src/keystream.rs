@@ -5,16 +5,24 @@ use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use bytemuck::Pod;
 use zeroize::Zeroizing;
 
+/// Returns BLAKE3 `derive_key(label, concatenation of parts)`, and erases the hasher.
+pub(crate) fn derive_digest(label: &str, parts: &[&[u8]]) -> [u8; 32] {
+    let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(label));
+    for part in parts {
+        hasher.update(part);
+    }
+    hasher.finalize().into()
+}
+
 pub(crate) struct Keystream(ctr::Ctr32BE<Aes256Enc>);
 
 impl Keystream {
     /// The key is BLAKE3 `derive_key(label, input)`. Each `nonce` gives a separate 64 GiB stream.
     pub fn new(label: &str, input: &[u8], nonce: u64) -> Self {
-        let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(label));
-        let key = Zeroizing::new(hasher.update(input).finalize());
+        let key = Zeroizing::new(derive_digest(label, &[input]));
         let mut counter_block = [0; 16];
         counter_block[..8].copy_from_slice(&nonce.to_le_bytes());
-        Self(KeyIvInit::new(key.as_bytes().into(), &counter_block.into()))
+        Self(KeyIvInit::new((&*key).into(), &counter_block.into()))
     }
 
     /// Continues from `byte_offset` in the stream.

@@ -92,6 +92,12 @@ impl<S: Simd> Modulus<S> {
         self.simd.reduce_once(value, self.twice_q)
     }
 
+    /// Reduces from below 4q to below q.
+    #[inline(always)]
+    pub fn reduce_fully(self, value: S::Vector) -> S::Vector {
+        self.simd.reduce_once(self.reduce_partially(value), self.q)
+    }
+
     /// Returns `left * right / 2^32`, below 2q, for any `left` and for `right` below q.
     #[inline(always)]
     fn multiply_montgomery(self, left: S::Vector, right: S::Vector) -> S::Vector {
@@ -102,7 +108,7 @@ impl<S: Simd> Modulus<S> {
 
     /// Returns `high + low / 2^32`, which is up to q below `high`. `high` must be at least q.
     #[inline(always)]
-    fn divide_by_radix(self, low: S::Vector, high: S::Vector) -> S::Vector {
+    pub fn divide_by_radix(self, low: S::Vector, high: S::Vector) -> S::Vector {
         let simd = self.simd;
         let multiple = simd.multiply_low(low, simd.splat(self.prime.inverse));
         simd.subtract(high, simd.multiply_high(multiple, self.q))
@@ -183,7 +189,7 @@ impl<S: Simd> Modulus<S> {
             .chunks_exact(S::LANES)
             .zip(right.chunks_exact(S::LANES));
         for (sums, (left, right)) in sums.chunks_exact_mut(S::LANES).zip(operands) {
-            let right = simd.reduce_once(self.reduce_partially(simd.load(right)), self.q);
+            let right = self.reduce_fully(simd.load(right));
             let product = self.multiply_montgomery(simd.load(left), right);
             simd.store(
                 sums,

@@ -12,6 +12,8 @@ use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::{MultiscalarMul, VartimeMultiscalarMul};
 use zeroize::ZeroizeOnDrop;
 
+use crate::scalar::SCALAR_BITS;
+
 /// The secret scalar that hides a commitment, or a sum of such scalars.
 #[derive(Clone, Default, ZeroizeOnDrop)]
 pub struct Blinding(Scalar);
@@ -124,6 +126,25 @@ pub(crate) fn multiply_public<'a>(
         [&blinding.0].into_iter().chain(scalars),
         (0..scalars.len() + 1).map(get_generator),
     ))
+}
+
+/// Commits to public `fields` of `field_bits` bits each, without a blinding and in variable time.
+pub(crate) fn commit_fields<F: Copy + Into<u64>>(fields: &[F], field_bits: u32) -> Commitment {
+    let pack_scalar = |fields: &[F]| {
+        let mut words = [0_u64; 5];
+        for (&field, start) in fields.iter().zip((0..).step_by(field_bits as usize)) {
+            let shifted = u128::from(field.into()) << (start % 64);
+            words[start / 64] |= shifted as u64;
+            words[start / 64 + 1] |= (shifted >> 64) as u64;
+        }
+        let [words @ .., _] = words;
+        Scalar::from_bytes_mod_order(bytemuck::cast(words))
+    };
+    let scalars: Vec<_> = fields
+        .chunks((SCALAR_BITS / field_bits) as usize)
+        .map(pack_scalar)
+        .collect();
+    multiply_public(&scalars, &Blinding::default(), get_generator)
 }
 
 /// Hashes `index` to a generator.

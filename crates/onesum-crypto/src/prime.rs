@@ -1,6 +1,8 @@
-//! The primes of the residue number system, and scalar arithmetic on public values modulo them.
+//! The primes of the residue number system, and scalar arithmetic modulo them.
 //!
 //! `scripts/derive_constants.py` rederives the table.
+
+use subtle::{Choice, ConditionallySelectable};
 
 /// The largest supported ring degree.
 pub(crate) const MAX_DEGREE: usize = 16384;
@@ -30,6 +32,8 @@ pub(crate) struct Prime {
     pub root: u32,
     /// The inverse of `value` modulo 2^32.
     pub inverse: u32,
+    /// `floor(2^64 / value)`.
+    reciprocal: u64,
 }
 
 impl Prime {
@@ -41,12 +45,28 @@ impl Prime {
             value,
             root,
             inverse,
+            reciprocal: u64::MAX / value as u64,
         }
     }
 
     /// Variable time.
     pub fn reduce(self, value: i128) -> u32 {
         value.rem_euclid(self.value.into()) as u32
+    }
+
+    /// Returns the residue of `value`, whose magnitude is below 2^119, in constant time.
+    pub fn reduce_secret(self, value: i128) -> u32 {
+        let q = u64::from(self.value);
+        // Barrett's reduction, to below 2q.
+        let reduce_word = |word: u64| word - q * word.carrying_mul(self.reciprocal, 0).1;
+        let positive = (value + (i128::from(q) << 90)).cast_unsigned();
+        let residue = [32, 0]
+            .into_iter()
+            .fold(reduce_word((positive >> 64) as u64), |residue, shift| {
+                reduce_word(residue << 32 | u64::from((positive >> shift) as u32))
+            });
+        let is_reduced = Choice::from((residue.wrapping_sub(q) >> 63) as u8);
+        u64::conditional_select(&residue.wrapping_sub(q), &residue, is_reduced) as u32
     }
 
     /// Variable time.
@@ -72,14 +92,15 @@ impl Prime {
     /// operands that were divided by `2^(32 * radix_power)` in all. The terms `t` of a value `c`
     /// then satisfy `sum(t / prime) = c / Q` modulo 1.
     pub fn compute_crt_factor(self, basis: &[Prime], degree: usize, radix_power: u32) -> u32 {
+        let radix = self.raise_to_power(self.reduce(1 << 32), radix_power + 1);
+        self.multiply(radix, self.invert_cofactor(basis, degree as u32))
+    }
+
+    /// Returns the inverse of `factor * Q / self`, where Q is the product of `basis`.
+    pub fn invert_cofactor(self, basis: &[Prime], factor: u32) -> u32 {
         let others = basis.iter().filter(|other| other.index != self.index);
-        let divisor = others.fold(degree as u32, |product, other| {
-            self.multiply(product, other.value)
-        });
-        self.multiply(
-            self.raise_to_power(self.reduce(1 << 32), radix_power + 1),
-            self.raise_to_power(divisor, self.value - 2),
-        )
+        let divisor = others.fold(factor, |product, other| self.multiply(product, other.value));
+        self.raise_to_power(divisor, self.value - 2)
     }
 }
 

@@ -26,6 +26,19 @@ pub enum LayoutError {
     /// The client limit is zero or above [`MAX_CLIENTS`].
     #[error("max_clients is {0}; it must be between 1 and {MAX_CLIENTS}")]
     MaxClients(u32),
+    /// The client limit is below [`crate::MIN_CLIENTS`].
+    #[error("max_clients is {0}; it must be at least {minimum}", minimum = crate::MIN_CLIENTS)]
+    TooFewClients(u32),
+    /// The norm bound is zero, exceeds the norm of every update, or lets a sum exceed 64 bits.
+    #[error(
+        "norm_bound is {actual}; with this dimension, value_bits and max_clients it must be between 1 and {maximum}"
+    )]
+    NormBound {
+        /// The requested bound.
+        actual: u64,
+        /// The largest permitted bound.
+        maximum: u64,
+    },
 }
 
 /// An update, or the buffer for its upload, does not fit the layout.
@@ -51,7 +64,7 @@ pub enum UpdateError {
         /// The largest permitted value.
         maximum: i32,
     },
-    /// The output buffer is not [`Layout::upload_size`] bytes long.
+    /// The output buffer is not [`crate::Layout::upload_size`] bytes long.
     #[error("the output buffer has {actual} bytes, but an upload has {expected}")]
     OutputSize {
         /// The size of an upload in bytes.

@@ -165,6 +165,18 @@ pub(crate) trait Simd: Copy {
     /// The high 32 bits of each product.
     fn multiply_high(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
 
+    /// Adds each whole product to a 64-bit sum. The arrangement of `sums` depends on the instruction
+    /// set: start from zeros, and read them with [`Self::split_wide`].
+    fn multiply_add_wide(
+        self,
+        sums: [Self::Vector; 2],
+        left: Self::Vector,
+        right: Self::Vector,
+    ) -> [Self::Vector; 2];
+
+    /// The low and the high 32 bits of each sum of [`Self::multiply_add_wide`].
+    fn split_wide(self, sums: [Self::Vector; 2]) -> [Self::Vector; 2];
+
     /// Lane i of the result is `source[i % period]`. `period` is a constant power of two, at most
     /// `LANES`, for which this is one broadcasting load.
     fn load_repeated(self, source: &[u32], period: usize) -> Self::Vector;

@@ -58,6 +58,30 @@ impl Simd for Neon {
     }
 
     #[inline(always)]
+    fn multiply_add_wide(
+        self,
+        sums: [uint32x4_t; 2],
+        left: uint32x4_t,
+        right: uint32x4_t,
+    ) -> [uint32x4_t; 2] {
+        // SAFETY: `self` proves that the processor has NEON.
+        unsafe {
+            let low = vmlal_u32(
+                vreinterpretq_u64_u32(sums[0]),
+                vget_low_u32(left),
+                vget_low_u32(right),
+            );
+            let high = vmlal_high_u32(vreinterpretq_u64_u32(sums[1]), left, right);
+            [vreinterpretq_u32_u64(low), vreinterpretq_u32_u64(high)]
+        }
+    }
+
+    #[inline(always)]
+    fn split_wide(self, sums: [uint32x4_t; 2]) -> [uint32x4_t; 2] {
+        self.deinterleave(sums)
+    }
+
+    #[inline(always)]
     fn load_repeated(self, source: &[u32], period: usize) -> uint32x4_t {
         match period {
             1 => self.splat(source[0]),

@@ -39,6 +39,17 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn multiply_add_wide(self, sums: [u32; 2], left: u32, right: u32) -> [u32; 2] {
+        let sum: u64 = bytemuck::cast(sums);
+        bytemuck::cast(sum.wrapping_add(u64::from(left) * u64::from(right)))
+    }
+
+    #[inline(always)]
+    fn split_wide(self, sums: [u32; 2]) -> [u32; 2] {
+        sums
+    }
+
+    #[inline(always)]
     fn load_repeated(self, source: &[u32], _period: usize) -> u32 {
         source[0]
     }

@@ -7,6 +7,9 @@ use super::{Simd, load_prefix};
 /// The `shuffle_epi32` pattern that copies each odd lane to the even lane below it.
 const ODD_LANES: i32 = 0b11_11_01_01;
 
+/// The `shuffle_epi32` pattern that copies each even lane to the odd lane above it.
+const EVEN_LANES: i32 = 0b10_10_00_00;
+
 const LANE_INDICES: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +74,33 @@ impl Simd for Avx512 {
                 _mm512_shuffle_epi32::<ODD_LANES>(right),
             );
             _mm512_mask_shuffle_epi32::<ODD_LANES>(odd, 0x5555, even)
+        }
+    }
+
+    #[inline(always)]
+    fn multiply_add_wide(self, sums: [__m512i; 2], left: __m512i, right: __m512i) -> [__m512i; 2] {
+        // SAFETY: `self` proves that the processor has AVX-512F.
+        unsafe {
+            let even = _mm512_mul_epu32(left, right);
+            let odd = _mm512_mul_epu32(
+                _mm512_shuffle_epi32::<ODD_LANES>(left),
+                _mm512_shuffle_epi32::<ODD_LANES>(right),
+            );
+            [
+                _mm512_add_epi64(sums[0], even),
+                _mm512_add_epi64(sums[1], odd),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn split_wide(self, sums: [__m512i; 2]) -> [__m512i; 2] {
+        // SAFETY: `self` proves that the processor has AVX-512F.
+        unsafe {
+            [
+                _mm512_mask_shuffle_epi32::<EVEN_LANES>(sums[0], 0xaaaa, sums[1]),
+                _mm512_mask_shuffle_epi32::<ODD_LANES>(sums[1], 0x5555, sums[0]),
+            ]
         }
     }
 
@@ -177,6 +207,39 @@ impl Simd for Avx2 {
                 _mm256_shuffle_epi32::<ODD_LANES>(right),
             );
             _mm256_blend_epi32::<0b0101_0101>(odd, _mm256_shuffle_epi32::<ODD_LANES>(even))
+        }
+    }
+
+    #[inline(always)]
+    fn multiply_add_wide(self, sums: [__m256i; 2], left: __m256i, right: __m256i) -> [__m256i; 2] {
+        // SAFETY: `self` proves that the processor has AVX2.
+        unsafe {
+            let even = _mm256_mul_epu32(left, right);
+            let odd = _mm256_mul_epu32(
+                _mm256_shuffle_epi32::<ODD_LANES>(left),
+                _mm256_shuffle_epi32::<ODD_LANES>(right),
+            );
+            [
+                _mm256_add_epi64(sums[0], even),
+                _mm256_add_epi64(sums[1], odd),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn split_wide(self, sums: [__m256i; 2]) -> [__m256i; 2] {
+        // SAFETY: `self` proves that the processor has AVX2.
+        unsafe {
+            [
+                _mm256_blend_epi32::<0b1010_1010>(
+                    sums[0],
+                    _mm256_shuffle_epi32::<EVEN_LANES>(sums[1]),
+                ),
+                _mm256_blend_epi32::<0b0101_0101>(
+                    sums[1],
+                    _mm256_shuffle_epi32::<ODD_LANES>(sums[0]),
+                ),
+            ]
         }
     }
 

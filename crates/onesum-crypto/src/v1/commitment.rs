@@ -12,6 +12,7 @@ use crate::modular::Coefficient;
 use crate::pedersen::{
     Blinding, Commitment, MAX_SCALAR_COUNT, get_generator, multiply_public, multiply_secret,
 };
+use crate::scalar::SCALAR_BITS;
 use crate::shape::{MemberCountError, UpdateError};
 use crate::v1::hash::{HASH_DEGREE, compute_hash, get_hash_bits};
 use crate::v1::layout::Layout;
@@ -113,9 +114,6 @@ pub(crate) fn verify_with_hash(
     }
     Ok(())
 }
-
-/// The group order is above 2^252, so no nonzero integer of this width is zero as a scalar.
-pub(crate) const SCALAR_BITS: u32 = 252;
 
 /// The order of ristretto255.
 const GROUP_ORDER: Word = Word([0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60]);

@@ -1,6 +1,6 @@
 //! Unmasking and verification on rayon's current thread pool.
 //!
-//! Invariant: each function returns exactly what its namesake in the crate's root returns. Jobs
+//! Invariant: each function returns exactly what its namesake in the parent module returns. Jobs
 //! take a few milliseconds, so that they do not delay the pool's other work.
 
 use rayon::prelude::*;

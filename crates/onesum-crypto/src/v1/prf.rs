@@ -7,10 +7,10 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::buffer::Buffer;
-use crate::keystream::Keystream;
 use crate::modular::{Coefficient, multiply_residues, scale_residues};
 use crate::ntt::{transform_forward, transform_inverse};
 use crate::prime::{PRIME_COUNT, PRIMES, Prime};
+use crate::sampling::sample_polynomial;
 use crate::simd::dispatch;
 use crate::v1::key::{KEY_DEGREE, KeySum};
 use crate::v1::tile::{Field, TILE_LENGTH, Tile};
@@ -68,7 +68,13 @@ impl<'a> Prf<'a> {
             ..
         } = &mut self.state[0];
         for (prime, terms) in PRIMES.into_iter().zip(terms) {
-            sample_public_polynomial(self.context, block_index, prime, terms);
+            sample_polynomial(
+                PUBLIC_POLYNOMIAL_LABEL,
+                self.context,
+                block_index,
+                prime,
+                terms,
+            );
             multiply_residues(prime, terms, &transformed_key[prime.index]);
             transform_inverse(prime, terms);
         }
@@ -112,36 +118,6 @@ fn transform_key(prime: Prime, key: &KeySum, residues: &mut [u32]) {
         residues,
         prime.compute_crt_factor(&PRIMES, KEY_DEGREE, i64::RADIX_POWER),
     );
-}
-
-/// Samples the evaluations of `a_b` modulo `prime`, uniformly below 4q, by rejection.
-fn sample_public_polynomial(
-    context: &[u8; 32],
-    block_index: usize,
-    prime: Prime,
-    values: &mut [u32],
-) {
-    let nonce = (block_index * PRIME_COUNT + prime.index) as u64;
-    let mut keystream = Keystream::new(PUBLIC_POLYNOMIAL_LABEL, context, nonce);
-    keystream.fill(values);
-    dispatch!(|_simd| resample_rejected(&mut keystream, 4 * prime.value, values));
-}
-
-/// Under 0.3% of the values are rejected, so one vector comparison clears most chunks.
-#[inline(always)]
-fn resample_rejected(keystream: &mut Keystream, bound: u32, values: &mut [u32]) {
-    for chunk in values.as_chunks_mut::<16>().0 {
-        if chunk
-            .iter()
-            .fold(false, |is_rejected, value| is_rejected | (*value >= bound))
-        {
-            for value in chunk {
-                while *value >= bound {
-                    keystream.fill(std::slice::from_mut(value));
-                }
-            }
-        }
-    }
 }
 
 /// Computes the top 256 bits of `sum(term * floor(2^384 / prime))` modulo 2^384.

@@ -1,0 +1,58 @@
+//! Runs independent jobs on the calling thread or on rayon's pool, with the same results.
+
+use std::ops::Range;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Executor {
+    CurrentThread,
+    #[cfg(feature = "parallel")]
+    ThreadPool,
+}
+
+impl Executor {
+    /// Returns how many of `item_count` items each job takes: at least `min_length` on a pool.
+    #[cfg_attr(not(feature = "parallel"), expect(unused_variables))]
+    pub fn get_job_length(self, item_count: usize, min_length: usize) -> usize {
+        match self {
+            Self::CurrentThread => item_count,
+            #[cfg(feature = "parallel")]
+            Self::ThreadPool => {
+                /// Bounds the memory of the jobs' results.
+                const MAX_JOB_COUNT: usize = 32;
+                item_count.div_ceil(MAX_JOB_COUNT).max(min_length)
+            }
+        }
+    }
+
+    /// Divides `0..item_count` into one range for each job.
+    pub fn split_range(
+        self,
+        item_count: usize,
+        min_length: usize,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let length = self.get_job_length(item_count, min_length);
+        (0..item_count)
+            .step_by(length)
+            .map(move |start| start..item_count.min(start + length))
+    }
+
+    /// Returns the result of each job, in order.
+    pub fn run_jobs<J: Send, R: Send>(
+        self,
+        jobs: impl Iterator<Item = J>,
+        run_job: impl Fn(J) -> R + Send + Sync,
+    ) -> Vec<R> {
+        match self {
+            Self::CurrentThread => jobs.map(run_job).collect(),
+            #[cfg(feature = "parallel")]
+            Self::ThreadPool => {
+                use rayon::prelude::*;
+                Vec::from_iter(jobs)
+                    .into_par_iter()
+                    .with_max_len(1)
+                    .map(run_job)
+                    .collect()
+            }
+        }
+    }
+}

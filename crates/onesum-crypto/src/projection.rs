@@ -1,0 +1,132 @@
+//! The public random matrix `Pi`, of 256 rows and `W` columns, and its product with secret rows.
+//!
+//! An entry is the sum of two keystream bits minus 1, so one byte, a pattern, holds one column of a
+//! group of four matrix rows. Patterns index memory, and secrets never do.
+
+use crate::buffer::Buffer;
+use crate::keystream::Keystream;
+use crate::layout::Layout;
+use crate::message::Message;
+use crate::round::UploadId;
+use crate::simd::dispatch;
+use crate::tile::TILE_LENGTH;
+
+/// `R`, the rows of the matrix.
+pub(crate) const PROJECTION_LENGTH: usize = 256;
+pub(crate) const GROUP_LENGTH: usize = 4;
+pub(crate) const GROUP_COUNT: usize = PROJECTION_LENGTH / GROUP_LENGTH;
+pub(crate) const PATTERN_COUNT: usize = 256;
+
+/// The product of the matrix and one row of a message.
+pub(crate) type Projection = [i64; PROJECTION_LENGTH];
+
+/// The patterns of one stripe of the matrix, by group and then by column.
+pub(crate) type MatrixStripe = [[u8; TILE_LENGTH]; GROUP_COUNT];
+
+/// Opens the keystream whose bytes are the stripes of an upload's matrix.
+pub(crate) fn open_matrix(id: &UploadId, masked_digest: &[u8; 32]) -> Keystream {
+    Keystream::new(
+        "onesum v2 projection",
+        [id.0, *masked_digest].as_flattened(),
+        0,
+    )
+}
+
+/// Projects every row of `message`, in constant time.
+///
+/// For each group it adds each column to the bucket of its pattern, and then combines the buckets.
+/// That takes one addition for four entries, and no multiplication. See journal/projection.md.
+pub(crate) fn project_rows(
+    layout: &Layout,
+    mut matrix: Keystream,
+    message: &dyn Message,
+) -> Buffer<Projection> {
+    let mut stripes = vec![[[0; TILE_LENGTH]; GROUP_COUNT]; layout.stripe_count()];
+    matrix.fill(&mut stripes);
+    let mut projections = Buffer::<Projection>::new(layout.value_row_count() + layout.block_count);
+    let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(layout.stripe_count());
+    let mut buckets = Buffer::<[Buckets; GROUPS_PER_PASS]>::new(1);
+    let mut segment = [0; TILE_LENGTH];
+    for (batch_index, projections) in projections.chunks_mut(LANE_COUNT).enumerate() {
+        for (stripe_index, columns) in columns.iter_mut().enumerate() {
+            for lane in 0..projections.len() {
+                message.read_segment(
+                    layout,
+                    batch_index * LANE_COUNT + lane,
+                    stripe_index,
+                    &mut segment,
+                );
+                for (column, value) in columns.iter_mut().zip(&segment) {
+                    column[lane] = *value;
+                }
+            }
+        }
+        dispatch!(|_simd| project_columns(&stripes, &columns, &mut buckets[0], projections));
+    }
+    projections
+}
+
+/// Message rows that are projected together: one cache line of a column.
+const LANE_COUNT: usize = 8;
+
+/// Groups that share each load of a column. Their buckets must fit the first-level cache.
+const GROUPS_PER_PASS: usize = 2;
+
+type Lanes = [i64; LANE_COUNT];
+type Buckets = [Lanes; PATTERN_COUNT];
+
+#[inline(always)]
+fn project_columns(
+    stripes: &[MatrixStripe],
+    columns: &[[Lanes; TILE_LENGTH]],
+    buckets: &mut [Buckets; GROUPS_PER_PASS],
+    projections: &mut [Projection],
+) {
+    for pass_index in 0..GROUP_COUNT / GROUPS_PER_PASS {
+        buckets.as_flattened_mut().as_flattened_mut().fill(0);
+        for (stripe, columns) in stripes.iter().zip(columns) {
+            let patterns: &[_; GROUPS_PER_PASS] = &stripe.as_chunks().0[pass_index];
+            for (index, &column) in columns.iter().enumerate() {
+                for (buckets, patterns) in buckets.iter_mut().zip(patterns) {
+                    add_lanes(&mut buckets[usize::from(patterns[index])], column);
+                }
+            }
+        }
+        for (buckets, group_index) in buckets.iter_mut().zip(pass_index * GROUPS_PER_PASS..) {
+            let bit_sums = sum_buckets_by_bit(buckets);
+            for ([low, high], index) in bit_sums
+                .as_chunks()
+                .0
+                .iter()
+                .zip(group_index * GROUP_LENGTH..)
+            {
+                for (lane, projection) in projections.iter_mut().enumerate() {
+                    projection[index] = low[lane]
+                        .wrapping_add(high[lane])
+                        .wrapping_sub(buckets[0][lane]);
+                }
+            }
+        }
+    }
+}
+
+/// Returns, for each bit, the sum of the buckets whose pattern has it. Bucket 0 gets the total.
+#[inline(always)]
+fn sum_buckets_by_bit(buckets: &mut Buckets) -> [Lanes; 2 * GROUP_LENGTH] {
+    let mut bit_sums = [[0; LANE_COUNT]; 2 * GROUP_LENGTH];
+    for (bit_index, sum) in bit_sums.iter_mut().enumerate().rev() {
+        let (without_bit, with_bit) = buckets.split_at_mut(1 << bit_index);
+        for (merged, bucket) in without_bit.iter_mut().zip(with_bit) {
+            add_lanes(sum, *bucket);
+            add_lanes(merged, *bucket);
+        }
+    }
+    bit_sums
+}
+
+#[inline(always)]
+fn add_lanes(sums: &mut Lanes, addends: Lanes) {
+    for (sum, addend) in sums.iter_mut().zip(&addends) {
+        *sum = sum.wrapping_add(*addend);
+    }
+}

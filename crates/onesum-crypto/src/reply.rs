@@ -1,0 +1,267 @@
+//! The enclave's reply to a validation query, from the seed alone.
+//!
+//! Invariant: a reply for an honest device is computable from its upload under every challenge.
+//! That holds because the tag admits one header for each seed, and covers the round and the layout,
+//! and because the matrix, the points and `a_r` are derived here.
+
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use curve25519_dalek::Scalar;
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use crate::buffer::Buffer;
+use crate::challenge::{Challenge, ColumnWeights, PAIR_COUNT};
+use crate::constant_time::{declassify, declassify_choice};
+use crate::evaluation::{Evaluation, Points};
+use crate::header::Header;
+use crate::key::{KeySum, Seed};
+use crate::keystream::derive_digest;
+use crate::layout::Layout;
+use crate::link::LinkSum;
+use crate::modular::add_products;
+use crate::projection::open_matrix;
+use crate::ring::{DEGREE, Polynomial, multiply_by_key, sample_mask_polynomial, transform_key};
+use crate::round::{RoundParameters, UploadId};
+use crate::scalar::{Limbs, ProductSum, are_canonical, compute_inner_product};
+use crate::statement::Statement;
+
+/// The header was not made with this seed, id and round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the header's tag does not match the seed, id and round")]
+pub struct TagError;
+
+/// The enclave's share of the checks of one upload. Never show it to a device: it depends on the
+/// challenge.
+pub struct Reply {
+    pub(crate) link: Zeroizing<Vec<u8>>,
+    /// One for each statement.
+    pub(crate) evaluations: Buffer<Evaluation>,
+}
+
+impl Reply {
+    /// Returns the size of the encoding in bytes, which is at most 32,912.
+    pub fn get_encoded_size(layout: &Layout) -> usize {
+        LinkSum::get_encoded_size(layout) + 2 * size_of::<Evaluation>()
+    }
+
+    /// Encodes the reply.
+    pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
+        Zeroizing::new(
+            [
+                self.link.as_slice(),
+                bytemuck::cast_slice(&self.evaluations),
+            ]
+            .concat(),
+        )
+    }
+
+    /// Decodes a reply. Fails unless the size is exact, and every residue and scalar is canonical.
+    pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Option<Self> {
+        if bytes.len() != Self::get_encoded_size(layout) {
+            return None;
+        }
+        let (link, scalars) = bytes.split_at(LinkSum::get_encoded_size(layout));
+        let mut residues = link
+            .as_chunks()
+            .0
+            .iter()
+            .zip(layout.primes().iter().cycle());
+        if residues.any(|(bytes, prime)| u32::from_le_bytes(*bytes) >= prime.value)
+            || !are_canonical(scalars)
+        {
+            return None;
+        }
+        let mut evaluations = Buffer::new(2);
+        bytemuck::cast_slice_mut(&mut evaluations).copy_from_slice(scalars);
+        Some(Self {
+            link: link.to_vec().into(),
+            evaluations,
+        })
+    }
+}
+
+/// Answers validation queries, from any number of threads. Its only state is a cache.
+pub struct Responder {
+    capacity: NonZeroUsize,
+    /// The most recently used entry is first.
+    cache: Mutex<VecDeque<([u8; 32], CacheEntry)>>,
+}
+
+type CacheEntry = Arc<OnceLock<FoldedChallenge>>;
+
+impl Responder {
+    /// Caches up to `capacity` challenges, of at most 1.6 MB each. A miss expands every `a_b`, so
+    /// allow one for each aggregator. Each running query may keep one evicted entry alive.
+    pub fn new(capacity: NonZeroUsize) -> Self {
+        Self {
+            capacity,
+            cache: Mutex::default(),
+        }
+    }
+
+    /// Checks the tag of `header`, and then computes the reply in constant time.
+    ///
+    /// The aggregator chooses only `id`, `header` and `challenge_seed`. `seed` must come from the
+    /// encapsulation that `id` names.
+    pub fn answer_query(
+        &self,
+        round: &RoundParameters,
+        id: &[u8],
+        seed: &Seed,
+        header: &Header,
+        challenge_seed: &[u8; 32],
+    ) -> Result<Reply, TagError> {
+        let id = round.derive_upload_id(id);
+        let expected = Header::new(seed, &id, header.masked_digest, header.proof_digest);
+        if !declassify_choice(expected.tag.ct_eq(&header.tag)) {
+            return Err(TagError);
+        }
+        let entry = self.get_entry(round, challenge_seed);
+        let folded =
+            entry.get_or_init(|| FoldedChallenge::new(Challenge::new(round, challenge_seed)));
+
+        let mut link = folded.project_mask(&id, header, &KeySum::from_seed(seed));
+        let points = Points::derive(&id, header);
+        let mut evaluations = Buffer::new(2);
+        for (statement, evaluation) in Statement::list(&round.layout)
+            .iter()
+            .zip(evaluations.iter_mut())
+        {
+            evaluate_masks(
+                statement,
+                seed,
+                &points,
+                &folded.challenge,
+                &mut link,
+                evaluation,
+            );
+        }
+        Ok(Reply {
+            link: link.to_bytes(&round.layout),
+            evaluations,
+        })
+    }
+
+    /// Returns the entry to fill outside the lock, so that a miss delays no other challenge.
+    fn get_entry(&self, round: &RoundParameters, challenge_seed: &[u8; 32]) -> CacheEntry {
+        let mut key = derive_digest(
+            "onesum v2 challenge cache key",
+            &[&round.digest, challenge_seed],
+        );
+        declassify(&mut key);
+        let mut cache = self.cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let index = cache.iter().position(|(cached_key, _)| *cached_key == key);
+        let (_, entry) = index
+            .and_then(|index| cache.remove(index))
+            .unwrap_or_default();
+        cache.push_front((key, Arc::clone(&entry)));
+        cache.truncate(self.capacity.get());
+        entry
+    }
+}
+
+struct FoldedChallenge {
+    challenge: Challenge,
+    /// The evaluations of `a_r = sum(r_b * a_b)`, by prime and pair.
+    polynomials: Buffer<[Polynomial; PAIR_COUNT]>,
+}
+
+impl FoldedChallenge {
+    fn new(challenge: Challenge) -> Self {
+        let layout = &challenge.round.layout;
+        let mut polynomials = Buffer::<[Polynomial; PAIR_COUNT]>::new(layout.prime_count);
+        let (mut block, mut weights) = (Buffer::new(DEGREE), Buffer::new(DEGREE));
+        for (&prime, sums) in layout.primes().iter().zip(polynomials.iter_mut()) {
+            for block_index in 0..layout.block_count {
+                sample_mask_polynomial(&challenge.round, block_index, prime, &mut block);
+                for (pair_index, sums) in sums.iter_mut().enumerate() {
+                    weights.fill(challenge.get_block_factors(pair_index, prime)[block_index]);
+                    add_products(prime, sums, &block, &weights);
+                }
+            }
+        }
+        Self {
+            challenge,
+            polynomials,
+        }
+    }
+
+    /// Returns `gamma^T * Pi * (a_r * key)`.
+    fn project_mask(&self, id: &UploadId, header: &Header, key: &KeySum) -> LinkSum {
+        let layout = &self.challenge.round.layout;
+        let mut matrix = open_matrix(id, &header.masked_digest);
+        let mut weights = Buffer::<ColumnWeights>::new(layout.stripe_count());
+        for weights in weights.iter_mut() {
+            self.challenge.weigh_columns(&mut matrix, weights);
+        }
+        let mut link = LinkSum::new(layout);
+        let (mut transformed_key, mut product) = (Buffer::new(DEGREE), Buffer::new(DEGREE));
+        for (&prime, polynomials) in layout.primes().iter().zip(self.polynomials.iter()) {
+            transform_key(prime, key, 1, &mut transformed_key);
+            for (pair_index, polynomial) in polynomials.iter().enumerate() {
+                product.copy_from_slice(polynomial);
+                multiply_by_key(prime, &mut product, &transformed_key);
+                link.add_residues(pair_index, prime, &weights, &product);
+            }
+        }
+        link
+    }
+}
+
+/// Writes `U(rho)`, `U(1 / rho)` and `s`, and subtracts `u` from `link`.
+fn evaluate_masks(
+    statement: &Statement,
+    seed: &Seed,
+    points: &Points,
+    challenge: &Challenge,
+    link: &mut LinkSum,
+    evaluation: &mut Evaluation,
+) {
+    let mut share_masks = statement.open_share_masks(seed);
+    let sums = points.evaluate_shares(statement, -Scalar::ONE, challenge, link, |row| {
+        share_masks.fill(row)
+    });
+    let mask_rows = statement.sample_mask_rows(seed);
+    for ((row, sums), point) in evaluation.rows.iter_mut().zip(sums.iter()).zip(points.0) {
+        let point = Limbs::from_bytes(point.as_bytes());
+        for (index, output) in row.iter_mut().enumerate() {
+            let mut sum = sums[index];
+            sum.add_product(&Limbs::from_bytes(&mask_rows[0][index]), 1);
+            let mut sum = ProductSum::from(sum);
+            sum.add_product(&Limbs::from_bytes(&mask_rows[1][index]), &point);
+            *output = sum.reduce().to_bytes();
+        }
+    }
+    // Revealing the mask rows' norm by itself would distinguish updates.
+    let masks = mask_rows.as_flattened();
+    let squared_norm =
+        compute_inner_product(masks.len(), |index| [Limbs::from_bytes(&masks[index]); 2]);
+    evaluation.product =
+        (squared_norm + points.evaluate_products(statement.sample_product_masks(seed))).to_bytes();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_evicts_the_least_recently_used_entry_and_ignores_wrong_tags() {
+        let round = RoundParameters::new(&Layout::new(1, 8, 1000, None).unwrap(), &[0; 32]);
+        let responder = Responder::new(NonZeroUsize::new(2).unwrap());
+        let entries =
+            [1, 2, 1, 3].map(|byte| Arc::downgrade(&responder.get_entry(&round, &[byte; 32])));
+        let (seed, header) = (
+            Seed::from_bytes([0; 32]),
+            Header::from_bytes(&[0; Header::SIZE]),
+        );
+        assert!(
+            responder
+                .answer_query(&round, b"", &seed, &header, &[4; 32])
+                .is_err()
+        );
+        assert_eq!(entries.map(|entry| entry.strong_count()), [1, 0, 1, 1]);
+    }
+}

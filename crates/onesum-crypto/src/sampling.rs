@@ -1,0 +1,60 @@
+//! Samples uniform public polynomials and binomial secrets from keystreams.
+
+use crate::buffer::Buffer;
+use crate::keystream::Keystream;
+use crate::prime::{PRIME_COUNT, Prime};
+use crate::simd::dispatch;
+use crate::tile::TILE_LENGTH;
+
+/// A secret coefficient is the population count of this many bits, minus half of them.
+pub(crate) const BINOMIAL_BITS: u32 = 120;
+
+/// Samples the evaluations of a block's polynomial modulo `prime`, uniformly below 4q, by rejection.
+pub(crate) fn sample_polynomial(
+    label: &str,
+    input: &[u8; 32],
+    block_index: usize,
+    prime: Prime,
+    values: &mut [u32],
+) {
+    let nonce = (block_index * PRIME_COUNT + prime.index) as u64;
+    let mut keystream = Keystream::new(label, input, nonce);
+    keystream.fill(values);
+    dispatch!(|_simd| resample_rejected(&mut keystream, 4 * prime.value, values));
+}
+
+/// Samples `length` centered binomial coefficients, a multiple of [`TILE_LENGTH`], in constant time.
+pub(crate) fn sample_binomial(mut keystream: Keystream, length: usize) -> Buffer<i8> {
+    let mut samples = Buffer::new(length);
+    let mut words = Buffer::<[u64; 2]>::new(length.min(4 * TILE_LENGTH));
+    for samples in samples.chunks_mut(words.len()) {
+        keystream.fill(&mut words);
+        dispatch!(|_simd| count_centered_bits(&words, samples));
+    }
+    samples
+}
+
+#[inline(always)]
+fn count_centered_bits(words: &[[u64; 2]], samples: &mut [i8]) {
+    for (sample, [low, high]) in samples.iter_mut().zip(words) {
+        let count = low.count_ones() + (high << (u128::BITS - BINOMIAL_BITS)).count_ones();
+        *sample = count.wrapping_sub(BINOMIAL_BITS / 2) as i8;
+    }
+}
+
+/// Under 0.3% of the values are rejected, so one vector comparison clears most chunks.
+#[inline(always)]
+fn resample_rejected(keystream: &mut Keystream, bound: u32, values: &mut [u32]) {
+    for chunk in values.as_chunks_mut::<16>().0 {
+        if chunk
+            .iter()
+            .fold(false, |is_rejected, value| is_rejected | (*value >= bound))
+        {
+            for value in chunk {
+                while *value >= bound {
+                    keystream.fill(std::slice::from_mut(value));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Faulty uploads and forged results, for tests and simulations. Nothing here is constant-time.
+
+use std::sync::OnceLock;
+
+use crate::device::{BodyWriter, NoisyUpdate};
+use crate::executor::Executor;
+use crate::message::Plaintext;
+use crate::pedersen::commit_fields;
+use crate::prover::write_proof;
+use crate::{
+    ClippedUpdate, Commitment, Header, KeySum, Layout, Restart, RoundParameters, RoundResult, Seed,
+    UploadClaim,
+};
+
+/// If set, it receives each value that derives from a secret at the moment that it becomes public.
+pub static DECLASSIFIER: OnceLock<fn(&mut [u8])> = OnceLock::new();
+
+/// A defect of a device. Its upload has correct digests and a correct tag, and is always refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The mask's key is not the seed's.
+    WrongKey,
+    /// One bit of `y` changes before it is hashed.
+    FlippedBit,
+    /// The commitment is that of another hash. Only the batch check finds it.
+    WrongCommitment,
+    /// One noise coefficient is four times the bound on the noise's norm.
+    OversizedNoise,
+    /// One value is three times the norm bound.
+    OversizedNorm,
+}
+
+impl Fault {
+    /// Every fault.
+    pub const ALL: [Self; 5] = [
+        Self::WrongKey,
+        Self::FlippedBit,
+        Self::WrongCommitment,
+        Self::OversizedNoise,
+        Self::OversizedNorm,
+    ];
+}
+
+/// An intermediate value of an upload, in the order of computation. Later ones derive from the
+/// altered value, except that `Hash` is that of `y` before `Masked` alters it.
+pub enum Part<'a> {
+    /// The coefficients of `k`.
+    Key(&'a mut [i32]),
+    /// Every slot, including the padding.
+    Slots(&'a mut [i64]),
+    /// The coefficients of `e`.
+    Noise(&'a mut [i64]),
+    /// The encoding of `y`.
+    Masked(&'a mut [u8]),
+    /// `v`, without the gap rows.
+    Projections(&'a mut [i64]),
+    /// The coefficients of `h`.
+    Hash(&'a mut [u32]),
+    /// The encoding of `w`.
+    Shares(&'a mut [u8]),
+    /// The encoding of `p`.
+    Products(&'a mut [u8]),
+    /// The encoding of `h` with its padding, after the commitment is computed.
+    EncodedHash(&'a mut [u8]),
+    /// `C`.
+    Commitment(&'a mut Commitment),
+}
+
+/// [`crate::prepare_upload`] with `fault`, at a position that depends on `seed`.
+pub fn prepare_faulty_upload(
+    round: &RoundParameters,
+    id: &[u8],
+    seed: Seed,
+    update: &ClippedUpdate,
+    body: &mut [u8],
+    fault: Fault,
+) -> Result<UploadClaim, Restart> {
+    let layout = &round.layout;
+    let position = bytemuck::cast::<_, [u32; 8]>(seed.0)[0] as usize;
+    prepare_altered_upload(
+        round,
+        id,
+        seed,
+        update,
+        body,
+        &mut |part| match (fault, part) {
+            (Fault::WrongKey, Part::Key(key)) => key[position % key.len()] += 1,
+            (Fault::FlippedBit, Part::Masked(bytes)) => {
+                bytes[position / 8 % bytes.len()] ^= 1 << (position % 8)
+            }
+            (Fault::WrongCommitment, Part::Commitment(commitment)) => {
+                *commitment += commit_hash(layout, &[1])
+            }
+            (Fault::OversizedNoise, Part::Noise(noise)) => {
+                noise[position % noise.len()] = 4 * layout.noise_bound().cast_signed()
+            }
+            (Fault::OversizedNorm, Part::Slots(slots)) => {
+                slots[position % layout.dimension()] = 3 * layout.value_bound().cast_signed()
+            }
+            _ => {}
+        },
+    )
+}
+
+/// [`crate::prepare_upload`], which passes each [`Part`] to `alter_part` before it is hashed and
+/// tagged. It does not restart for an oversized norm. A slot or noise value must fit a sum's field.
+pub fn prepare_altered_upload(
+    round: &RoundParameters,
+    id: &[u8],
+    seed: Seed,
+    update: &ClippedUpdate,
+    body: &mut [u8],
+    alter_part: &mut dyn FnMut(Part),
+) -> Result<UploadClaim, Restart> {
+    let layout = &round.layout;
+    let mut key = KeySum::from_seed(&seed);
+    let mut message = Plaintext::new(layout);
+    update.read_values(0, &mut message.slots);
+    message.noise = NoisyUpdate::new(layout, update, &key)
+        .noise
+        .iter()
+        .map(|value| (*value).into())
+        .collect();
+    alter_part(Part::Key(&mut key.0));
+    alter_part(Part::Slots(&mut message.slots));
+    alter_part(Part::Noise(&mut message.noise));
+
+    let mut writer = BodyWriter::new(round, id, body);
+    let mut hash = writer.write_masked(&key, &message);
+    alter_part(Part::Masked(writer.masked));
+    let (masked_digest, mut projections) = writer.project_message(&message);
+    alter_part(Part::Projections(projections.as_flattened_mut()));
+    if !bool::from(write_proof(layout, &seed, &projections, writer.proof).are_shares_in_range) {
+        return Err(Restart);
+    }
+    alter_part(Part::Hash(&mut hash));
+    let mut commitment = writer.write_hash(&hash);
+
+    let (shares, rest) = writer.proof.split_at_mut(layout.shares_size());
+    let (products, encoded_hash) = rest.split_at_mut(layout.products_size());
+    alter_part(Part::Shares(shares));
+    alter_part(Part::Products(products));
+    alter_part(Part::EncodedHash(encoded_hash));
+    alter_part(Part::Commitment(&mut commitment));
+    Ok(UploadClaim {
+        body_digest: writer.write_header(&seed, masked_digest),
+        commitment,
+    })
+}
+
+/// Returns a tagged header for a simulated device that will drop out, without preparing a body.
+///
+/// Any bytes may follow it. The servers do the same work as for a real upload until the last byte,
+/// at which the body counts as damaged.
+pub fn prepare_dropout_header(round: &RoundParameters, id: &[u8], seed: Seed) -> Header {
+    Header::new(&seed, &round.derive_upload_id(id), [0; 32], [0; 32])
+}
+
+/// The fields of a result.
+pub struct ResultParts<'a> {
+    /// Every slot, including the padding.
+    pub slots: &'a mut [i64],
+    /// `E`.
+    pub noise: &'a mut [i64],
+    /// `K`.
+    pub key_sum: &'a mut [i32],
+    /// `h_sum`.
+    pub hash_sum: &'a mut [u64],
+}
+
+/// Exposes the fields of `result`, for a test to alter.
+pub fn get_result_parts(result: &mut RoundResult) -> ResultParts<'_> {
+    ResultParts {
+        slots: &mut result.plaintext.slots,
+        noise: &mut result.plaintext.noise,
+        key_sum: &mut result.key_sum.0,
+        hash_sum: &mut result.hash_sum,
+    }
+}
+
+/// Returns the hash and the digest of the masked sum that `result` implies.
+pub fn hash_masked_sum(result: &RoundResult) -> (Vec<u32>, [u8; 32]) {
+    result.hash_masked_sum(Executor::CurrentThread)
+}
+
+/// Returns the commitment to a prefix of a hash, or of a sum of hashes.
+pub fn commit_hash(layout: &Layout, hash: &[u64]) -> Commitment {
+    commit_fields(hash, layout.hash_field_bits())
+}

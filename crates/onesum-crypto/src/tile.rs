@@ -1,0 +1,144 @@
+//! Tiles of 256 residues modulo one prime: their 30-bit encoding, and constant-time kernels on them.
+
+use crate::modular::Modulus;
+use crate::simd::Simd;
+
+pub(crate) const TILE_LENGTH: usize = 256;
+pub(crate) const RESIDUE_BITS: u32 = 30;
+pub(crate) const RESIDUE_MASK: u32 = (1 << RESIDUE_BITS) - 1;
+pub(crate) const TILE_SIZE: usize = TILE_LENGTH * RESIDUE_BITS as usize / 8;
+
+/// The most tiles in one [`add_combination`]. Their products and its constant stay below `3q * 2^32`.
+pub(crate) const MAX_TERM_COUNT: usize = 11;
+
+pub(crate) type Tile = [u32; TILE_LENGTH];
+
+/// 240 little-endian words. Each holds one residue, and above it two bits of one of the last 16.
+pub(crate) type PackedTile = [u8; TILE_SIZE];
+
+const LANE_COUNT: usize = 16;
+const WORDS_PER_LANE: usize = 15;
+
+/// Encodes residues below 2^30.
+#[inline(always)]
+pub(crate) fn pack_tile(tile: &Tile, packed: &mut PackedTile) {
+    let words = packed.as_chunks_mut().0;
+    for lane in 0..LANE_COUNT {
+        let last = tile[LANE_COUNT * WORDS_PER_LANE + lane];
+        for step in 0..WORDS_PER_LANE {
+            let index = LANE_COUNT * step + lane;
+            words[index] = (tile[index] | last >> (2 * step) << RESIDUE_BITS).to_le_bytes();
+        }
+    }
+}
+
+/// The inverse of [`pack_tile`]. The results are below 2^30, but not necessarily below q.
+#[inline(always)]
+pub(crate) fn unpack_tile(packed: &PackedTile, tile: &mut Tile) {
+    let words = packed.as_chunks().0;
+    for lane in 0..LANE_COUNT {
+        let mut last = 0;
+        for step in 0..WORDS_PER_LANE {
+            let index = LANE_COUNT * step + lane;
+            let word = u32::from_le_bytes(words[index]);
+            tile[index] = word & RESIDUE_MASK;
+            last |= word >> RESIDUE_BITS << (2 * step);
+        }
+        tile[LANE_COUNT * WORDS_PER_LANE + lane] = last;
+    }
+}
+
+/// Whether every residue is below q.
+#[inline(always)]
+pub(crate) fn is_canonical<S: Simd>(modulus: Modulus<S>, tile: &Tile) -> bool {
+    let mut signs = u32::MAX;
+    for residue in tile {
+        signs &= residue.wrapping_sub(modulus.prime.value);
+    }
+    signs >> 31 == 1
+}
+
+/// Adds canonical residues.
+#[inline(always)]
+pub(crate) fn add_tile<S: Simd>(modulus: Modulus<S>, sums: &mut Tile, addends: &Tile) {
+    let simd = modulus.simd;
+    for (sums, addends) in sums
+        .chunks_exact_mut(S::LANES)
+        .zip(addends.chunks_exact(S::LANES))
+    {
+        let sum = simd.add(simd.load(sums), simd.load(addends));
+        simd.store(sums, simd.reduce_once(sum, modulus.q));
+    }
+}
+
+/// Adds `(constant + sum(terms * factors)) / 2^32` to the canonical `sums`. Every operand is below
+/// 2^30, and there are at most [`MAX_TERM_COUNT`] terms.
+#[inline(always)]
+pub(crate) fn add_combination<S: Simd>(
+    modulus: Modulus<S>,
+    sums: &mut Tile,
+    constant: u32,
+    terms: &[Tile],
+    factors: &[u32],
+) {
+    /// Vectors that share each load of a factor.
+    const BATCH_LENGTH: usize = 4;
+
+    let simd = modulus.simd;
+    let initial = simd.multiply_add_wide([simd.splat(0); 2], simd.splat(constant), simd.splat(1));
+    for start in (0..TILE_LENGTH).step_by(BATCH_LENGTH * S::LANES) {
+        let mut batch = [initial; BATCH_LENGTH];
+        for (term, factor) in terms.iter().zip(factors) {
+            let values = term[start..][..BATCH_LENGTH * S::LANES].chunks_exact(S::LANES);
+            for (wide, values) in batch.iter_mut().zip(values) {
+                *wide = simd.multiply_add_wide(*wide, simd.load(values), simd.splat(*factor));
+            }
+        }
+        let sums = sums[start..][..BATCH_LENGTH * S::LANES].chunks_exact_mut(S::LANES);
+        for (wide, sums) in batch.iter().zip(sums) {
+            let [low, high] = simd.split_wide(*wide);
+            let addend =
+                modulus.reduce_partially(modulus.divide_by_radix(low, simd.add(high, modulus.q)));
+            simd.store(
+                sums,
+                modulus.reduce_fully(simd.add(simd.load(sums), addend)),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::prime::PRIMES;
+    use crate::simd::dispatch;
+
+    #[test]
+    fn largest_combination_does_not_overflow_on_any_backend() {
+        for backend in crate::Backend::list_supported() {
+            for prime in PRIMES {
+                let term: Tile = std::array::from_fn(|index| RESIDUE_MASK - index as u32);
+                let (terms, factors) = ([term; MAX_TERM_COUNT], [RESIDUE_MASK; MAX_TERM_COUNT]);
+                let mut sums = [prime.value - 1; TILE_LENGTH];
+                backend.run_scoped(|| {
+                    dispatch!(|simd| add_combination(
+                        Modulus::new(simd, prime),
+                        &mut sums,
+                        RESIDUE_MASK,
+                        &terms,
+                        &factors
+                    ))
+                });
+                for (sum, value) in sums.into_iter().zip(term) {
+                    let expected =
+                        (1 + MAX_TERM_COUNT as i128 * i128::from(value)) * i128::from(RESIDUE_MASK);
+                    assert!(sum < prime.value);
+                    assert_eq!(
+                        prime.reduce(i128::from(sum + 1) << 32),
+                        prime.reduce(expected)
+                    );
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! The aggregator's checks of one upload: [`Validator`], then [`ReceivedUpload`], then [`ProvenUpload`].
+//!
+//! Invariant: an upload is called invalid only after all its bytes have matched the digest that its
+//! device signed. Any other failure is damage, which is no evidence against the device.
+
+use curve25519_dalek::Scalar;
+use subtle::{Choice, ConstantTimeEq};
+
+use crate::buffer::Buffer;
+use crate::challenge::Challenge;
+use crate::constant_time::declassify_choice;
+use crate::device::UploadClaim;
+use crate::evaluation::{Evaluation, Points};
+use crate::fold::TileFold;
+use crate::header::{Header, compute_proof_digest, create_masked_hasher};
+use crate::link::LinkSum;
+use crate::pedersen::Commitment;
+use crate::projection::open_matrix;
+use crate::reply::Reply;
+use crate::round::UploadId;
+use crate::scalar::{ProductSum, are_canonical};
+use crate::statement::{ShareRow, Statement};
+
+/// Why an upload was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UploadError {
+    /// The bytes are not those that the device signed. This is no verdict: it may send them again.
+    #[error("the body does not match its digest")]
+    Damaged,
+    /// The device signed a body that is invalid.
+    #[error(transparent)]
+    Invalid(#[from] InvalidUpload),
+}
+
+/// The check that an intact upload failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidUpload {
+    /// A residue or scalar is not canonical, or the padding is not zero.
+    #[error("the body has a non-canonical residue, scalar or padding")]
+    Encoding,
+    /// The mask or a norm is wrong, or else the reply is. The cause would reveal the challenge.
+    #[error(
+        "the proof does not show that the update is masked with its key and within the norm bound"
+    )]
+    Proof,
+    /// The commitment is not that of `h`, or `h` is not the hash of `y`.
+    #[error("the commitment does not match the masked update")]
+    Commitment,
+}
+
+/// Hashes and folds a body as it arrives. It holds 10 kB until the proof, the last 3% of a large body.
+pub struct Validator {
+    challenge: Challenge,
+    id: UploadId,
+    claim: UploadClaim,
+    received_size: usize,
+    /// The prefix of the header, and later that of the proof.
+    pending: Vec<u8>,
+    /// Present once a header has matched the claim.
+    body: Option<Body>,
+}
+
+struct Body {
+    header: Header,
+    hasher: blake3::Hasher,
+    fold: TileFold,
+}
+
+impl Validator {
+    /// Starts at the first byte of the body that `claim` describes. `id` is the one it was prepared with.
+    pub fn new(challenge: &Challenge, id: &[u8], claim: &UploadClaim) -> Self {
+        Self {
+            challenge: challenge.clone(),
+            id: challenge.round.derive_upload_id(id),
+            claim: *claim,
+            received_size: 0,
+            pending: Vec::new(),
+            body: None,
+        }
+    }
+
+    /// Processes the next `bytes`, of any length. Aligned powers of two from 64 KiB up are fastest.
+    pub fn update(&mut self, mut bytes: &[u8]) {
+        let layout = self.challenge.round.layout;
+        let header = self.take_until(Header::SIZE, &mut bytes);
+        if !header.is_empty() {
+            self.extend_header(header);
+        }
+        let masked = self.take_until(Header::SIZE + layout.masked_size(), &mut bytes);
+        let proof = self.take_until(layout.upload_size(), &mut bytes);
+        self.received_size = self.received_size.saturating_add(bytes.len());
+        let Some(body) = &mut self.body else {
+            return;
+        };
+        if !masked.is_empty() {
+            body.hasher.update(masked);
+            body.fold.update(&self.challenge, masked);
+        }
+        if !proof.is_empty() {
+            self.pending
+                .reserve_exact(layout.proof_size() - self.pending.len());
+            self.pending.extend_from_slice(proof);
+        }
+    }
+
+    /// The header, once it has arrived and matched the claim. The enclave can be queried from then on.
+    pub fn header(&self) -> Option<&Header> {
+        self.body.as_ref().map(|body| &body.header)
+    }
+
+    /// Checks the size, the digests and the encoding, and computes the aggregator's share of the proof.
+    pub fn finalize(self) -> Result<ReceivedUpload, UploadError> {
+        let layout = &self.challenge.round.layout;
+        let Body {
+            header,
+            hasher,
+            fold,
+        } = self.body.ok_or(UploadError::Damaged)?;
+        if self.received_size != layout.upload_size()
+            || hasher.finalize() != header.masked_digest
+            || compute_proof_digest(&self.pending) != header.proof_digest
+        {
+            return Err(UploadError::Damaged);
+        }
+        let (shares, rest) = self.pending.split_at(layout.shares_size());
+        let (products, rest) = rest.split_at(layout.products_size());
+        let (hash, padding) = rest.split_at(layout.hash_length() * size_of::<u32>());
+        if !fold.is_canonical
+            || !are_canonical(products)
+            || padding.iter().fold(0, |bits, byte| bits | byte) != 0
+        {
+            return Err(InvalidUpload::Encoding.into());
+        }
+        let points = Points::derive(&self.id, &header);
+        Ok(ReceivedUpload {
+            share: evaluate_proof(&self.challenge, &points, fold.link, shares, products),
+            upload: ProvenUpload {
+                round_digest: self.challenge.round.digest,
+                masked_digest: header.masked_digest,
+                commitment: self.claim.commitment,
+                hash: hash
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|bytes| u32::from_le_bytes(*bytes))
+                    .collect(),
+            },
+        })
+    }
+
+    /// Removes and counts the prefix of `bytes` that lies before offset `end` of the body.
+    fn take_until<'a>(&mut self, end: usize, bytes: &mut &'a [u8]) -> &'a [u8] {
+        let (prefix, rest) =
+            bytes.split_at(bytes.len().min(end.saturating_sub(self.received_size)));
+        self.received_size += prefix.len();
+        *bytes = rest;
+        prefix
+    }
+
+    fn extend_header(&mut self, bytes: &[u8]) {
+        self.pending.extend_from_slice(bytes);
+        let Some(header) = self.pending.first_chunk().map(Header::from_bytes) else {
+            return;
+        };
+        self.pending.clear();
+        if header.compute_body_digest() == self.claim.body_digest {
+            let fold = TileFold::new(
+                &self.challenge,
+                open_matrix(&self.id, &header.masked_digest),
+            );
+            self.body = Some(Body {
+                header,
+                hasher: create_masked_hasher(),
+                fold,
+            });
+        }
+    }
+}
+
+/// An intact and well-formed upload that awaits the enclave's reply. It holds at most 100 kB.
+pub struct ReceivedUpload {
+    /// The aggregator's counterpart of the reply.
+    share: Reply,
+    upload: ProvenUpload,
+}
+
+impl ReceivedUpload {
+    /// Checks the proof, in time independent of the challenge.
+    ///
+    /// A faulty replica also fails this check, so it can be repeated with another's reply.
+    pub fn check_reply(&self, reply: &Reply) -> Result<ProvenUpload, InvalidUpload> {
+        let mut is_valid = self.share.link.ct_eq(&reply.link);
+        for (own, other) in self.share.evaluations.iter().zip(reply.evaluations.iter()) {
+            is_valid &= Choice::from(u8::from(own.is_satisfied_with(other)));
+        }
+        declassify_choice(is_valid)
+            .then(|| self.upload.clone())
+            .ok_or(InvalidUpload::Proof)
+    }
+}
+
+/// An upload whose proof holds. It still has to pass [`crate::check_batch`].
+#[derive(Clone)]
+pub struct ProvenUpload {
+    pub(crate) round_digest: [u8; 32],
+    pub(crate) masked_digest: [u8; 32],
+    pub(crate) commitment: Commitment,
+    pub(crate) hash: std::sync::Arc<[u32]>,
+}
+
+fn evaluate_proof(
+    challenge: &Challenge,
+    points: &Points,
+    mut link: LinkSum,
+    mut shares: &[u8],
+    products: &[u8],
+) -> Reply {
+    let layout = &challenge.round.layout;
+    let mut products = products
+        .as_chunks()
+        .0
+        .iter()
+        .map(|bytes| Scalar::from_bytes_mod_order(*bytes));
+    let mut read_row = |row: &mut ShareRow| {
+        let (bytes, rest) = shares.split_at(size_of::<ShareRow>());
+        bytemuck::bytes_of_mut(row).copy_from_slice(bytes);
+        shares = rest;
+    };
+    let mut evaluations = Buffer::<Evaluation>::new(2);
+    for (statement, evaluation) in Statement::list(layout).iter().zip(evaluations.iter_mut()) {
+        let sums =
+            points.evaluate_shares(statement, Scalar::ONE, challenge, &mut link, &mut read_row);
+        for (output, sum) in evaluation
+            .rows
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(sums.as_flattened())
+        {
+            *output = ProductSum::from(*sum).reduce().to_bytes();
+        }
+        let product = points.evaluate_products(products.by_ref().take(statement.product_count()));
+        evaluation.product = (Scalar::from(statement.threshold) + product).to_bytes();
+    }
+    Reply {
+        link: link.to_bytes(layout),
+        evaluations,
+    }
+}
