@@ -1,4 +1,4 @@
-"""Rederives the constants of onesum-crypto and checks the bounds in docs/cryptography.md.
+"""Rederives the constants of onesum-crypto and checks the rounding bounds of both format versions.
 
 Needs the `blake3` package. Fails if the source differs; `--write` regenerates generators.bin.
 """
@@ -10,11 +10,13 @@ from math import isqrt, prod
 from pathlib import Path
 
 from blake3 import blake3
+from layouts import HASH_BITS, PRIMES
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/onesum-crypto/src"
 
 KEY_DEGREE = 16384
 PRIME_COUNT = 10
+HASH_FRACTION_BITS = 128
 FRACTION_BITS = 384
 WORD_BITS = 256
 MULTIPLIER_BITS = 58
@@ -57,13 +59,16 @@ def check_prime_table(primes: list[int]) -> None:
         [(int(prime), int(root)) for prime, root in rows] == expected,
         "prime.rs differs",
     )
+    require(list(PRIMES) == primes, "layouts.py differs")
     for prime, root in expected:
         print(f"prime {prime}, root {root}")
 
 
-def check_rounding_error(primes: list[int]) -> None:
-    remainder_sum = sum(2**FRACTION_BITS % prime for prime in primes)
-    unit = 2 ** (FRACTION_BITS - WORD_BITS)
+def check_rounding_error(
+    primes: list[int], fraction_bits: int, output_bits: int
+) -> None:
+    remainder_sum = sum(2**fraction_bits % prime for prime in primes)
+    unit = 2 ** (fraction_bits - output_bits)
     for client_count in range(1, MAX_CLIENTS + 1):
         max_error = (
             client_count * (unit - 1) + (client_count - 1) * remainder_sum
@@ -73,7 +78,7 @@ def check_rounding_error(primes: list[int]) -> None:
             f"rounding error {max_error} is too large for {client_count} clients",
         )
     print(
-        f"R = {remainder_sum}; the error of n masks is at most n, for n up to {MAX_CLIENTS}"
+        f"R = {remainder_sum}; the error of n {output_bits}-bit terms is at most n, for n up to {MAX_CLIENTS}"
     )
 
 
@@ -183,7 +188,8 @@ def main() -> None:
     arguments = parser.parse_args()
     primes = find_primes()
     check_prime_table(primes)
-    check_rounding_error(primes)
+    check_rounding_error(primes, HASH_FRACTION_BITS, HASH_BITS)
+    check_rounding_error(primes, FRACTION_BITS, WORD_BITS)
     check_hash_bounds(primes)
     check_generators(arguments.write)
 

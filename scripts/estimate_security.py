@@ -1,13 +1,15 @@
-"""Prints the core-SVP estimates in docs/cryptography.md.
+"""Prints the core-SVP estimates in docs/cryptography.md and docs/cryptography-v1.md.
 
 The model is BKZ under the geometric series assumption, at 2^(0.292 * block size) operations.
 It ignores the ring structure and hybrid attacks.
 """
 
 from collections.abc import Callable
+from functools import cache
 from math import e, log2, pi, sqrt
 
-BLOCK_SIZES = range(60, 4096)
+BLOCK_SIZES = range(60, 9000)
+DEGREE = 16384
 
 
 def compute_slope(block_size: int) -> float:
@@ -21,7 +23,7 @@ def find_block_size(is_sufficient: Callable[[int], bool]) -> int:
 
 
 def estimate_lwr(
-    degree: int, modulus_bits: int, secret_bits: int, error_bits: int
+    degree: int, modulus_bits: int, secret_bits: float, error_bits: float
 ) -> int:
     """The primal attack, with the uniform secret scaled to the width of the uniform error."""
     log_deviation = error_bits - log2(12) / 2
@@ -54,7 +56,26 @@ def estimate_sis(degree: int, modulus_bits: int, bound_bits: int) -> int:
     return find_block_size(is_sufficient)
 
 
+@cache
+def estimate_security(prime_count: int) -> tuple[int, int]:
+    """Returns the bits of Ring-LWE with deviation 1, and of Ring-SIS with norm below the modulus."""
+    modulus_bits = 30 * prime_count
+    # A uniform distribution of this width has deviation 1.
+    width_bits = log2(12) / 2
+    lwe_size = estimate_lwr(DEGREE, modulus_bits, width_bits, width_bits)
+    sis_size = find_block_size(
+        lambda size: compute_slope(size) <= modulus_bits / (4 * DEGREE)
+    )
+    return round(0.292 * lwe_size), round(0.292 * sis_size)
+
+
 def main() -> None:
+    for prime_count in range(2, 11):
+        lwe_bits, sis_bits = estimate_security(prime_count)
+        print(
+            f"{prime_count} primes: Ring-LWE {lwe_bits} bits, Ring-SIS {sis_bits} bits"
+        )
+    print("Format version 1:")
     estimates = {
         "Ring-LWR": estimate_lwr(16384, 300, 16, 44),
         "Ring-LWR, 3 bits of each secret and error known": estimate_lwr(

@@ -1,26 +1,28 @@
-//! Checks the compiled code of masking and committing for uses of a secret that could leak it.
+//! Checks the compiled code of each role for uses of a secret that could leak it.
 //!
-//! It marks the seed, the blinding and the update as undefined for Valgrind's Memcheck, which then
+//! It marks the seed, the update and the challenge as undefined for Valgrind's Memcheck, which then
 //! reports each branch, memory address and freed heap block that depends on them. It needs Linux on
 //! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command.
 
 use std::alloc::{self, GlobalAlloc, System};
 use std::hint::black_box;
+use std::num::NonZeroUsize;
 
-use onesum_crypto::Backend;
-use onesum_crypto::v1::{Blinding, Layout, MaskSeed, commit_update, mask_update};
+use onesum_crypto::*;
 
-/// One whose commitment packs the values, and one whose commitment hashes them.
-const DIMENSIONS: [usize; 2] = [1_000, 100_000];
+/// One with a single short block, and one that is clipped and has several blocks.
+const TASKS: [(usize, Option<u64>); 2] = [(1_000, None), (100_000, Some(1 << 31))];
 
 fn main() {
     assert!(
         send_request(Request::IsRunning, &[0_u8; 0]) > 0,
         "run this program under valgrind, on x86_64"
     );
+    testing::DECLASSIFIER.get_or_init(|| mark_public);
     for backend in Backend::list_supported() {
-        for dimension in DIMENSIONS {
-            let report_count = count_reports(|| backend.run_scoped(|| prepare_upload(dimension)));
+        for (dimension, norm_bound) in TASKS {
+            let report_count =
+                count_reports(|| backend.run_scoped(|| run_upload(dimension, norm_bound)));
             let name = backend.name();
             println!("{name}, {dimension} values: {report_count} reports");
             assert_eq!(report_count, 0);
@@ -35,22 +37,45 @@ fn main() {
     assert_eq!(count_reports(free_secret), 1);
 }
 
-fn prepare_upload(dimension: usize) {
+fn run_upload(dimension: usize, norm_bound: Option<u64>) {
     // With narrower values, the range check branches once, on whether the whole update is valid.
-    let layout = Layout::new(dimension, 32, 65_535).expect("the layout is valid");
-    let (mut update, mut seed, mut blinding) = (vec![0; dimension], [1; 32], [2; 64]);
-    mark_secret(&mut update);
+    let layout = Layout::new(dimension, 32, 65_535, norm_bound).expect("the layout is valid");
+    let round = RoundParameters::new(&layout, &[0; 32]);
+    let (mut values, mut seed, mut challenge_seed) = (vec![1 << 30; dimension], [1; 32], [2; 32]);
+    mark_secret(&mut values);
     mark_secret(&mut seed);
-    mark_secret(&mut blinding);
-    let seed = MaskSeed::from_bytes(seed);
-    let blinding = Blinding::from_uniform_bytes(&blinding);
-    let mut upload = vec![0; layout.upload_size()];
-    mask_update(&layout, &[0; 32], &seed, &update, &mut upload).expect("the update is valid");
-    let commitment = commit_update(&layout, &update, &blinding).expect("the update is valid");
-    black_box(commitment.to_bytes());
-    // The caller owns these two buffers.
-    send_request(Request::MarkDefined, update.as_slice());
-    send_request(Request::MarkDefined, upload.as_slice());
+    mark_secret(&mut challenge_seed);
+
+    let update = ClippedUpdate::new(&layout, &values).expect("the update is valid");
+    black_box((update.is_clipped(), update.derive_key_material(&seed, 0)));
+    let mut body = vec![0; layout.upload_size()];
+    let mut claim = prepare_upload(&round, b"", Seed::from_bytes(seed), &update, &mut body)
+        .expect("this seed needs no restart");
+    // The caller owns the update, and sends the rest.
+    mark_public(&mut values);
+    mark_public(&mut body);
+    mark_public(&mut claim.body_digest);
+
+    let mut validator = Validator::new(&Challenge::new(&round, &challenge_seed), b"", &claim);
+    validator.update(&body);
+    let header = validator.header().expect("the header is intact");
+    // The cache's entries have padding bytes, which Memcheck cannot distinguish from secrets.
+    let responder = std::mem::ManuallyDrop::new(Responder::new(NonZeroUsize::MIN));
+    let reply = responder
+        .answer_query(
+            &round,
+            b"",
+            &Seed::from_bytes(seed),
+            header,
+            &challenge_seed,
+        )
+        .expect("the tag is valid");
+    let upload = validator.finalize().expect("the body is intact");
+    upload.check_reply(&reply).expect("the proof is valid");
+}
+
+fn mark_public<T>(values: &mut [T]) {
+    send_request(Request::MarkDefined, black_box(values));
 }
 
 /// The mutable borrow prevents the compiler from assuming the values afterwards.

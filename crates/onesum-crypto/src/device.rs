@@ -8,10 +8,11 @@ use crate::clipping::{ClippedUpdate, widen_values};
 use crate::constant_time::{declassify, declassify_choice};
 use crate::header::{Header, compute_proof_digest, create_masked_hasher};
 use crate::key::{KeySum, Seed};
+use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::message::{Message, Segment};
 use crate::pedersen::{Commitment, commit_fields};
-use crate::projection::{Projection, open_matrix, project_rows};
+use crate::projection::{open_matrix, project_update};
 use crate::prover::write_proof;
 use crate::ring::Mask;
 use crate::round::{RoundParameters, UploadId};
@@ -51,7 +52,8 @@ pub fn prepare_upload(
     let message = NoisyUpdate::new(&round.layout, update, &key);
     let mut writer = BodyWriter::new(round, id, body);
     let hash = writer.write_masked(&key, &message);
-    let (masked_digest, projections) = writer.project_message(&message);
+    let (masked_digest, matrix) = writer.derive_matrix();
+    let projections = project_update(&round.layout, matrix, &message);
     let status = write_proof(&round.layout, &seed, &projections, writer.proof);
     if !declassify_choice(status.are_shares_in_range & status.are_projections_bounded) {
         body.fill(0);
@@ -154,14 +156,11 @@ impl<'a> BodyWriter<'a> {
         hash
     }
 
-    /// Returns the digest of `y`, and the projections by the matrix that it selects.
-    pub fn project_message(&self, message: &dyn Message) -> ([u8; 32], Buffer<Projection>) {
+    /// Returns the digest of `y`, and the matrix that it selects.
+    pub fn derive_matrix(&self) -> ([u8; 32], Keystream) {
         let mut digest: [u8; 32] = create_masked_hasher().update(self.masked).finalize().into();
         declassify(&mut digest);
-        (
-            digest,
-            project_rows(&self.round.layout, open_matrix(&self.id, &digest), message),
-        )
+        (digest, open_matrix(&self.id, &digest))
     }
 
     /// Writes `h` with its padding, and returns the commitment to it.

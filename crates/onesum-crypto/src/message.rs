@@ -180,14 +180,18 @@ impl<'a> Decoder<'a> {
     /// is accurate to 2^-45, so it rounds correctly.
     #[inline(always)]
     fn reconstruct_digits(&self, terms: &[&[Tile]], stripe_index: usize, digits: &mut [Tile]) {
-        let mut fractions = [0.5; TILE_LENGTH];
+        let mut fractions = [0.0; TILE_LENGTH];
         for (prime, terms) in self.layout.primes().iter().zip(terms) {
             let reciprocal = f64::from(prime.value).recip();
             for (fraction, term) in fractions.iter_mut().zip(&terms[stripe_index]) {
                 *fraction += f64::from(term.cast_signed()) * reciprocal;
             }
         }
-        let quotients = fractions.map(|fraction| fraction as u32);
+        // Adding 2^52 rounds to an integer in the low bits. A cast saturates, so it does not vectorize.
+        let mut quotients = [0; TILE_LENGTH];
+        for (quotient, fraction) in quotients.iter_mut().zip(&fractions) {
+            *quotient = (fraction + f64::EPSILON.recip()).to_bits() as u32;
+        }
         let mut sums = [0_u64; TILE_LENGTH];
         for (digit_index, digits) in digits.iter_mut().enumerate() {
             add_scaled(&mut sums, &quotients, self.negated_modulus[digit_index]);

@@ -7,9 +7,13 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub};
 use std::sync::OnceLock;
 
-use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
+use curve25519_dalek::ristretto::{
+    CompressedRistretto, RistrettoPoint, VartimeRistrettoPrecomputation,
+};
 use curve25519_dalek::scalar::Scalar;
-use curve25519_dalek::traits::{MultiscalarMul, VartimeMultiscalarMul};
+use curve25519_dalek::traits::{
+    MultiscalarMul, VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul,
+};
 use zeroize::ZeroizeOnDrop;
 
 use crate::scalar::SCALAR_BITS;
@@ -144,7 +148,35 @@ pub(crate) fn commit_fields<F: Copy + Into<u64>>(fields: &[F], field_bits: u32) 
         .chunks((SCALAR_BITS / field_bits) as usize)
         .map(pack_scalar)
         .collect();
-    multiply_public(&scalars, &Blinding::default(), get_generator)
+    if scalars.len() <= TABLE_COUNT * TABLE_LENGTH {
+        multiply_with_tables(&scalars)
+    } else {
+        multiply_public(&scalars, &Blinding::default(), get_generator)
+    }
+}
+
+/// Generators in one table of multiples, which takes 10 kB for each.
+const TABLE_LENGTH: usize = 128;
+
+/// With more generators than these tables hold, Pippenger's method is about as fast.
+const TABLE_COUNT: usize = 2;
+
+fn multiply_with_tables(scalars: &[Scalar]) -> Commitment {
+    static TABLES: [OnceLock<VartimeRistrettoPrecomputation>; TABLE_COUNT] =
+        [const { OnceLock::new() }; TABLE_COUNT];
+
+    let multiply_batch = |(index, scalars): (usize, &[Scalar])| {
+        let generators = (1 + index * TABLE_LENGTH..)
+            .take(TABLE_LENGTH)
+            .map(get_generator);
+        let table = TABLES[index].get_or_init(|| VartimeRistrettoPrecomputation::new(generators));
+        Commitment(table.vartime_multiscalar_mul(scalars))
+    };
+    scalars
+        .chunks(TABLE_LENGTH)
+        .enumerate()
+        .map(multiply_batch)
+        .sum()
 }
 
 /// Hashes `index` to a generator.

@@ -6,7 +6,7 @@
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
 use crate::layout::Layout;
-use crate::message::Message;
+use crate::message::{Message, Segment};
 use crate::round::UploadId;
 use crate::simd::dispatch;
 use crate::tile::TILE_LENGTH;
@@ -32,7 +32,32 @@ pub(crate) fn open_matrix(id: &UploadId, masked_digest: &[u8; 32]) -> Keystream 
     )
 }
 
-/// Projects every row of `message`, in constant time.
+/// Projects an update with its noise, in constant time. Each noise row shares the lanes of a value
+/// row, so a value's projection must fit 43 bits. It does, except with probability 2^-360.
+pub(crate) fn project_update(
+    layout: &Layout,
+    matrix: Keystream,
+    message: &dyn Message,
+) -> Buffer<Projection> {
+    let mut projections = project_rows(
+        layout,
+        matrix,
+        &PairedRows(message),
+        layout.value_row_count(),
+    );
+    let (values, noise) = projections.split_at_mut(layout.value_row_count());
+    for (value, noise) in values
+        .as_flattened_mut()
+        .iter_mut()
+        .zip(noise.as_flattened_mut())
+    {
+        *noise = (*value + (1 << (NOISE_SHIFT - 1))) >> NOISE_SHIFT;
+        *value -= *noise << NOISE_SHIFT;
+    }
+    projections
+}
+
+/// Projects the first `row_count` rows of `message` in constant time, and leaves the others zero.
 ///
 /// For each group it adds each column to the bucket of its pattern, and then combines the buckets.
 /// That takes one addition for four entries, and no multiplication. See journal/projection.md.
@@ -40,6 +65,7 @@ pub(crate) fn project_rows(
     layout: &Layout,
     mut matrix: Keystream,
     message: &dyn Message,
+    row_count: usize,
 ) -> Buffer<Projection> {
     let mut stripes = vec![[[0; TILE_LENGTH]; GROUP_COUNT]; layout.stripe_count()];
     matrix.fill(&mut stripes);
@@ -47,7 +73,7 @@ pub(crate) fn project_rows(
     let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(layout.stripe_count());
     let mut buckets = Buffer::<[Buckets; GROUPS_PER_PASS]>::new(1);
     let mut segment = [0; TILE_LENGTH];
-    for (batch_index, projections) in projections.chunks_mut(LANE_COUNT).enumerate() {
+    for (batch_index, projections) in projections[..row_count].chunks_mut(LANE_COUNT).enumerate() {
         for (stripe_index, columns) in columns.iter_mut().enumerate() {
             for lane in 0..projections.len() {
                 message.read_segment(
@@ -66,11 +92,42 @@ pub(crate) fn project_rows(
     projections
 }
 
+/// The 21 bits above this position hold any projection of honest noise.
+const NOISE_SHIFT: u32 = 43;
+
+/// The value rows of a message, of which the first `B` have a noise row in their high bits.
+struct PairedRows<'a>(&'a dyn Message);
+
+impl Message for PairedRows<'_> {
+    fn read_segment(
+        &self,
+        layout: &Layout,
+        row_index: usize,
+        stripe_index: usize,
+        segment: &mut Segment,
+    ) {
+        self.0
+            .read_segment(layout, row_index, stripe_index, segment);
+        if row_index < layout.block_count {
+            let mut noise = [0; TILE_LENGTH];
+            self.0.read_segment(
+                layout,
+                layout.value_row_count() + row_index,
+                stripe_index,
+                &mut noise,
+            );
+            for (value, noise) in segment.iter_mut().zip(&noise) {
+                *value += noise << NOISE_SHIFT;
+            }
+        }
+    }
+}
+
 /// Message rows that are projected together: one cache line of a column.
 const LANE_COUNT: usize = 8;
 
-/// Groups that share each load of a column. Their buckets must fit the first-level cache.
-const GROUPS_PER_PASS: usize = 2;
+/// Groups that share each load of a column.
+const GROUPS_PER_PASS: usize = 4;
 
 type Lanes = [i64; LANE_COUNT];
 type Buckets = [Lanes; PATTERN_COUNT];

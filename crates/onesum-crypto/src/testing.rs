@@ -6,6 +6,7 @@ use crate::device::{BodyWriter, NoisyUpdate};
 use crate::executor::Executor;
 use crate::message::Plaintext;
 use crate::pedersen::commit_fields;
+use crate::projection::project_rows;
 use crate::prover::write_proof;
 use crate::{
     ClippedUpdate, Commitment, Header, KeySum, Layout, Restart, RoundParameters, RoundResult, Seed,
@@ -128,7 +129,9 @@ pub fn prepare_altered_upload(
     let mut writer = BodyWriter::new(round, id, body);
     let mut hash = writer.write_masked(&key, &message);
     alter_part(Part::Masked(writer.masked));
-    let (masked_digest, mut projections) = writer.project_message(&message);
+    let (masked_digest, matrix) = writer.derive_matrix();
+    let row_count = layout.value_row_count() + layout.block_count;
+    let mut projections = project_rows(layout, matrix, &message, row_count);
     alter_part(Part::Projections(projections.as_flattened_mut()));
     if !bool::from(write_proof(layout, &seed, &projections, writer.proof).are_shares_in_range) {
         return Err(Restart);
