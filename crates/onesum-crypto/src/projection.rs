@@ -59,19 +59,23 @@ pub(crate) fn project_update(
 
 /// Projects the first `row_count` rows of `message` in constant time, and leaves the others zero.
 ///
-/// For each group it adds each column to the bucket of its pattern, and then combines the buckets.
-/// That takes one addition for four entries, and no multiplication. See journal/projection.md.
+/// For each band it adds each column to the bucket of its entries, and then combines the buckets.
+/// That takes one addition for five entries, and no multiplication. See journal/projection.md.
 pub(crate) fn project_rows(
     layout: &Layout,
     mut matrix: Keystream,
     message: &dyn Message,
     row_count: usize,
 ) -> Buffer<Projection> {
-    let mut stripes = vec![[[0; TILE_LENGTH]; GROUP_COUNT]; layout.stripe_count()];
-    matrix.fill(&mut stripes);
+    let mut stripes = vec![[[0; TILE_LENGTH]; BAND_COUNT]; layout.stripe_count()];
+    let mut patterns: MatrixStripe = [[0; TILE_LENGTH]; GROUP_COUNT];
+    for indices in &mut stripes {
+        matrix.fill(&mut patterns);
+        dispatch!(|_simd| convert_patterns(&patterns, indices));
+    }
     let mut projections = Buffer::<Projection>::new(layout.value_row_count() + layout.block_count);
     let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(layout.stripe_count());
-    let mut buckets = Buffer::<[Buckets; GROUPS_PER_PASS]>::new(1);
+    let mut buckets = Buffer::<[Buckets; BANDS_PER_PASS]>::new(1);
     let mut segment = [0; TILE_LENGTH];
     for (batch_index, projections) in projections[..row_count].chunks_mut(LANE_COUNT).enumerate() {
         for (stripe_index, columns) in columns.iter_mut().enumerate() {
@@ -126,59 +130,83 @@ impl Message for PairedRows<'_> {
 /// Message rows that are projected together: one cache line of a column.
 const LANE_COUNT: usize = 8;
 
-/// Groups that share each load of a column.
-const GROUPS_PER_PASS: usize = 4;
+/// The matrix rows in a band, whose entries are the base-3 digits of a bucket's index.
+const BAND_LENGTH: usize = 5;
+const BAND_COUNT: usize = PROJECTION_LENGTH.div_ceil(BAND_LENGTH);
+
+/// Bands that share each load of a column.
+const BANDS_PER_PASS: usize = 4;
+
+const _: () = assert!(BAND_COUNT.is_multiple_of(BANDS_PER_PASS));
 
 type Lanes = [i64; LANE_COUNT];
-type Buckets = [Lanes; PATTERN_COUNT];
+
+/// 243 are used. With 256, an index needs no bounds check.
+type Buckets = [Lanes; 256];
+
+/// The bucket indices of one stripe of the matrix, by band and then by column.
+type BucketIndices = [[u8; TILE_LENGTH]; BAND_COUNT];
+
+/// `indices` must be zero before.
+#[inline(always)]
+fn convert_patterns(patterns: &MatrixStripe, indices: &mut BucketIndices) {
+    for row_index in (0..PROJECTION_LENGTH).rev() {
+        let low_bit = 1_u8 << (row_index % GROUP_LENGTH * 2);
+        let patterns = &patterns[row_index / GROUP_LENGTH];
+        for (index, pattern) in indices[row_index / BAND_LENGTH].iter_mut().zip(patterns) {
+            *index = 3 * *index
+                + u8::from(pattern & low_bit != 0)
+                + u8::from(pattern & low_bit << 1 != 0);
+        }
+    }
+}
 
 #[inline(always)]
 fn project_columns(
-    stripes: &[MatrixStripe],
+    stripes: &[BucketIndices],
     columns: &[[Lanes; TILE_LENGTH]],
-    buckets: &mut [Buckets; GROUPS_PER_PASS],
+    buckets: &mut [Buckets; BANDS_PER_PASS],
     projections: &mut [Projection],
 ) {
-    for pass_index in 0..GROUP_COUNT / GROUPS_PER_PASS {
+    for pass_index in 0..BAND_COUNT / BANDS_PER_PASS {
         buckets.as_flattened_mut().as_flattened_mut().fill(0);
         for (stripe, columns) in stripes.iter().zip(columns) {
-            let patterns: &[_; GROUPS_PER_PASS] = &stripe.as_chunks().0[pass_index];
-            for (index, &column) in columns.iter().enumerate() {
-                for (buckets, patterns) in buckets.iter_mut().zip(patterns) {
-                    add_lanes(&mut buckets[usize::from(patterns[index])], column);
+            let bands: &[_; BANDS_PER_PASS] = &stripe.as_chunks().0[pass_index];
+            for (column_index, &column) in columns.iter().enumerate() {
+                for (buckets, indices) in buckets.iter_mut().zip(bands) {
+                    add_lanes(&mut buckets[usize::from(indices[column_index])], column);
                 }
             }
         }
-        for (buckets, group_index) in buckets.iter_mut().zip(pass_index * GROUPS_PER_PASS..) {
-            let bit_sums = sum_buckets_by_bit(buckets);
-            for ([low, high], index) in bit_sums
-                .as_chunks()
-                .0
+        for (buckets, band_index) in buckets.iter_mut().zip(pass_index * BANDS_PER_PASS..) {
+            let digit_sums = sum_buckets_by_digit(buckets);
+            for ([negative, positive], index) in digit_sums
                 .iter()
-                .zip(group_index * GROUP_LENGTH..)
+                .zip(band_index * BAND_LENGTH..PROJECTION_LENGTH)
             {
                 for (lane, projection) in projections.iter_mut().enumerate() {
-                    projection[index] = low[lane]
-                        .wrapping_add(high[lane])
-                        .wrapping_sub(buckets[0][lane]);
+                    projection[index] = positive[lane].wrapping_sub(negative[lane]);
                 }
             }
         }
     }
 }
 
-/// Returns, for each bit, the sum of the buckets whose pattern has it. Bucket 0 gets the total.
+/// Returns, for each digit of an index, the sums of the buckets in which it is 0 and 2.
 #[inline(always)]
-fn sum_buckets_by_bit(buckets: &mut Buckets) -> [Lanes; 2 * GROUP_LENGTH] {
-    let mut bit_sums = [[0; LANE_COUNT]; 2 * GROUP_LENGTH];
-    for (bit_index, sum) in bit_sums.iter_mut().enumerate().rev() {
-        let (without_bit, with_bit) = buckets.split_at_mut(1 << bit_index);
-        for (merged, bucket) in without_bit.iter_mut().zip(with_bit) {
-            add_lanes(sum, *bucket);
-            add_lanes(merged, *bucket);
+fn sum_buckets_by_digit(buckets: &mut Buckets) -> [[Lanes; 2]; BAND_LENGTH] {
+    let mut digit_sums = [[[0; LANE_COUNT]; 2]; BAND_LENGTH];
+    for (digit_index, [negative, positive]) in digit_sums.iter_mut().enumerate().rev() {
+        let stride = 3_usize.pow(digit_index as u32);
+        for index in 0..stride {
+            let (middle, high) = (buckets[index + stride], buckets[index + 2 * stride]);
+            add_lanes(negative, buckets[index]);
+            add_lanes(positive, high);
+            add_lanes(&mut buckets[index], middle);
+            add_lanes(&mut buckets[index], high);
         }
     }
-    bit_sums
+    digit_sums
 }
 
 #[inline(always)]

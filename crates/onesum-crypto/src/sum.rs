@@ -3,6 +3,8 @@
 //! Invariant: a [`RunningSum`] is the sum of whole batches that passed [`crate::check_batch`]. Only
 //! such a sum is certain to decode to a result that verifies.
 
+use std::ops::Range;
+
 use crate::batch::AcceptedBatch;
 use crate::buffer::Buffer;
 use crate::executor::Executor;
@@ -175,7 +177,7 @@ impl RunningSum {
     /// Passes each block modulo each prime, padded with zeros to `N` coefficients, to `visit_block`.
     fn visit_blocks(
         &self,
-        blocks: std::ops::Range<usize>,
+        blocks: Range<usize>,
         mut visit_block: impl FnMut(usize, Prime, &mut [u32]),
     ) {
         let layout = &self.round.layout;

@@ -3,6 +3,8 @@
 //! Invariant: an upload is called invalid only after all its bytes have matched the digest that its
 //! device signed. Any other failure is damage, which is no evidence against the device.
 
+use std::sync::Arc;
+
 use curve25519_dalek::Scalar;
 use subtle::{Choice, ConstantTimeEq};
 
@@ -205,7 +207,7 @@ pub struct ProvenUpload {
     pub(crate) round_digest: [u8; 32],
     pub(crate) masked_digest: [u8; 32],
     pub(crate) commitment: Commitment,
-    pub(crate) hash: std::sync::Arc<[u32]>,
+    pub(crate) hash: Arc<[u32]>,
 }
 
 fn evaluate_proof(
