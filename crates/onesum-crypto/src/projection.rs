@@ -33,7 +33,7 @@ pub(crate) fn open_matrix(id: &UploadId, masked_digest: &[u8; 32]) -> Keystream 
 }
 
 /// Projects an update with its noise, in constant time. Each noise row shares the lanes of a value
-/// row, so a value's projection must fit 43 bits. It does, except with probability 2^-360.
+/// row, so a value's projection must fit 43 bits. It does, except with probability 2^-350.
 pub(crate) fn project_update(
     layout: &Layout,
     matrix: Keystream,
