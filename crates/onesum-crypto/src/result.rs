@@ -77,12 +77,28 @@ impl RoundResult {
 
     /// Encodes the result.
     pub fn to_bytes(&self) -> Vec<u8> {
+        self.encode_from_slot(0)
+    }
+
+    /// Returns the largest size of the output of [`Self::encode_opening`] in bytes.
+    pub fn get_max_opening_size(layout: &Layout) -> usize {
+        Self::get_max_encoded_size(layout) - layout.dimension() * count_bytes(layout.slot_bits)
+    }
+
+    /// Encodes the result without its first `dimension` slots, which are the sum.
+    pub fn encode_opening(&self) -> Vec<u8> {
+        self.encode_from_slot(self.round.layout.dimension())
+    }
+
+    fn encode_from_slot(&self, first_index: usize) -> Vec<u8> {
         let layout = &self.round.layout;
         let noise_size = count_bytes(count_signed_bits(&self.plaintext.noise));
-        let mut bytes = Vec::with_capacity(Self::get_max_encoded_size(layout));
+        let mut bytes = Vec::with_capacity(
+            Self::get_max_encoded_size(layout) - first_index * count_bytes(layout.slot_bits),
+        );
         bytes.push(noise_size as u8);
         write_integers(
-            &self.plaintext.slots,
+            &self.plaintext.slots[first_index..],
             count_bytes(layout.slot_bits),
             &mut bytes,
         );
@@ -94,13 +110,34 @@ impl RoundResult {
 
     /// Decodes a result of `round`. It accepts only what [`Self::to_bytes`] would write.
     pub fn from_bytes(round: &RoundParameters, bytes: &[u8]) -> Result<Self, ResultError> {
+        Self::decode_after_slots(round, Vec::new(), bytes)
+    }
+
+    /// Decodes a result from the sum's `values` and the output of [`Self::encode_opening`].
+    pub fn from_opening(
+        round: &RoundParameters,
+        values: Vec<i64>,
+        opening: &[u8],
+    ) -> Result<Self, ResultError> {
+        if values.len() != round.layout.dimension() {
+            return Err(ResultError::Encoding("size"));
+        }
+        Self::decode_after_slots(round, values, opening)
+    }
+
+    fn decode_after_slots(
+        round: &RoundParameters,
+        mut first_slots: Vec<i64>,
+        bytes: &[u8],
+    ) -> Result<Self, ResultError> {
         let layout = &round.layout;
         let (&noise_size, bytes) = bytes.split_first().ok_or(ResultError::Encoding("size"))?;
         let noise_size = usize::from(noise_size);
         if !(1..=count_bytes(layout.noise_bits())).contains(&noise_size) {
             return Err(ResultError::Encoding("noise_size"));
         }
-        let sizes = list_section_sizes(layout, noise_size);
+        let mut sizes = list_section_sizes(layout, noise_size);
+        sizes[0] -= first_slots.len() * count_bytes(layout.slot_bits);
         if bytes.len() != sizes.iter().sum::<usize>() {
             return Err(ResultError::Encoding("size"));
         }
@@ -111,12 +148,15 @@ impl RoundResult {
         if count_bytes(count_signed_bits(&noise)) != noise_size {
             return Err(ResultError::Encoding("noise_size"));
         }
+        let mut slots = read_integers(slots, count_bytes(layout.slot_bits));
+        if !first_slots.is_empty() {
+            first_slots.reserve_exact(slots.len());
+            first_slots.append(&mut slots);
+            slots = first_slots;
+        }
         Ok(Self {
             round: *round,
-            plaintext: Plaintext {
-                slots: read_integers(slots, count_bytes(layout.slot_bits)),
-                noise,
-            },
+            plaintext: Plaintext { slots, noise },
             key_sum: KeySum::from_bytes(key_sum).ok_or(ResultError::Encoding("key_sum"))?,
             hash_sum: bytemuck::pod_collect_to_vec(hash_sum),
         })
