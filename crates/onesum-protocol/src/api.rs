@@ -1,10 +1,15 @@
 //! The public HTTP API's paths, headers and JSON bodies. `docs/http-api.md` describes each call.
+//!
+//! Every path but [`STATUS_PATH`] is relative to [`Trust::build_base_path`].
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 
-use crate::{AbortReason, DecodeError, DeviceId, Digest, Document, EntryError, RoundNumber};
+use crate::{
+    AbortReason, AssignmentError, DecodeError, DeviceId, Digest, Document, EntryError,
+    MigrationRequired, ModelDigest, RoundNumber, Trust,
+};
 
 /// The request header that carries an upload's [`Entry`](crate::Entry), in base64.
 pub const ENTRY_HEADER: &str = "onesum-entry";
@@ -12,38 +17,58 @@ pub const ENTRY_HEADER: &str = "onesum-entry";
 /// The request header with the index of the first body byte in a resumed upload.
 pub const OFFSET_HEADER: &str = "onesum-offset";
 
+/// The request header with the [`ModelDigest`] that an upload's entry signed, in hexadecimal.
+/// Without it, the digest is [`ModelDigest::NONE`].
+pub const MODEL_HEADER: &str = "onesum-model";
+
 /// The longest that an outcome request waits, whatever its `wait_ms` query parameter says.
 pub const MAX_WAIT_MS: u64 = 20_000;
 
 /// `GET` returns [`Status`].
 pub const STATUS_PATH: &str = "/v1/status";
 
+/// What precedes the [`UrlKey`](crate::UrlKey) segment in a task's paths.
+pub const TASKS_PATH: &str = "/v2/tasks";
+
+impl Trust {
+    /// Returns the prefix of the task's paths. It contains `url_key`, so keep it out of logs.
+    pub fn build_base_path(&self) -> Result<String, MigrationRequired> {
+        let url_key = self.url_key.ok_or(MigrationRequired)?;
+        Ok(format!("{TASKS_PATH}/{}", url_key.to_segment()))
+    }
+}
+
 /// `GET` returns [`CurrentRound`].
-pub const CURRENT_ROUND_PATH: &str = "/v1/rounds/current";
+pub const CURRENT_ROUND_PATH: &str = "/rounds/current";
 
 /// `PUT` uploads a masked update and `GET` looks it up. Both return a [`Receipt`](crate::Receipt).
 pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
-    format!("/v1/rounds/{round}/updates/{device_id}")
+    format!("/rounds/{round}/updates/{device_id}")
+}
+
+/// `PUT` sets the round's model with a signed [`ModelAssignment`](crate::ModelAssignment).
+pub fn build_model_path(round: RoundNumber) -> String {
+    format!("/rounds/{round}/model")
 }
 
 /// `GET` returns the round's outcome certificate.
 pub fn build_outcome_path(round: RoundNumber) -> String {
-    format!("/v1/rounds/{round}/outcome")
+    format!("/rounds/{round}/outcome")
 }
 
-/// `GET` returns the round's encoded sum.
+/// `GET` returns the round's result file: the sum with its opening.
 pub fn build_sum_path(round: RoundNumber) -> String {
-    format!("/v1/rounds/{round}/sum")
+    format!("/rounds/{round}/sum")
 }
 
 /// `GET` returns the round's [`MemberList`](crate::MemberList).
 pub fn build_members_path(round: RoundNumber) -> String {
-    format!("/v1/rounds/{round}/members")
+    format!("/rounds/{round}/members")
 }
 
 /// `GET` returns a member's [`InclusionProof`](crate::InclusionProof).
 pub fn build_proof_path(round: RoundNumber, device_id: DeviceId) -> String {
-    format!("/v1/rounds/{round}/members/{device_id}")
+    format!("/rounds/{round}/members/{device_id}")
 }
 
 /// Encodes a document for a header or a JSON field.
@@ -73,6 +98,8 @@ pub struct CurrentRound {
     pub remaining_ms: u64,
     /// The [`Announcement`](crate::Announcement), in base64.
     pub announcement: String,
+    /// The model that the round admits. A device compares it with its own, and never signs it.
+    pub model_digest: ModelDigest,
 }
 
 /// One aggregator's unsigned view of the service.
@@ -200,6 +227,12 @@ impl From<EntryError> for Problem {
     }
 }
 
+impl From<AssignmentError> for Problem {
+    fn from(error: AssignmentError) -> Self {
+        Self::new(ErrorCode::InvalidSignature, error)
+    }
+}
+
 /// The stable name of an error reply.
 #[derive(
     Clone,
@@ -226,7 +259,7 @@ pub enum ErrorCode {
     InvalidEntry,
     /// The credential is not from the task's enrolment authority.
     InvalidCredential,
-    /// The entry's signature is wrong, or is for another round.
+    /// The signature of an entry or a model assignment is wrong, or is for another round or task.
     InvalidSignature,
     /// The device is not in the round's cohort.
     NotSelected,
@@ -238,6 +271,12 @@ pub enum ErrorCode {
     IncompleteBody,
     /// The body does not have the signed digest.
     WrongDigest,
+    /// Final: the entry names another model than the round's.
+    WrongModel,
+    /// Final: the body failed validation. This is the device's one verdict for the round.
+    InvalidUpload,
+    /// Final: the round is closed, has a member, or was assigned another model.
+    ModelConflict,
     /// This aggregator does not hold the body up to the given offset.
     WrongOffset,
     /// A later request for the same device replaced this one.
@@ -285,7 +324,8 @@ impl ErrorCode {
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
             Self::IncompleteBody => (408, true),
             Self::WrongOffset | Self::Superseded => (409, true),
-            Self::ConflictingUpdate => (409, false),
+            Self::ConflictingUpdate | Self::WrongModel | Self::ModelConflict => (409, false),
+            Self::InvalidUpload => (422, false),
             Self::RoundClosed | Self::RoundFull | Self::ResultExpired => (410, false),
             Self::Overloaded | Self::Unavailable | Self::Unknown => (503, true),
         }

@@ -8,6 +8,12 @@ use crate::{Digest, Hashable, QUORUM_SIZE, Signature, SigningKey, Task};
 pub trait Statement: Hashable {
     /// The task that the statement belongs to.
     fn task_digest(&self) -> Digest;
+
+    /// Whether the statement is about `task`. One with a descriptor must name the task of the
+    /// descriptor's round: see [`Task::for_round`].
+    fn belongs_to(&self, task: &Task) -> bool {
+        self.task_digest() == task.digest()
+    }
 }
 
 /// One replica's signature on a statement.
@@ -30,7 +36,7 @@ impl Vote {
 
     /// Checks that this is a vote for `statement` by a replica of `task`.
     pub fn verify(&self, statement: &impl Statement, task: &Task) -> Result<(), CertificateError> {
-        if statement.task_digest() != task.digest() {
+        if !statement.belongs_to(task) {
             return Err(CertificateError::WrongTask);
         }
         let voting_key = task

@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hex::FromHexError;
 use serde::de::{self, Deserializer, Unexpected, Visitor};
 
+use crate::{Digest, Version};
+
 /// Length of the magic and version that open every [`Document`].
 pub(crate) const HEADER_SIZE: usize = 5;
 
@@ -27,11 +29,7 @@ pub trait Document: BorshSerialize + BorshDeserialize {
 
     /// Decodes exactly one message. Signatures are not checked.
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let payload = strip_header(bytes, Self::NAME, Self::MAGIC, Self::VERSION)?;
-        borsh::from_slice(payload).map_err(|error| DecodeError::Malformed {
-            name: Self::NAME,
-            reason: error.to_string(),
-        })
+        decode_payload(strip_header(bytes, Self::NAME, Self::MAGIC, Self::VERSION)?)
     }
 }
 
@@ -51,6 +49,32 @@ pub enum DecodeError {
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("messages hold no floats and fewer than 2^32 items")
+}
+
+fn decode_payload<T: Document>(payload: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(payload).map_err(|error| DecodeError::Malformed {
+        name: T::NAME,
+        reason: error.to_string(),
+    })
+}
+
+/// Decodes a document whose structure starts with a [`Version`], which is also the header's.
+pub(crate) fn decode_versioned<T: Document>(bytes: &[u8]) -> Result<T, DecodeError> {
+    strip_header(bytes, T::NAME, T::MAGIC, Version::V1 as u8)
+        .or_else(|_| strip_header(bytes, T::NAME, T::MAGIC, Version::V2 as u8))?;
+    decode_payload(&bytes[T::MAGIC.len()..])
+}
+
+/// Hashes a structure without its leading [`Version`], which `context` must name.
+pub(crate) fn hash_versioned(context: &str, value: &impl BorshSerialize) -> Digest {
+    Digest(blake3::derive_key(context, &encode(value)[1..]))
+}
+
+/// Whether `value` sets no field that its version lacks. No signature would cover such a field.
+pub(crate) fn is_fully_encoded<T: BorshSerialize + BorshDeserialize + PartialEq>(
+    value: &T,
+) -> bool {
+    borsh::from_slice(&encode(value)).is_ok_and(|decoded: T| decoded == *value)
 }
 
 pub(crate) fn strip_header<'a>(

@@ -1,14 +1,17 @@
-//! A member's mask seed and blinding, exported from one HPKE encapsulation (RFC 9180).
+//! A member's seed, exported from one HPKE encapsulation (RFC 9180).
 //!
-//! The secrets are bound to the round and the device, so a copied encapsulation gives unrelated
-//! ones. There is no ciphertext, so nothing can be invalid in a way that only the enclave sees.
+//! The seed is bound to the round, the model and the device, so a copied encapsulation gives an
+//! unrelated one. There is no ciphertext, so every strong encapsulation has a seed.
 
+use std::convert::Infallible;
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
-use hpke::rand_core::CryptoRng;
+use hpke::aead::AeadCtxR;
+use hpke::rand_core::utils::next_word_via_fill;
+use hpke::rand_core::{TryCryptoRng, TryRng};
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
-use onesum_crypto::v1::{Blinding, MaskSeed};
+use onesum_crypto::Seed;
 use zeroize::Zeroizing;
 
 use crate::codec::define_byte_string;
@@ -19,7 +22,7 @@ type Kem = hpke::kem::X25519HkdfSha256;
 type Kdf = hpke::kdf::HkdfSha256;
 type Aead = hpke::aead::ExportOnlyAead;
 
-const INFO_PREFIX: &[u8] = b"onesum v1 member secrets";
+const INFO_PREFIX: &[u8] = b"onesum v2 member seed";
 
 define_byte_string!(
     /// An ephemeral X25519 public key.
@@ -41,41 +44,26 @@ impl Encapsulation {
     }
 }
 
-/// The two secrets that only a member and the enclave know.
-pub struct MemberSecrets {
-    /// The seed of the member's mask key.
-    pub mask_seed: MaskSeed,
-    /// The blinding of the member's commitment.
-    pub blinding: Blinding,
+/// Encapsulates a seed with the ephemeral key pair `DeriveKeyPair(ephemeral_ikm)`.
+pub(crate) fn encapsulate_seed(
+    round: &Round,
+    device_id: DeviceId,
+    ephemeral_ikm: &[u8; 32],
+) -> Result<(Encapsulation, Seed), EncapsulationError> {
+    let public_key = Deserializable::from_bytes(&round.descriptor().round_public_key)?;
+    let (encapsulation, context) = hpke::setup_sender_with_rng::<Aead, Kdf, Kem>(
+        &OpModeS::Base,
+        &public_key,
+        &build_info(round, device_id),
+        &mut EphemeralIkm(ephemeral_ikm),
+    )?;
+    let seed = export_seed(|label, output| context.export(label, output))?;
+    Ok((Encapsulation(encapsulation.to_bytes().into()), seed))
 }
 
-impl MemberSecrets {
-    /// Derives fresh secrets for one submission. They must never mask a second update.
-    pub fn encapsulate(
-        round: &Round,
-        device_id: DeviceId,
-        rng: &mut impl CryptoRng,
-    ) -> Result<(Encapsulation, Self), EncapsulationError> {
-        let public_key = Deserializable::from_bytes(&round.descriptor().round_public_key)?;
-        let info = build_info(round, device_id);
-        let (encapsulation, context) =
-            hpke::setup_sender_with_rng::<Aead, Kdf, Kem>(&OpModeS::Base, &public_key, &info, rng)?;
-        let secrets = Self::export(|label, output| context.export(label, output))?;
-        Ok((Encapsulation(encapsulation.to_bytes().into()), secrets))
-    }
-
-    fn export(
-        export: impl Fn(&[u8], &mut [u8]) -> Result<(), HpkeError>,
-    ) -> Result<Self, EncapsulationError> {
-        let mut mask_seed = Zeroizing::new([0; 32]);
-        let mut blinding = Zeroizing::new([0; 64]);
-        export(b"mask seed", mask_seed.as_mut())?;
-        export(b"blinding", blinding.as_mut())?;
-        Ok(Self {
-            mask_seed: MaskSeed::from_bytes(*mask_seed),
-            blinding: Blinding::from_uniform_bytes(&blinding),
-        })
-    }
+/// Returns the `id` under which an upload is prepared and validated.
+pub(crate) fn build_upload_id(device_id: DeviceId, encapsulation: &Encapsulation) -> Vec<u8> {
+    [&device_id.0[..], &encapsulation.0].concat()
 }
 
 /// The enclave's private key for one round. It is zeroized on drop.
@@ -93,18 +81,24 @@ impl RoundSecretKey {
         Kem::sk_to_pk(&self.0).to_bytes().into()
     }
 
-    /// Recovers a member's secrets. It cannot fail for a validated entry.
+    /// Recovers a member's seed in a version 2 round. It cannot fail for a validated entry.
     pub fn decapsulate(
         &self,
         round: &Round,
         device_id: DeviceId,
         encapsulation: &Encapsulation,
-    ) -> Result<MemberSecrets, EncapsulationError> {
+    ) -> Result<Seed, EncapsulationError> {
+        let context = self.open_context(encapsulation, &build_info(round, device_id))?;
+        export_seed(|label, output| context.export(label, output))
+    }
+
+    pub(crate) fn open_context(
+        &self,
+        encapsulation: &Encapsulation,
+        info: &[u8],
+    ) -> Result<AeadCtxR<Aead, Kdf, Kem>, HpkeError> {
         let encapsulation = Deserializable::from_bytes(&encapsulation.0)?;
-        let info = build_info(round, device_id);
-        let context =
-            hpke::setup_receiver::<Aead, Kdf, Kem>(&OpModeR::Base, &self.0, &encapsulation, &info)?;
-        MemberSecrets::export(|label, output| context.export(label, output))
+        hpke::setup_receiver(&OpModeR::Base, &self.0, &encapsulation, info)
     }
 }
 
@@ -114,5 +108,42 @@ impl RoundSecretKey {
 pub struct EncapsulationError(#[from] HpkeError);
 
 fn build_info(round: &Round, device_id: DeviceId) -> Vec<u8> {
-    [INFO_PREFIX, &round.descriptor_digest().0, &device_id.0].concat()
+    [
+        INFO_PREFIX,
+        &round.descriptor_digest().0,
+        &round.model_digest().0,
+        &device_id.0,
+    ]
+    .concat()
 }
+
+fn export_seed(
+    export: impl FnOnce(&[u8], &mut [u8]) -> Result<(), HpkeError>,
+) -> Result<Seed, EncapsulationError> {
+    let mut seed = Zeroizing::new([0; 32]);
+    export(b"seed", seed.as_mut())?;
+    Ok(Seed::from_bytes(*seed))
+}
+
+/// Passes the input of `DeriveKeyPair` to `hpke`, which reads it only from a generator.
+struct EphemeralIkm<'a>(&'a [u8]);
+
+impl TryRng for EphemeralIkm<'_> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
+        let bytes = self.0.split_off(..output.len());
+        output.copy_from_slice(bytes.expect("an X25519 encapsulation reads 32 bytes"));
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for EphemeralIkm<'_> {}

@@ -8,7 +8,8 @@ use onesum_crypto::Commitment;
 
 use crate::signing::SignatureClaim;
 use crate::{
-    Credential, Device, DeviceId, Digest, Document, Encapsulation, Hashable, Round, Signature,
+    Credential, Device, DeviceId, Digest, Document, Encapsulation, Hashable, ModelDigest, Round,
+    Signature, Version,
 };
 
 /// Entries per signature batch. Larger batches save little time and cost the enclave memory.
@@ -23,9 +24,9 @@ pub struct Entry {
     pub encapsulation: Encapsulation,
     /// The encoded commitment to the update.
     pub commitment: [u8; 32],
-    /// The plain BLAKE3 digest of the masked update.
+    /// The digest of the body's header, which holds the digests of the rest.
     pub body_digest: Digest,
-    /// The device's signature on the other fields and the round's descriptor digest.
+    /// The device's signature on the other fields, the descriptor digest and the model digest.
     pub signature: Signature,
 }
 
@@ -69,12 +70,22 @@ impl Entry {
 
     fn to_statement(self, round: &Round) -> EntryStatement {
         EntryStatement {
-            descriptor_digest: round.descriptor_digest(),
-            credential: self.credential,
-            encapsulation: self.encapsulation,
-            commitment: self.commitment,
-            body_digest: self.body_digest,
+            version: round.task().version(),
+            common: CommonFields {
+                descriptor_digest: round.descriptor_digest(),
+                credential: self.credential,
+                encapsulation: self.encapsulation,
+                commitment: self.commitment,
+                body_digest: self.body_digest,
+            },
+            model_digest: round.model_digest(),
         }
+    }
+
+    /// Whether the device signed this entry for the descriptor and the model of `round`.
+    pub fn is_signed_for(&self, round: &Round) -> bool {
+        let [_, device_claim] = self.to_claims(round);
+        device_claim.verify().is_ok()
     }
 
     /// Returns the credential's claim, then the device's.
@@ -93,12 +104,18 @@ impl Entry {
 pub struct ValidEntry {
     entry: Entry,
     commitment: Commitment,
+    model_digest: ModelDigest,
 }
 
 impl ValidEntry {
     /// The entry.
     pub fn entry(&self) -> &Entry {
         &self.entry
+    }
+
+    /// The model that the entry signed.
+    pub fn model_digest(&self) -> ModelDigest {
+        self.model_digest
     }
 
     /// The decoded commitment.
@@ -163,6 +180,7 @@ impl Round {
         Ok(ValidEntry {
             entry: *entry,
             commitment,
+            model_digest: self.model_digest(),
         })
     }
 }
@@ -173,7 +191,7 @@ impl Round {
 pub enum EntryError {
     #[error("the credential was not issued by this task's enrolment authority")]
     InvalidCredential,
-    #[error("the device's signature does not match this entry and round")]
+    #[error("the device's signature does not match this entry, round and model")]
     InvalidSignature,
     #[error("the device key is not canonical or has small order")]
     WeakDeviceKey,
@@ -198,6 +216,15 @@ pub struct InvalidEntry {
 /// What the device signs.
 #[derive(BorshSerialize)]
 struct EntryStatement {
+    #[borsh(skip)]
+    version: Version,
+    common: CommonFields,
+    model_digest: ModelDigest,
+}
+
+/// The fields that both versions sign.
+#[derive(BorshSerialize)]
+struct CommonFields {
     descriptor_digest: Digest,
     credential: Credential,
     encapsulation: Encapsulation,
@@ -206,5 +233,12 @@ struct EntryStatement {
 }
 
 impl Hashable for EntryStatement {
-    const CONTEXT: &'static str = "onesum v1 entry statement";
+    const CONTEXT: &'static str = "onesum v2 entry statement";
+
+    fn digest(&self) -> Digest {
+        match self.version {
+            Version::V1 => Digest::hash_in_context("onesum v1 entry statement", &self.common),
+            Version::V2 => Digest::hash_in_context(Self::CONTEXT, self),
+        }
+    }
 }

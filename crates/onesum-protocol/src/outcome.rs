@@ -1,53 +1,20 @@
-//! The enclave's two decisions per round: which set to release, and how the round ended.
+//! The enclave's second decision in a round: how it ended.
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
+use crate::codec::{decode_versioned, encode, hash_versioned, is_fully_encoded};
 use crate::{
-    Certificate, Descriptor, Digest, Document, Hashable, MemberSet, RoundNumber, Statement,
+    Certificate, DecodeError, Descriptor, Digest, Document, Hashable, MemberSet, ModelDigest,
+    Release, Round, RoundNumber, Statement, Task, Version, v1,
 };
 
-/// The decision to release the key sum of one member set. It holds nothing secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Release {
-    /// The round's descriptor.
-    pub descriptor: Descriptor,
-    /// The released set.
-    pub members: MemberSet,
-    /// The sum of the members' commitments.
-    pub commitment_sum: [u8; 32],
-    /// See [`hash_blinding_sum`].
-    pub blinding_digest: Digest,
-}
-
-impl Hashable for Release {
-    const CONTEXT: &'static str = "onesum v1 release";
-}
-
-impl Statement for Release {
-    fn task_digest(&self) -> Digest {
-        self.descriptor.task_digest
-    }
-}
-
-impl Document for Certificate<Release> {
-    const NAME: &'static str = "release certificate";
-    const MAGIC: [u8; 4] = *b"1SRL";
-}
-
-/// Binds a release to its blinding sum without revealing it.
-///
-/// The blinding sums of two sets would expose the blinding of a member in only one of them, so a
-/// vote carries this digest. With it, a replica can check an outcome without holding the entries.
-pub fn hash_blinding_sum(blinding_sum: &[u8; 32]) -> Digest {
-    Digest(blake3::derive_key("onesum v1 blinding sum", blinding_sum))
-}
-
 /// How a round ended. Each outcome names the previous one, so outcomes form a single chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
+    /// The round's protocol version, which selects the encoding.
+    pub version: Version,
     /// The round's descriptor.
     pub descriptor: Descriptor,
     /// The digest of the previous round's outcome, or zero in the first round.
@@ -56,11 +23,37 @@ pub struct Outcome {
     pub members: MemberSet,
     /// The plain BLAKE3 digest of the encoded member list.
     pub list_digest: Digest,
+    /// The model that every member signed. It is [`ModelDigest::NONE`] in version 1.
+    pub model_digest: ModelDigest,
     /// Whether a sum was published.
     pub verdict: Verdict,
 }
 
 impl Outcome {
+    /// Builds an outcome with the version and the model of `round`. A version 1 abort cannot name
+    /// a release, so its `released` is dropped.
+    pub fn new(
+        round: &Round,
+        previous_digest: Digest,
+        members: MemberSet,
+        list_digest: Digest,
+        mut verdict: Verdict,
+    ) -> Self {
+        let version = round.task().version();
+        if let (Version::V1, Verdict::Aborted { released, .. }) = (version, &mut verdict) {
+            *released = None;
+        }
+        Self {
+            version,
+            descriptor: *round.descriptor(),
+            previous_digest,
+            members,
+            list_digest,
+            model_digest: round.model_digest(),
+            verdict,
+        }
+    }
+
     /// The round's number.
     pub fn round(&self) -> RoundNumber {
         self.descriptor.round
@@ -70,66 +63,253 @@ impl Outcome {
     pub fn to_release(&self) -> Option<Release> {
         let Verdict::Published {
             commitment_sum,
-            blinding_sum,
+            binding,
             ..
         } = self.verdict
         else {
             return None;
         };
-        let blinding_digest = hash_blinding_sum(&blinding_sum);
-        Some(Release {
+        Some(self.build_release(commitment_sum, binding))
+    }
+
+    /// Whether a replica may vote for this outcome, given the round's decided `release`.
+    ///
+    /// `None` must mean that no release can be decided any more.
+    pub fn is_consistent_with(&self, release: Option<&Release>) -> bool {
+        let Verdict::Aborted { reason, released } = self.verdict else {
+            return self.to_release().as_ref() == release;
+        };
+        let decided = release.map(|release| release.members);
+        reason.permits_release(self.members, decided)
+            && (self.version == Version::V1 || released == decided)
+    }
+
+    pub(crate) fn build_release(&self, commitment_sum: [u8; 32], binding: SumBinding) -> Release {
+        let (key_digest, masked_sum_digest) = match binding {
+            SumBinding::V1 { blinding_sum } => {
+                (v1::hash_blinding_sum(&blinding_sum), Digest::default())
+            }
+            SumBinding::V2 {
+                key_digest,
+                masked_sum_digest,
+            } => (key_digest, masked_sum_digest),
+        };
+        Release {
+            version: self.version,
             descriptor: self.descriptor,
             members: self.members,
             commitment_sum,
-            blinding_digest,
+            key_digest,
+            masked_sum_digest,
+            model_digest: self.model_digest,
+        }
+    }
+}
+
+impl BorshSerialize for Outcome {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.descriptor, self.previous_digest).serialize(writer)?;
+        (self.members, self.list_digest).serialize(writer)?;
+        if self.version == Version::V2 {
+            self.model_digest.serialize(writer)?;
+        }
+        self.verdict.write_fields(self.version, writer)
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let version = read_field(reader)?;
+        Ok(Self {
+            version,
+            descriptor: read_field(reader)?,
+            previous_digest: read_field(reader)?,
+            members: read_field(reader)?,
+            list_digest: read_field(reader)?,
+            model_digest: match version {
+                Version::V1 => ModelDigest::NONE,
+                Version::V2 => read_field(reader)?,
+            },
+            verdict: Verdict::read_fields(version, reader)?,
         })
     }
 }
 
 impl Hashable for Outcome {
-    const CONTEXT: &'static str = "onesum v1 outcome";
+    const CONTEXT: &'static str = "onesum v2 outcome";
+
+    fn digest(&self) -> Digest {
+        match self.version {
+            Version::V1 => hash_versioned("onesum v1 outcome", self),
+            Version::V2 => hash_versioned(Self::CONTEXT, self),
+        }
+    }
 }
 
 impl Statement for Outcome {
     fn task_digest(&self) -> Digest {
         self.descriptor.task_digest
     }
+
+    fn belongs_to(&self, task: &Task) -> bool {
+        self.descriptor.belongs_to(task)
+            && self.version == task.for_round(self.round()).version()
+            && is_fully_encoded(self)
+    }
 }
 
 impl Document for Certificate<Outcome> {
     const NAME: &'static str = "outcome certificate";
     const MAGIC: [u8; 4] = *b"1SOC";
+    const VERSION: u8 = Version::V2 as u8;
+
+    fn to_bytes(&self) -> Vec<u8> {
+        encode(&(Self::MAGIC, self))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_versioned(bytes)
+    }
 }
 
 /// The two ways in which a round ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// The sum is public.
     Published {
         /// The sum of the members' commitments.
         commitment_sum: [u8; 32],
-        /// The sum of the members' blindings. Certifying it defeats a member that cancels the
-        /// others' commitments.
-        blinding_sum: [u8; 32],
-        /// The plain BLAKE3 digest of the encoded sum.
+        /// What else the release fixed.
+        binding: SumBinding,
+        /// The plain BLAKE3 digest of the result file.
         sum_digest: Digest,
     },
-    /// The round has no sum.
-    Aborted(AbortReason),
+    /// The round has no public sum.
+    Aborted {
+        /// Why not.
+        reason: AbortReason,
+        /// The set whose sum the aggregator could unmask, if any. Version 1 does not record it.
+        released: Option<MemberSet>,
+    },
+}
+
+impl Verdict {
+    const PUBLISHED_TAG: u8 = 0;
+    const ABORTED_TAG: u8 = 1;
+
+    /// Why the round was aborted, or `None` if its sum is published.
+    pub fn abort_reason(&self) -> Option<AbortReason> {
+        match *self {
+            Self::Published { .. } => None,
+            Self::Aborted { reason, .. } => Some(reason),
+        }
+    }
+
+    fn write_fields(self, version: Version, writer: &mut impl io::Write) -> io::Result<()> {
+        match self {
+            Self::Published {
+                commitment_sum,
+                binding,
+                sum_digest,
+            } => {
+                (Self::PUBLISHED_TAG, commitment_sum).serialize(writer)?;
+                match binding {
+                    SumBinding::V1 { blinding_sum } => blinding_sum.serialize(writer)?,
+                    SumBinding::V2 {
+                        key_digest,
+                        masked_sum_digest,
+                    } => (key_digest, masked_sum_digest).serialize(writer)?,
+                }
+                sum_digest.serialize(writer)
+            }
+            Self::Aborted { reason, released } => match version {
+                Version::V1 => (Self::ABORTED_TAG, reason).serialize(writer),
+                Version::V2 => (Self::ABORTED_TAG, reason, released).serialize(writer),
+            },
+        }
+    }
+
+    fn read_fields(version: Version, reader: &mut impl io::Read) -> io::Result<Self> {
+        match read_field(reader)? {
+            Self::PUBLISHED_TAG => Ok(Self::Published {
+                commitment_sum: read_field(reader)?,
+                binding: match version {
+                    Version::V1 => SumBinding::V1 {
+                        blinding_sum: read_field(reader)?,
+                    },
+                    Version::V2 => SumBinding::V2 {
+                        key_digest: read_field(reader)?,
+                        masked_sum_digest: read_field(reader)?,
+                    },
+                },
+                sum_digest: read_field(reader)?,
+            }),
+            Self::ABORTED_TAG => Ok(Self::Aborted {
+                reason: read_field(reader)?,
+                released: match version {
+                    Version::V1 => None,
+                    Version::V2 => read_field(reader)?,
+                },
+            }),
+            tag => Err(io::Error::other(format!(
+                "verdict is {tag}; expected 0 or 1"
+            ))),
+        }
+    }
+}
+
+fn read_field<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
+/// The certified values that fix a sum even if one member cancels the others' commitments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SumBinding {
+    /// In a version 1 outcome.
+    V1 {
+        /// The sum of the members' blindings.
+        blinding_sum: [u8; 32],
+    },
+    /// In a version 2 outcome.
+    V2 {
+        /// See [`Release::key_digest`].
+        key_digest: Digest,
+        /// See [`Release::masked_sum_digest`].
+        masked_sum_digest: Digest,
+    },
 }
 
 /// Why a round has no sum. A timeout is never a reason.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// Fewer than [`MIN_MEMBER_COUNT`](crate::MIN_MEMBER_COUNT) devices joined.
+    /// Fewer than the task's `min_member_count` devices joined.
     TooFewMembers,
-    /// Some member's masked update contradicts its commitment.
+    /// The unmasked sum failed verification. In version 2, that takes a faulty server.
     CommitmentMismatch,
     /// The round's checkpoints or ledger records were lost for good.
     StorageLost,
+}
+
+impl AbortReason {
+    /// Whether a round of `members` can be aborted for this reason after releasing `released`.
+    pub(crate) fn permits_release(self, members: MemberSet, released: Option<MemberSet>) -> bool {
+        match self {
+            Self::TooFewMembers => released.is_none(),
+            Self::CommitmentMismatch => released == Some(members),
+            Self::StorageLost => true,
+        }
+    }
 }
 
 impl fmt::Display for AbortReason {

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{DeviceId, Digest, Document, Hashable, RoundNumber, SignatureError, Signed, Trust};
+use crate::{
+    DeviceId, Digest, Document, Entry, Hashable, RoundNumber, SignatureError, Signed, Task, Trust,
+};
 
 /// A signed promise that the round's result will include the entry, unless the round is aborted.
 pub type Receipt = Signed<ReceiptStatement>;
@@ -20,6 +22,18 @@ pub struct ReceiptStatement {
     pub entry_digest: Digest,
 }
 
+impl ReceiptStatement {
+    /// States that `entry` is saved in `round` of `task`, or of the task that it was migrated from.
+    pub fn new(task: &Task, round: RoundNumber, entry: &Entry) -> Self {
+        Self {
+            task_digest: task.for_round(round).digest(),
+            round,
+            device_id: entry.device_id(),
+            entry_digest: entry.digest(),
+        }
+    }
+}
+
 impl Hashable for ReceiptStatement {
     const CONTEXT: &'static str = "onesum v1 receipt";
 }
@@ -32,7 +46,7 @@ impl Document for Receipt {
 impl Receipt {
     /// Returns the statement if a trusted receipt key signed it for the trusted task.
     pub fn verify_receipt(&self, trust: &Trust) -> Result<&ReceiptStatement, ReceiptError> {
-        if self.statement.task_digest != trust.task.digest() {
+        if self.statement.task_digest != trust.task.for_round(self.statement.round).digest() {
             return Err(ReceiptError::WrongTask);
         }
         Ok(self.verify(&trust.receipt_keys)?)

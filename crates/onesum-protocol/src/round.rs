@@ -1,11 +1,12 @@
 //! What a device learns about a round before it derives any secret.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_crypto::RoundParameters;
 
 use crate::{
     Certificate, CertificateError, DeviceId, Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, Hashable,
-    PublicKey, QUORUM_SIZE, RoundNumber, SELECT_ALL_PPM, SignatureError, Signed, Statement, Task,
-    Trust,
+    ModelDigest, PublicKey, QUORUM_SIZE, RoundNumber, SELECT_ALL_PPM, SignatureError, Signed,
+    Statement, Task, Trust, Version,
 };
 
 const SELECTION_CONTEXT: &str = "onesum v1 selection";
@@ -30,6 +31,10 @@ impl Hashable for Descriptor {
 impl Statement for Descriptor {
     fn task_digest(&self) -> Digest {
         self.task_digest
+    }
+
+    fn belongs_to(&self, task: &Task) -> bool {
+        self.task_digest == task.for_round(self.round).digest()
     }
 }
 
@@ -61,6 +66,18 @@ impl Signed<EnclaveIdentity> {
         trust: &Trust,
         replica_index: u8,
     ) -> Result<&EnclaveIdentity, AnnouncementError> {
+        self.verify_in_round(trust, replica_index, trust.task.parameters().first_round)
+    }
+
+    /// A round before `first_round` may have been announced before or after the migration, so the
+    /// identities of its voters may name either task.
+    fn verify_in_round(
+        &self,
+        trust: &Trust,
+        replica_index: u8,
+        round: RoundNumber,
+    ) -> Result<&EnclaveIdentity, AnnouncementError> {
+        let task_digests = [trust.task.digest(), trust.task.for_round(round).digest()];
         let index = usize::from(replica_index);
         let platform_keys = trust.platform_keys.get(index..=index).unwrap_or_default();
         let identity =
@@ -69,7 +86,7 @@ impl Signed<EnclaveIdentity> {
                     replica_index,
                     source,
                 })?;
-        if identity.task_digest != trust.task.digest()
+        if !task_digests.contains(&identity.task_digest)
             || identity.replica_index != replica_index
             || trust.task.parameters().voting_keys.get(index) != Some(&identity.voting_key)
         {
@@ -153,6 +170,7 @@ pub struct Round {
     task: Task,
     descriptor: Descriptor,
     descriptor_digest: Digest,
+    model_digest: ModelDigest,
 }
 
 impl Round {
@@ -160,13 +178,38 @@ impl Round {
     /// Devices use [`Announcement::verify`].
     pub fn from_trusted_descriptor(task: Task, descriptor: Descriptor) -> Self {
         Self {
-            task,
+            task: task.for_round(descriptor.round).clone(),
             descriptor,
             descriptor_digest: descriptor.digest(),
+            model_digest: ModelDigest::NONE,
         }
     }
 
-    /// The task.
+    /// Sets the model that entries sign. A version 1 round has no model, and is unchanged.
+    ///
+    /// A device passes the digest that it computed from what it trained on, never a server's.
+    #[must_use]
+    pub fn with_model(self, model_digest: ModelDigest) -> Self {
+        match self.task.version() {
+            Version::V1 => self,
+            Version::V2 => Self {
+                model_digest,
+                ..self
+            },
+        }
+    }
+
+    /// The model that entries sign: [`ModelDigest::NONE`] until [`Self::with_model`] sets it.
+    pub fn model_digest(&self) -> ModelDigest {
+        self.model_digest
+    }
+
+    /// Derives the parameters of the round's batches and sums. They do not depend on the model.
+    pub fn to_parameters(&self) -> RoundParameters {
+        RoundParameters::new(self.task.layout(), &self.descriptor_digest.0)
+    }
+
+    /// The task that the round belongs to: see [`Task::for_round`].
     pub fn task(&self) -> &Task {
         &self.task
     }

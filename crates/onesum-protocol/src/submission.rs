@@ -1,21 +1,28 @@
-//! A device's whole computation for a round: encapsulate, commit, mask and sign.
+//! A device's whole computation for a round: clip, encapsulate, mask, prove and sign.
 
 use hpke::rand_core::CryptoRng;
-use onesum_crypto::UpdateError;
-use onesum_crypto::v1::{commit_update, mask_update};
+use onesum_crypto::{
+    ClippedUpdate, Restart, RoundParameters, Seed, UpdateError, UploadClaim, prepare_upload,
+};
+use zeroize::Zeroizing;
 
-use crate::{Device, Digest, EncapsulationError, Entry, MemberSecrets, Round, RoundNumber};
+use crate::encapsulation::{build_upload_id, encapsulate_seed};
+use crate::{
+    Device, Digest, EncapsulationError, Entry, MigrationRequired, Round, RoundNumber, Version,
+};
 
-/// What a device uploads. Neither field reveals anything about the update.
+/// What a device uploads. Neither `entry` nor `body` reveals anything about the update.
 #[derive(Clone, Debug)]
 pub struct Submission {
     /// The signed entry.
     pub entry: Entry,
-    /// The masked update.
+    /// The masked update with its proof.
     pub body: Vec<u8>,
+    /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
+    pub is_clipped: bool,
 }
 
-/// Masks `update` for `round` with fresh secrets from `rng`.
+/// Masks `update` for `round`, and signs the model that [`Round::with_model`] set.
 ///
 /// The caller must never submit the same update in a second round: two sums that differ in one
 /// member would reveal that member. `onesum-client` enforces this.
@@ -25,28 +32,65 @@ pub fn prepare_submission(
     update: &[i32],
     rng: &mut impl CryptoRng,
 ) -> Result<Submission, SubmissionError> {
+    let mut randomness = Zeroizing::new([0; 32]);
+    rng.fill_bytes(randomness.as_mut());
+    prepare_submission_with(round, device, update, &randomness, prepare_upload)
+}
+
+/// [`prepare_submission`], with `write_body` as each attempt's [`prepare_upload`].
+pub(crate) fn prepare_submission_with(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    randomness: &[u8; 32],
+    write_body: impl Fn(
+        &RoundParameters,
+        &[u8],
+        Seed,
+        &ClippedUpdate,
+        &mut [u8],
+    ) -> Result<UploadClaim, Restart>,
+) -> Result<Submission, SubmissionError> {
+    if round.task().version() == Version::V1 {
+        return Err(MigrationRequired.into());
+    }
     if !round.is_selected(device.id()) {
         return Err(SubmissionError::NotSelected(round.number()));
     }
     let layout = round.task().layout();
-    let (encapsulation, secrets) = MemberSecrets::encapsulate(round, device.id(), rng)?;
-    let commitment = commit_update(layout, update, &secrets.blinding)?;
+    let clipped = ClippedUpdate::new(layout, update)?;
+    let parameters = round.to_parameters();
+    let randomness = hedge_randomness(round, device, randomness);
     let mut body = vec![0; layout.upload_size()];
-    mask_update(
-        layout,
-        &round.descriptor_digest().0,
-        &secrets.mask_seed,
-        update,
-        &mut body,
-    )?;
-    let entry = Entry::sign(
-        round,
-        device,
-        encapsulation,
-        commitment.to_bytes(),
-        Digest::hash_bytes(&body),
-    );
-    Ok(Submission { entry, body })
+    let mut attempt_index = 0;
+    loop {
+        let ephemeral_ikm = clipped.derive_key_material(&randomness, attempt_index);
+        let (encapsulation, seed) = encapsulate_seed(round, device.id(), &ephemeral_ikm)?;
+        let id = build_upload_id(device.id(), &encapsulation);
+        if let Ok(claim) = write_body(&parameters, &id, seed, &clipped, &mut body) {
+            let (commitment, body_digest) =
+                (claim.commitment.to_bytes(), Digest(claim.body_digest));
+            return Ok(Submission {
+                entry: Entry::sign(round, device, encapsulation, commitment, body_digest),
+                body,
+                is_clipped: clipped.is_clipped(),
+            });
+        }
+        attempt_index += 1;
+    }
+}
+
+/// Mixes in the device key, so that a seed stays secret even if `randomness` is predictable.
+fn hedge_randomness(round: &Round, device: &Device, randomness: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+    let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(
+        "onesum v2 hedged randomness",
+    ));
+    hasher
+        .update(randomness)
+        .update(device.signing_key().to_seed().as_ref())
+        .update(&round.descriptor_digest().0)
+        .update(&round.model_digest().0);
+    Zeroizing::new(hasher.finalize().into())
 }
 
 /// Why no submission could be prepared.
@@ -55,6 +99,8 @@ pub fn prepare_submission(
 pub enum SubmissionError {
     #[error("this device is not selected for round {0}; try again in a later round")]
     NotSelected(RoundNumber),
+    #[error(transparent)]
+    MigrationRequired(#[from] MigrationRequired),
     #[error(transparent)]
     Update(#[from] UpdateError),
     #[error(transparent)]

@@ -9,6 +9,9 @@ const NAME: &str = "sum";
 const MAGIC: [u8; 4] = *b"1SSM";
 const VERSION: u8 = 1;
 
+/// The size of the header, the count and the width.
+const PREFIX_SIZE: usize = HEADER_SIZE + 5;
+
 /// Encodes a sum.
 pub fn encode_sum(values: &[i64]) -> Vec<u8> {
     let width = measure_width(values);
@@ -76,6 +79,16 @@ pub fn decode_sum(bytes: &[u8], dimension: usize) -> Result<Vec<i64>, DecodeErro
         ));
     }
     Ok(values)
+}
+
+/// Returns how many of `bytes` belong to the sum of `dimension` values that they start with.
+pub(crate) fn measure_sum_document(bytes: &[u8], dimension: usize) -> usize {
+    let width = bytes.get(PREFIX_SIZE - 1).copied().unwrap_or(0);
+    (PREFIX_SIZE + compute_packed_size(dimension, width.into())).min(bytes.len())
+}
+
+pub(crate) fn compute_max_sum_size(dimension: usize) -> usize {
+    PREFIX_SIZE + compute_packed_size(dimension, i64::BITS)
 }
 
 /// Returns the fewest bits that hold every value in two's complement.

@@ -1,13 +1,14 @@
 //! The task: the parameters and keys that stay fixed over all rounds.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_crypto::LayoutError;
-use onesum_crypto::v1::Layout;
+use onesum_crypto::{Layout, LayoutError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Hashable, PublicKey};
+use crate::{Digest, Hashable, PublicKey, RoundNumber, Version, v1};
 
-/// The fewest members whose sum is ever released. It is not configurable.
+/// The fewest members whose sum is ever released. A task's `min_member_count` can only raise it.
 pub const MIN_MEMBER_COUNT: u32 = 1_000;
 
 /// The number of enclave replicas.
@@ -26,9 +27,8 @@ pub const DESCRIPTOR_LOOKAHEAD: u64 = 8;
 /// The selection rate at which every enrolled device may join every round.
 pub const SELECT_ALL_PPM: u32 = 1_000_000;
 
-/// A task as it is written in the trust file. [`Task::new`] validates it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// The parameters of a task. [`Task::new`] validates them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TaskParameters {
     /// The number of values in an update.
     pub dimension: u32,
@@ -39,39 +39,66 @@ pub struct TaskParameters {
     /// Devices selected for a round, per million.
     pub selection_ppm: u32,
     /// The digest of the model schema that gives the values their meaning, if the task has one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schema_digest: Option<Digest>,
     /// The key that signs device credentials.
     pub enrolment_key: PublicKey,
     /// The replicas' voting keys, by replica index.
     pub voting_keys: [PublicKey; REPLICA_COUNT],
+    /// The fewest members whose sum is released: from [`MIN_MEMBER_COUNT`] to `max_clients`.
+    pub min_member_count: u32,
+    /// The Euclidean norm to which devices clip their updates, if any.
+    pub norm_bound: Option<u64>,
+    /// The first round of this task. Above 1, the task was migrated: see [`Task::for_round`].
+    pub first_round: RoundNumber,
 }
 
 impl Hashable for TaskParameters {
-    const CONTEXT: &'static str = "onesum v1 task";
+    const CONTEXT: &'static str = "onesum v2 task";
 }
 
 /// A validated task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "TaskParameters", into = "TaskParameters")]
+#[serde(try_from = "TaskTable", into = "TaskTable")]
 pub struct Task {
     parameters: TaskParameters,
     layout: Layout,
     digest: Digest,
+    version: Version,
+    /// The version 1 task, if `first_round` is above 1.
+    predecessor: Option<Arc<Self>>,
 }
 
 impl Task {
-    /// Validates `parameters`.
+    /// Validates `parameters` as a version 2 task.
     pub fn new(parameters: TaskParameters) -> Result<Self, TaskError> {
+        Self::with_version(parameters, Version::V2)
+    }
+
+    pub(crate) fn with_version(
+        parameters: TaskParameters,
+        version: Version,
+    ) -> Result<Self, TaskError> {
         let TaskParameters {
             dimension,
             value_bits,
             max_clients,
             selection_ppm,
+            min_member_count,
+            norm_bound,
+            first_round,
             ..
         } = parameters;
         if max_clients < MIN_MEMBER_COUNT {
             return Err(TaskError::MaxClientsBelowFloor(max_clients));
+        }
+        if !(MIN_MEMBER_COUNT..=max_clients).contains(&min_member_count) {
+            return Err(TaskError::MinMemberCountOutOfRange {
+                min_member_count,
+                max_clients,
+            });
+        }
+        if first_round < RoundNumber::FIRST {
+            return Err(TaskError::FirstRoundZero);
         }
         if !(1..=SELECT_ALL_PPM).contains(&selection_ppm) {
             return Err(TaskError::SelectionRateOutOfRange(selection_ppm));
@@ -87,20 +114,40 @@ impl Task {
                 return Err(TaskError::UnusableKey { field, key: *key });
             }
         }
-        let layout = Layout::new(dimension as usize, value_bits, max_clients)?;
+        let layout = Layout::new(dimension as usize, value_bits, max_clients, norm_bound)?;
+        let predecessor = first_round.previous().map(|_| v1::build_task(&parameters));
         Ok(Self {
-            digest: parameters.digest(),
+            digest: match version {
+                Version::V1 => v1::hash_task(&parameters),
+                Version::V2 => parameters.digest(),
+            },
+            predecessor: predecessor.transpose()?.map(Arc::new),
             parameters,
             layout,
+            version,
         })
     }
 
-    /// The parameters that the digest covers.
+    /// The protocol version.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Returns the task that `round` belongs to. Before `first_round`, that is the version 1 task
+    /// with the same remaining parameters.
+    pub fn for_round(&self, round: RoundNumber) -> &Self {
+        match &self.predecessor {
+            Some(predecessor) if round < self.parameters.first_round => predecessor,
+            _ => self,
+        }
+    }
+
+    /// The parameters. A version 1 task has the lowest floor, no norm bound and `first_round` 1.
     pub fn parameters(&self) -> &TaskParameters {
         &self.parameters
     }
 
-    /// How updates are packed into an upload.
+    /// How updates are packed into a version 2 upload. See also [`v1::build_layout`].
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
@@ -112,21 +159,70 @@ impl Task {
 
     /// Whether a set of `member_count` members may be released.
     pub fn is_releasable(&self, member_count: u32) -> bool {
-        (MIN_MEMBER_COUNT..=self.parameters.max_clients).contains(&member_count)
+        (self.parameters.min_member_count..=self.parameters.max_clients).contains(&member_count)
     }
 }
 
-impl TryFrom<TaskParameters> for Task {
+/// A task as the trust file writes it. Version 1 has none of the three keys that version 2 added.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TaskTable {
+    dimension: u32,
+    value_bits: u32,
+    max_clients: u32,
+    selection_ppm: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    schema_digest: Option<Digest>,
+    enrolment_key: PublicKey,
+    voting_keys: [PublicKey; REPLICA_COUNT],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_member_count: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    norm_bound: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_round: Option<RoundNumber>,
+}
+
+impl TryFrom<TaskTable> for Task {
     type Error = TaskError;
 
-    fn try_from(parameters: TaskParameters) -> Result<Self, TaskError> {
-        Self::new(parameters)
+    fn try_from(table: TaskTable) -> Result<Self, TaskError> {
+        let version = match (table.min_member_count, table.first_round, table.norm_bound) {
+            (None, None, None) => Version::V1,
+            (Some(_), Some(_), _) => Version::V2,
+            _ => return Err(TaskError::Incomplete),
+        };
+        let parameters = TaskParameters {
+            dimension: table.dimension,
+            value_bits: table.value_bits,
+            max_clients: table.max_clients,
+            selection_ppm: table.selection_ppm,
+            schema_digest: table.schema_digest,
+            enrolment_key: table.enrolment_key,
+            voting_keys: table.voting_keys,
+            norm_bound: table.norm_bound,
+            min_member_count: table.min_member_count.unwrap_or(MIN_MEMBER_COUNT),
+            first_round: table.first_round.unwrap_or(RoundNumber::FIRST),
+        };
+        Self::with_version(parameters, version)
     }
 }
 
-impl From<Task> for TaskParameters {
+impl From<Task> for TaskTable {
     fn from(task: Task) -> Self {
-        task.parameters
+        let (parameters, is_version_2) = (task.parameters, task.version == Version::V2);
+        Self {
+            dimension: parameters.dimension,
+            value_bits: parameters.value_bits,
+            max_clients: parameters.max_clients,
+            selection_ppm: parameters.selection_ppm,
+            schema_digest: parameters.schema_digest,
+            enrolment_key: parameters.enrolment_key,
+            voting_keys: parameters.voting_keys,
+            norm_bound: parameters.norm_bound,
+            min_member_count: is_version_2.then_some(parameters.min_member_count),
+            first_round: is_version_2.then_some(parameters.first_round),
+        }
     }
 }
 
@@ -136,6 +232,17 @@ impl From<Task> for TaskParameters {
 pub enum TaskError {
     #[error("max_clients is {0}, but a round needs at least {MIN_MEMBER_COUNT} members")]
     MaxClientsBelowFloor(u32),
+    #[error(
+        "min_member_count is {min_member_count}; expected {MIN_MEMBER_COUNT} to max_clients, which is {max_clients}"
+    )]
+    MinMemberCountOutOfRange {
+        min_member_count: u32,
+        max_clients: u32,
+    },
+    #[error("first_round is 0; rounds count from 1")]
+    FirstRoundZero,
+    #[error("a version 2 task needs both min_member_count and first_round")]
+    Incomplete,
     #[error("selection_ppm is {0}; expected 1 to {SELECT_ALL_PPM}")]
     SelectionRateOutOfRange(u32),
     #[error("{key} in {field} is repeated or is not a strong Ed25519 public key")]

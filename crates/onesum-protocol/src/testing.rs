@@ -1,19 +1,27 @@
 //! A complete deployment's keys in one value, so that tests can play every role without servers.
 
-use std::convert::Infallible;
+use std::io;
+use std::num::NonZeroUsize;
+use std::ops::Range;
 
-use hpke::rand_core::utils::next_word_via_fill;
-use hpke::rand_core::{TryCryptoRng, TryRng};
-use onesum_crypto::Commitment;
-use onesum_crypto::v1::Blinding;
+use curve25519_dalek::constants::X25519_BASEPOINT;
+pub use onesum_crypto::testing::Fault;
+use onesum_crypto::testing::{prepare_dropout_header, prepare_faulty_upload};
+use onesum_crypto::{
+    Commitment, Header, KeySum, ProvenUpload, Responder, RunningSum, StagedUpload, UploadError,
+    check_batch, prepare_upload,
+};
 use rand::prelude::*;
 
+use crate::encapsulation::{build_upload_id, encapsulate_seed};
+use crate::submission::prepare_submission_with;
 use crate::{
     AbortReason, Announcement, Certificate, Descriptor, Device, DeviceId, Digest, Document,
-    ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Entry, Hashable, MemberList, Outcome, REPLICA_COUNT,
-    Receipt, ReceiptStatement, Round, RoundNumber, RoundSecretKey, SELECT_ALL_PPM, Signed,
-    SigningKey, Statement, Submission, Task, TaskParameters, Trust, Verdict, Vote, encode_sum,
-    prepare_submission,
+    ENCLAVE_MEMORY_CAP_BYTES, Encapsulation, EncapsulationError, EnclaveIdentity, Entry,
+    MIN_MEMBER_COUNT, MaskedSum, MemberList, ModelAssignment, ModelDigest, OWNER_KEY_COUNT,
+    Outcome, REPLICA_COUNT, Receipt, ReceiptStatement, Release, ReleasedKey, Round, RoundChallenge,
+    RoundNumber, RoundSecretKey, SELECT_ALL_PPM, Signed, SigningKey, Statement, Submission,
+    SubmissionError, Task, TaskParameters, Trust, UrlKey, Verdict, Version, Vote, sum_commitments,
 };
 
 /// Every private key of a deployment. The keys are fixed and public.
@@ -23,6 +31,8 @@ pub struct Fixture {
     pub trust: Trust,
     pub enrolment_key: SigningKey,
     pub receipt_key: SigningKey,
+    pub trainer_key: SigningKey,
+    pub owner_keys: [SigningKey; OWNER_KEY_COUNT],
     pub voting_keys: [SigningKey; REPLICA_COUNT],
     pub platform_keys: [SigningKey; REPLICA_COUNT],
 }
@@ -39,6 +49,8 @@ impl Fixture {
         let (enrolment_key, receipt_key) = (derive_key("enrolment", 0), derive_key("receipt", 0));
         let voting_keys = std::array::from_fn(|index| derive_key("voting", index));
         let platform_keys = std::array::from_fn(|index| derive_key("platform", index));
+        let owner_keys = std::array::from_fn(|index| derive_key("owner", index));
+        let trainer_key = derive_key("trainer", 0);
         let mut parameters = TaskParameters {
             dimension: 1,
             value_bits: 32,
@@ -47,10 +59,16 @@ impl Fixture {
             schema_digest: None,
             enrolment_key: enrolment_key.public_key(),
             voting_keys: voting_keys.each_ref().map(SigningKey::public_key),
+            min_member_count: MIN_MEMBER_COUNT,
+            norm_bound: None,
+            first_round: RoundNumber::FIRST,
         };
         edit(&mut parameters);
         let trust = Trust {
             version: Trust::VERSION,
+            url_key: Some(UrlKey([0x5a; 16])),
+            owner_keys: owner_keys.each_ref().map(SigningKey::public_key).into(),
+            trainer_keys: vec![trainer_key.public_key()],
             platform_keys: platform_keys.each_ref().map(SigningKey::public_key),
             measurements: vec![Digest(derive_seed("measurement", 0))],
             receipt_keys: vec![receipt_key.public_key()],
@@ -61,6 +79,8 @@ impl Fixture {
             trust,
             enrolment_key,
             receipt_key,
+            trainer_key,
+            owner_keys,
             voting_keys,
             platform_keys,
         }
@@ -81,7 +101,7 @@ impl Fixture {
     /// Returns round `number`.
     pub fn derive_round(&self, number: RoundNumber) -> Round {
         let descriptor = Descriptor {
-            task_digest: self.trust.task.digest(),
+            task_digest: self.trust.task.for_round(number).digest(),
             round: number,
             round_public_key: self.derive_round_key(number).public_key(),
             selection_seed: derive_seed("selection", number.0),
@@ -118,48 +138,133 @@ impl Fixture {
 
     /// Prepares the submission of device `device_index`, with randomness that repeats across runs.
     pub fn prepare(&self, round: &Round, device_index: u64, update: &[i32]) -> Submission {
-        let mut rng = FixedRng(derive_seed("ephemeral", device_index));
-        prepare_submission(round, &self.derive_device(device_index), update, &mut rng)
+        let (device, randomness) = (
+            self.derive_device(device_index),
+            derive_seed("randomness", device_index),
+        );
+        prepare_submission_with(round, &device, update, &randomness, prepare_upload)
             .expect("the test's update is valid")
+    }
+
+    /// [`Self::prepare`] on a device with `fault`.
+    pub fn prepare_faulty(
+        &self,
+        round: &Round,
+        device_index: u64,
+        update: &[i32],
+        fault: Fault,
+    ) -> Submission {
+        let (device, randomness) = (
+            self.derive_device(device_index),
+            derive_seed("randomness", device_index),
+        );
+        prepare_faulty_submission(round, &device, update, &randomness, fault)
+            .expect("the test's update is valid")
+    }
+
+    /// Signs a valid entry of either version that has no body, and the identity as its commitment.
+    pub fn sign_cheap_entry(&self, round: &Round, device_index: u64) -> Entry {
+        Entry::sign(
+            round,
+            &self.derive_device(device_index),
+            Encapsulation(X25519_BASEPOINT.0),
+            [0; 32],
+            Digest::default(),
+        )
     }
 
     /// Signs a receipt for `entry`.
     pub fn sign_receipt(&self, round: RoundNumber, entry: &Entry) -> Receipt {
-        let task_digest = self.trust.task.digest();
-        let statement = ReceiptStatement {
-            task_digest,
-            round,
-            device_id: entry.device_id(),
-            entry_digest: entry.digest(),
-        };
-        Signed::sign(statement, &self.receipt_key)
+        Signed::sign(
+            ReceiptStatement::new(&self.trust.task, round, entry),
+            &self.receipt_key,
+        )
     }
 
-    /// Builds the outcome that publishes `sum` for `members`, whether or not it is their sum.
-    pub fn build_published_outcome(
+    /// Signs the trainer's assignment of `model_digest` to `round`.
+    pub fn assign_model(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+    ) -> Signed<ModelAssignment> {
+        let assignment = ModelAssignment {
+            task_digest: self.trust.task.digest(),
+            round,
+            model_digest,
+        };
+        Signed::sign(assignment, &self.trainer_key)
+    }
+
+    /// Validates and adds `submissions` as an aggregator and a replica do, or returns a refusal.
+    pub fn sum_submissions(
+        &self,
+        round: &Round,
+        submissions: &[Submission],
+    ) -> Result<MaskedSum, UploadError> {
+        let challenge = RoundChallenge::new(round, &derive_seed("challenge", round.number().0));
+        let round_key = self.derive_round_key(round.number());
+        let responder = Responder::new(NonZeroUsize::MIN);
+        let (mut uploads, mut commitment_sum) = (Vec::new(), Commitment::default());
+        for Submission { entry, body, .. } in submissions {
+            let entry = round.validate_entry(entry).expect("the entry is valid");
+            let mut validator = challenge.create_validator(&entry);
+            validator.update(body);
+            let header = validator.header().ok_or(UploadError::Damaged)?;
+            let reply =
+                round_key.answer_query(round, &responder, &challenge.build_query(&entry, header));
+            let proven = challenge.check_reply(&validator.finalize()?, &reply)?;
+            uploads.push(MemoryUpload { proven, body });
+            commitment_sum += entry.commitment();
+        }
+        let parameters = round.to_parameters();
+        let batch = check_batch(&parameters, uploads).expect("the batch fits the round");
+        if let Some(&(_, error)) = batch.refused.first() {
+            return Err(error);
+        }
+        let mut sum = RunningSum::new(&parameters);
+        sum.add_batch(batch.accepted)
+            .expect("the batch fits the round");
+        let sum = sum.close(submissions.len() as u32, &commitment_sum);
+        Ok(MaskedSum::V2(sum.expect("every submission was added")))
+    }
+
+    /// Returns the outcome and the result file that publish the sum of `submissions`.
+    ///
+    /// `members` holds their entries, and any number from [`Self::sign_cheap_entry`]. The keys of
+    /// those are omitted, so the result passes a full audit, though no replica would certify it.
+    pub fn publish_sum(
         &self,
         round: &Round,
         previous_digest: Digest,
         members: &MemberList,
-        sum: &[i64],
-    ) -> Outcome {
+        submissions: &[Submission],
+    ) -> (Outcome, Vec<u8>) {
         let round_key = self.derive_round_key(round.number());
-        let (mut commitment_sum, mut blinding_sum) = (Commitment::default(), Blinding::default());
-        for entry in members.entries() {
-            let secrets = round_key.decapsulate(round, entry.device_id(), &entry.encapsulation);
-            blinding_sum += &secrets.expect("the test's encapsulation is valid").blinding;
-            commitment_sum +=
-                Commitment::from_bytes(&entry.commitment).expect("the test's commitment is valid");
+        let mut key_sum = KeySum::default();
+        for Submission { entry, .. } in submissions {
+            let seed = round_key.decapsulate(round, entry.device_id(), &entry.encapsulation);
+            key_sum.add_seed(&seed.expect("the encapsulation is valid"));
         }
-        let verdict = Verdict::Published {
+        let sum = self
+            .sum_submissions(round, submissions)
+            .expect("the submissions are valid");
+        let commitment_sum = sum_commitments(members.entries()).expect("the entries are valid");
+        let release = Release {
+            version: Version::V2,
+            descriptor: *round.descriptor(),
+            members: members.to_set(),
             commitment_sum: commitment_sum.to_bytes(),
-            blinding_sum: blinding_sum.to_bytes(),
-            sum_digest: Digest::hash_bytes(&encode_sum(sum)),
+            key_digest: Digest(key_sum.compute_digest()),
+            masked_sum_digest: sum.compute_digest(),
+            model_digest: round.model_digest(),
         };
-        Outcome {
-            verdict,
-            ..self.build_aborted_outcome(round, previous_digest, members)
-        }
+        let opened = sum
+            .open_sum(round, &release, &ReleasedKey(key_sum.to_bytes().to_vec()))
+            .expect("members holds the submissions, and otherwise only cheap entries");
+        (
+            build_outcome(round, previous_digest, members, opened.verdict),
+            opened.result,
+        )
     }
 
     /// Builds the outcome that aborts `round` for too few members.
@@ -169,18 +274,52 @@ impl Fixture {
         previous_digest: Digest,
         members: &MemberList,
     ) -> Outcome {
-        Outcome {
-            descriptor: *round.descriptor(),
-            previous_digest,
-            members: members.to_set(),
-            list_digest: Digest::hash_bytes(&members.to_bytes()),
-            verdict: Verdict::Aborted(AbortReason::TooFewMembers),
-        }
+        let verdict = Verdict::Aborted {
+            reason: AbortReason::TooFewMembers,
+            released: None,
+        };
+        build_outcome(round, previous_digest, members, verdict)
     }
 }
 
+/// [`crate::prepare_submission`] on a device with `fault`. Its entry is valid, and its body is not.
+pub fn prepare_faulty_submission(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    randomness: &[u8; 32],
+    fault: Fault,
+) -> Result<Submission, SubmissionError> {
+    prepare_submission_with(
+        round,
+        device,
+        update,
+        randomness,
+        |parameters, id, seed, update, body| {
+            prepare_faulty_upload(parameters, id, seed, update, body, fault)
+        },
+    )
+}
+
+/// Returns an entry and the header of its body, for a simulated device that will drop out. Any
+/// bytes may follow the header, and cost the servers as much as those of a real body.
+pub fn prepare_dropout(
+    round: &Round,
+    device: &Device,
+    randomness: &[u8; 32],
+) -> Result<(Entry, [u8; Header::SIZE]), EncapsulationError> {
+    let (encapsulation, seed) = encapsulate_seed(round, device.id(), randomness)?;
+    let id = build_upload_id(device.id(), &encapsulation);
+    let header = prepare_dropout_header(&round.to_parameters(), &id, seed);
+    let body_digest = Digest(header.compute_body_digest());
+    Ok((
+        Entry::sign(round, device, encapsulation, [0; 32], body_digest),
+        header.to_bytes(),
+    ))
+}
+
 /// Derives a fixture's secret. The role `"round"` gives the input of [`RoundSecretKey::derive`],
-/// and `"ephemeral"` the input from which [`Fixture::prepare`] derives a device's HPKE key pair.
+/// and `"randomness"` the random bytes of [`Fixture::prepare`].
 pub fn derive_seed(role: &str, index: u64) -> [u8; 32] {
     Digest::hash_in_context("onesum test fixture", &(role, index)).0
 }
@@ -212,24 +351,33 @@ fn mutate_bytes(original: &[u8], rng: &mut StdRng) -> Vec<u8> {
     bytes
 }
 
-/// Fills every request with one seed, so that fixtures do not depend on a generator's algorithm.
-struct FixedRng([u8; 32]);
-
-impl TryRng for FixedRng {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        next_word_via_fill(self)
-    }
-
-    fn try_fill_bytes(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
-        output.copy_from_slice(&self.0[..output.len()]);
-        Ok(())
-    }
+fn build_outcome(
+    round: &Round,
+    previous_digest: Digest,
+    members: &MemberList,
+    verdict: Verdict,
+) -> Outcome {
+    let list_digest = Digest::hash_bytes(&members.to_bytes());
+    Outcome::new(
+        round,
+        previous_digest,
+        members.to_set(),
+        list_digest,
+        verdict,
+    )
 }
 
-impl TryCryptoRng for FixedRng {}
+struct MemoryUpload<'a> {
+    proven: ProvenUpload,
+    body: &'a [u8],
+}
+
+impl StagedUpload for MemoryUpload<'_> {
+    fn proven_upload(&self) -> &ProvenUpload {
+        &self.proven
+    }
+
+    fn read_range<'a>(&'a self, range: Range<usize>, _: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        Ok(&self.body[range])
+    }
+}

@@ -1,8 +1,10 @@
 //! The TOML form of [`Trust`].
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 
-use crate::{PublicKey, Trust};
+use crate::{OWNER_KEY_COUNT, PublicKey, Trust, Version};
 
 impl Trust {
     /// Parses and validates the text of a trust file.
@@ -13,7 +15,7 @@ impl Trust {
         }
 
         match toml::from_str::<Header>(text)?.version {
-            Self::VERSION => toml::from_str::<Self>(text)?.validate(),
+            1..=Self::VERSION => toml::from_str::<Self>(text)?.validate(),
             version => Err(TrustError::UnsupportedVersion(version)),
         }
     }
@@ -24,6 +26,7 @@ impl Trust {
     }
 
     fn validate(self) -> Result<Self, TrustError> {
+        self.check_version_fields()?;
         if self.measurements.is_empty() {
             return Err(TrustError::EmptyList("measurements"));
         }
@@ -33,12 +36,35 @@ impl Trust {
         for (field, keys) in [
             ("platform_keys", &self.platform_keys[..]),
             ("receipt_keys", &self.receipt_keys),
+            ("owner_keys", &self.owner_keys),
+            ("trainer_keys", &self.trainer_keys),
         ] {
             if let Some(&key) = keys.iter().find(|key| !key.is_strong()) {
                 return Err(TrustError::WeakKey { field, key });
             }
         }
         Ok(self)
+    }
+
+    fn check_version_fields(&self) -> Result<(), TrustError> {
+        let is_version_2 = self.version == Self::VERSION;
+        for (field, is_present) in [
+            ("url_key", self.url_key.is_some()),
+            ("owner_keys", !self.owner_keys.is_empty()),
+            ("trainer_keys", !self.trainer_keys.is_empty()),
+            ("task.first_round", self.task.version() == Version::V2),
+        ] {
+            match (is_version_2, is_present) {
+                (true, false) => return Err(TrustError::MissingField(field)),
+                (false, true) => return Err(TrustError::UnexpectedField(field)),
+                _ => {}
+            }
+        }
+        let distinct_count = BTreeSet::from_iter(&self.owner_keys).len();
+        if is_version_2 && [self.owner_keys.len(), distinct_count] != [OWNER_KEY_COUNT; 2] {
+            return Err(TrustError::OwnerKeyCount);
+        }
+        Ok(())
     }
 }
 
@@ -54,6 +80,12 @@ pub enum TrustError {
     Invalid(#[from] toml::de::Error),
     #[error("the trust file is invalid: {0} is empty; expected at least one item")]
     EmptyList(&'static str),
+    #[error("the trust file is invalid: {0} is missing or empty, but version 2 requires it")]
+    MissingField(&'static str),
+    #[error("the trust file is invalid: version 1 has no {0}")]
+    UnexpectedField(&'static str),
+    #[error("the trust file is invalid: owner_keys must be {OWNER_KEY_COUNT} distinct keys")]
+    OwnerKeyCount,
     #[error("the trust file is invalid: {key} in {field} is not a strong Ed25519 public key")]
     WeakKey { field: &'static str, key: PublicKey },
 }

@@ -5,13 +5,14 @@
 //! [`audit_members`](VerifiedOutcome::audit_members), and so does not rely on the enclave for the
 //! validity of the entries or the sum of their commitments.
 
-use onesum_crypto::Commitment;
-use onesum_crypto::v1::{Blinding, OpeningError, verify_opening};
+use onesum_crypto::v1::OpeningError;
+use onesum_crypto::{Commitment, ResultError};
 
+use crate::result::decode_result;
 use crate::{
     AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Hashable,
-    InclusionProof, InvalidEntry, MIN_MEMBER_COUNT, MemberList, Outcome, ReceiptStatement, Round,
-    RoundNumber, Task, Verdict, decode_sum,
+    InclusionProof, InvalidEntry, MemberList, ModelDigest, Outcome, ReceiptStatement, Round,
+    RoundNumber, SumBinding, Task, Verdict, Version, v1,
 };
 
 /// Entries validated at a time, which bounds an audit's memory beyond the list itself.
@@ -41,7 +42,7 @@ impl VerifiedSum {
 }
 
 impl VerifiedOutcome {
-    /// Checks the votes, the round number and the member count.
+    /// Checks the votes, the round number, the member count and the release that an abort names.
     ///
     /// The count is at most `max_clients` after an abort too, so it bounds the list's download.
     pub fn new(
@@ -56,15 +57,24 @@ impl VerifiedOutcome {
                 actual: outcome.round(),
             });
         }
+        let task = task.for_round(expected_round);
         let member_count = outcome.members.count;
         let is_count_permitted = match outcome.verdict {
             Verdict::Published { .. } => task.is_releasable(member_count),
-            Verdict::Aborted(_) => member_count <= task.parameters().max_clients,
+            Verdict::Aborted { .. } => member_count <= task.parameters().max_clients,
         };
         if !is_count_permitted {
             return Err(VerificationError::MemberCountOutOfRange(member_count));
         }
-        let round = Round::from_trusted_descriptor(task.clone(), outcome.descriptor);
+        if let (Version::V2, Verdict::Aborted { reason, released }) =
+            (outcome.version, outcome.verdict)
+            && !(reason.permits_release(outcome.members, released)
+                && released.is_none_or(|set| task.is_releasable(set.count)))
+        {
+            return Err(VerificationError::ImpossibleRelease);
+        }
+        let round = Round::from_trusted_descriptor(task.clone(), outcome.descriptor)
+            .with_model(outcome.model_digest);
         Ok(Self { certificate, round })
     }
 
@@ -90,35 +100,33 @@ impl VerifiedOutcome {
         Ok(())
     }
 
-    /// Checks the encoded sum's digest and range, and that it opens the certified commitments.
-    pub fn verify_sum(&self, encoded_sum: &[u8]) -> Result<VerifiedSum, VerificationError> {
-        let (commitment_sum, blinding_sum, sum_digest) = match self.outcome().verdict {
+    /// Checks the digest of the `result` file, and that its sum opens the certified commitments.
+    pub fn verify_sum(&self, result: &[u8]) -> Result<VerifiedSum, VerificationError> {
+        let (commitment_sum, binding, sum_digest) = match self.outcome().verdict {
             Verdict::Published {
                 commitment_sum,
-                blinding_sum,
+                binding,
                 sum_digest,
-            } => (commitment_sum, blinding_sum, sum_digest),
-            Verdict::Aborted(reason) => return Err(VerificationError::Aborted(reason)),
+            } => (commitment_sum, binding, sum_digest),
+            Verdict::Aborted { reason, .. } => return Err(VerificationError::Aborted(reason)),
         };
-        if Digest::hash_bytes(encoded_sum) != sum_digest {
+        if Digest::hash_bytes(result) != sum_digest {
             return Err(VerificationError::SumDigestMismatch);
         }
-        let (commitment, blinding) = Commitment::from_bytes(&commitment_sum)
-            .zip(Blinding::from_bytes(&blinding_sum))
-            .ok_or(VerificationError::MalformedOpening)?;
-        let layout = self.round.task().layout();
-        let values = decode_sum(encoded_sum, layout.dimension())?;
-        verify_opening(
-            layout,
-            self.outcome().members.count,
-            &values,
-            &blinding,
-            &commitment,
-        )?;
-        Ok(VerifiedSum(values))
+        let release = self.outcome().build_release(commitment_sum, binding);
+        Ok(VerifiedSum(match binding {
+            SumBinding::V1 { blinding_sum } => {
+                v1::verify_sum(self.round.task(), &release, &blinding_sum, result)?
+            }
+            SumBinding::V2 { .. } => {
+                let certified = release.to_certified_sum()?;
+                decode_result(&self.round, result)?.verify(&certified)?
+            }
+        }))
     }
 
-    /// Checks that the receipted entry is a member, from its Merkle path alone.
+    /// Checks from its Merkle path that the receipted entry is a member, and that it signed the
+    /// outcome's model.
     ///
     /// `receipt` comes from [`Receipt::verify_receipt`](crate::Receipt::verify_receipt).
     pub fn verify_inclusion(
@@ -134,6 +142,9 @@ impl VerifiedOutcome {
         }
         if proof.entry.digest() != receipt.entry_digest {
             return Err(self.explain_omission(receipt));
+        }
+        if !proof.entry.is_signed_for(&self.round) {
+            return Err(VerificationError::ModelMismatch(self.round.model_digest()));
         }
         Ok(())
     }
@@ -185,12 +196,14 @@ impl VerifiedOutcome {
             Verdict::Published { commitment_sum, .. } if commitment_sum != total.to_bytes() => {
                 Err(VerificationError::CommitmentSumMismatch)
             }
-            Verdict::Aborted(AbortReason::TooFewMembers) if is_releasable => {
-                Err(VerificationError::FalseAbortReason(members.count()))
-            }
-            Verdict::Aborted(AbortReason::CommitmentMismatch) if !is_releasable => {
-                Err(VerificationError::FalseAbortReason(members.count()))
-            }
+            Verdict::Aborted {
+                reason: AbortReason::TooFewMembers,
+                ..
+            } if is_releasable => Err(VerificationError::FalseAbortReason(members.count())),
+            Verdict::Aborted {
+                reason: AbortReason::CommitmentMismatch,
+                ..
+            } if !is_releasable => Err(VerificationError::FalseAbortReason(members.count())),
             _ => Ok(members),
         }
     }
@@ -207,10 +220,8 @@ impl VerifiedOutcome {
 
     /// An omission is misbehaviour, unless the outcome itself declares that records were lost.
     fn explain_omission(&self, receipt: &ReceiptStatement) -> VerificationError {
-        match self.outcome().verdict {
-            Verdict::Aborted(reason @ AbortReason::StorageLost) => {
-                VerificationError::Aborted(reason)
-            }
+        match self.outcome().verdict.abort_reason() {
+            Some(reason @ AbortReason::StorageLost) => VerificationError::Aborted(reason),
             _ => VerificationError::ReceiptOmitted(receipt.device_id),
         }
     }
@@ -228,9 +239,13 @@ pub enum VerificationError {
         actual: RoundNumber,
     },
     #[error(
-        "the outcome has {0} members; a sum needs at least {MIN_MEMBER_COUNT}, and no round exceeds the task's max_clients"
+        "the outcome has {0} members; a sum needs the task's min_member_count, and no round exceeds its max_clients"
     )]
     MemberCountOutOfRange(u32),
+    #[error(
+        "the released set that the abort names contradicts its reason or the task's member limits"
+    )]
+    ImpossibleRelease,
     #[error("the outcome of round {0} does not follow the previous round's outcome")]
     BrokenChain(RoundNumber),
     #[error("the round was aborted: {0}")]
@@ -241,6 +256,8 @@ pub enum VerificationError {
     MalformedOpening,
     #[error("the sum is not the sum of the members' updates: {0}")]
     Opening(#[from] OpeningError),
+    #[error("the sum is not the sum of the members' updates: {0}")]
+    InvalidResult(#[from] ResultError),
     #[error("the member list differs from the certified list")]
     MemberListMismatch,
     #[error("the member list's {0}")]
@@ -248,7 +265,7 @@ pub enum VerificationError {
     #[error("the members' commitments do not add up to the certified commitment sum")]
     CommitmentSumMismatch,
     #[error(
-        "the round's abort reason is impossible with {0} members; the floor is {MIN_MEMBER_COUNT}"
+        "the round's abort reason is impossible with {0} members and the task's min_member_count"
     )]
     FalseAbortReason(u32),
     #[error("the receipt is for round {receipt_round}, but the result is for round {round}")]
@@ -262,6 +279,8 @@ pub enum VerificationError {
         "the result omits the receipted update of device {0}; keep the receipt and the result as proof"
     )]
     ReceiptOmitted(DeviceId),
+    #[error("the outcome certifies model {0}, which the receipted entry did not sign")]
+    ModelMismatch(ModelDigest),
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }

@@ -21,11 +21,17 @@ pub enum Step {
     Commitment,
     Round,
     MemberCount,
+    Released,
     Chain,
     SumDigest,
     OpeningEncoding,
     Range,
     Opening,
+    KeyDigest,
+    NoiseNorm,
+    HashRange,
+    Hash,
+    MaskedSumDigest,
     List,
     Entries,
     CommitmentSum,
@@ -35,6 +41,7 @@ pub enum Step {
     ReceiptRound,
     InclusionProof,
     ReceiptedEntry,
+    Model,
 }
 
 /// The input of one verification procedure.

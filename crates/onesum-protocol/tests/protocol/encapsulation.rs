@@ -1,12 +1,12 @@
 //! HPKE: an accepted encapsulation always gives secrets, and they belong to one device and round.
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION, X25519_BASEPOINT};
-use onesum_crypto::v1::KeySum;
+use onesum_crypto::KeySum;
 use onesum_protocol::*;
 use rand::prelude::*;
 
 use crate::case::alter;
-use crate::scenario::{FIXTURE, ROUND};
+use crate::scenario::{DIMENSION, FIXTURE, ROUND, find_first_selected};
 
 /// Encodes `2^255 - 19 + offset`.
 pub fn add_to_prime(offset: i8) -> [u8; 32] {
@@ -33,13 +33,6 @@ pub fn list_weak_encapsulations() -> [(&'static str, Encapsulation); 9] {
         ),
     ]
     .map(|(name, bytes)| (name, Encapsulation(bytes)))
-}
-
-/// Returns the expanded mask key and the blinding, which can be compared.
-fn expose_secrets(secrets: &MemberSecrets) -> (Vec<u8>, [u8; 32]) {
-    let mut key = KeySum::default();
-    key.add_seed(&secrets.mask_seed);
-    (key.to_bytes().to_vec(), secrets.blinding.to_bytes())
 }
 
 #[test]
@@ -78,18 +71,14 @@ fn small_order_points_would_fail_in_the_enclave() {
 }
 
 #[test]
-fn a_copied_or_repeated_encapsulation_gives_unrelated_secrets() {
+fn a_copied_encapsulation_gives_an_unrelated_seed() {
     let (round_key, device_id) = (FIXTURE.derive_round_key(ROUND.number()), DeviceId([1; 16]));
-    let mut rng = StdRng::seed_from_u64(2);
-    let mut encapsulate = || MemberSecrets::encapsulate(&ROUND, device_id, &mut rng).unwrap();
-    let (encapsulation, secrets) = encapsulate();
-    let decapsulate = |round: &Round, device_id| {
-        round_key
-            .decapsulate(round, device_id, &encapsulation)
-            .unwrap()
+    let hash_key = |round: &Round, device_id| {
+        let seed = round_key.decapsulate(round, device_id, &Encapsulation(X25519_BASEPOINT.0));
+        let mut key = KeySum::default();
+        key.add_seed(&seed.unwrap());
+        key.compute_digest()
     };
-    let (key, blinding) = expose_secrets(&secrets);
-    assert!(expose_secrets(&decapsulate(&ROUND, device_id)) == (key.clone(), blinding));
 
     // The other round keeps the key pair, so only the HPKE context separates the two.
     let descriptor = alter(ROUND.descriptor(), |descriptor| {
@@ -97,12 +86,11 @@ fn a_copied_or_repeated_encapsulation_gives_unrelated_secrets() {
     });
     let other_round = Round::from_trusted_descriptor(ROUND.task().clone(), descriptor);
     for other in [
-        decapsulate(&ROUND, DeviceId([2; 16])),
-        decapsulate(&other_round, device_id),
-        encapsulate().1,
+        hash_key(&ROUND, DeviceId([2; 16])),
+        hash_key(&other_round.with_model(ROUND.model_digest()), device_id),
+        hash_key(&ROUND.clone().with_model(ModelDigest::NONE), device_id),
     ] {
-        let (other_key, other_blinding) = expose_secrets(&other);
-        assert!(other_key != key && other_blinding != blinding);
+        assert_ne!(other, hash_key(&ROUND, device_id));
     }
 }
 
@@ -113,7 +101,9 @@ fn a_small_order_round_key_gives_no_secrets() {
     });
     let round = Round::from_trusted_descriptor(ROUND.task().clone(), descriptor);
     let mut rng = StdRng::seed_from_u64(3);
-    assert!(MemberSecrets::encapsulate(&round, DeviceId([1; 16]), &mut rng).is_err());
+    let device = FIXTURE.derive_device(find_first_selected());
+    let submission = prepare_submission(&round, &device, &[0; DIMENSION], &mut rng);
+    assert!(matches!(submission, Err(SubmissionError::Encapsulation(_))));
 }
 
 /// A device cannot choose its encapsulation, so even a rare false refusal would exclude honest ones.

@@ -27,7 +27,12 @@ impl From<Entry> for EntryInput {
 
 impl Input for EntryInput {
     fn check(&self, trust: &Trust) -> Result<(), Step> {
-        let round = Round::from_trusted_descriptor(trust.task.clone(), *ROUND.descriptor());
+        let descriptor = Descriptor {
+            task_digest: trust.task.for_round(ROUND.number()).digest(),
+            ..*ROUND.descriptor()
+        };
+        let round = Round::from_trusted_descriptor(trust.task.clone(), descriptor)
+            .with_model(ROUND.model_digest());
         let verdict = round.validate_entry(&self.entry.decode()?);
         verdict.map(drop).map_err(|error| match error {
             EntryError::InvalidCredential => Step::Credential,
@@ -51,7 +56,9 @@ pub fn build_cases() -> Vec<Case<EntryInput>> {
         .unwrap();
     let forged_credential = Credential::sign(&FIXTURE.receipt_key, valid.credential.enrolment);
     let unenrolled = Device::new(forged_credential, device.signing_key().clone()).unwrap();
-    let later_round = FIXTURE.derive_round(ROUND.number().next());
+    let later_round = FIXTURE
+        .derive_round(ROUND.number().next())
+        .with_model(ROUND.model_digest());
     let later_entry = Entry::sign(
         &later_round,
         &device,
@@ -97,6 +104,16 @@ pub fn build_cases() -> Vec<Case<EntryInput>> {
             "signed for another round",
             Step::EntrySignature,
             later_entry.into(),
+        ),
+        reject(
+            "signed for another model",
+            Step::EntrySignature,
+            prepare(
+                &ROUND.clone().with_model(ModelDigest::NONE),
+                find_first_selected(),
+            )
+            .entry
+            .into(),
         ),
         reject(
             "not selected",
@@ -236,8 +253,13 @@ fn sign_with_points(
 /// Computes the digest that a device signs in [`ROUND`], from the specification's definition.
 pub fn hash_entry_statement(entry: &Entry) -> Digest {
     let unsigned_fields = &entry.to_bytes()[5..][..Entry::SIZE - 64];
-    let statement = [&ROUND.descriptor_digest().0, unsigned_fields].concat();
-    Digest(blake3::derive_key("onesum v1 entry statement", &statement))
+    let statement = [
+        &ROUND.descriptor_digest().0,
+        unsigned_fields,
+        &ROUND.model_digest().0,
+    ]
+    .concat();
+    Digest(blake3::derive_key("onesum v2 entry statement", &statement))
 }
 
 /// Replaces S with S + (order - 1) + 1, over the integers.

@@ -1,8 +1,7 @@
 //! What an aggregator can try against a published round, alone or with a colluding member.
 
-use aes::cipher::{KeyIvInit, StreamCipher};
-use onesum_crypto::Commitment;
-use onesum_crypto::v1::{Blinding, OpeningError, commit_update, verify_opening};
+use onesum_crypto::testing::{commit_hash, get_result_parts, hash_masked_sum};
+use onesum_crypto::{ResultError, RoundResult};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::*;
 
@@ -25,7 +24,8 @@ fn the_verified_sum_is_the_plain_sum() {
     for update in list_selected(&ROUND).take(1000).map(build_update) {
         expected = std::array::from_fn(|index| expected[index] + i64::from(update[index]));
     }
-    let sum = verify_outcome(&FIXTURE, PUBLISHED.outcome).verify_sum(&encode_sum(&PUBLISHED.sum));
+    let sum = verify_outcome(&FIXTURE, PUBLISHED.outcome)
+        .verify_sum(&join_result(&PUBLISHED.sum, &PUBLISHED.opening));
     assert_eq!(sum.unwrap().into_values(), expected);
 }
 
@@ -60,12 +60,12 @@ fn an_altered_sum_is_rejected_even_when_its_digest_is_certified() {
     for bit in 0..8 * encoded_sum.len() {
         let altered = alter(&encoded_sum, |entries| entries[bit / 8] ^= 1 << (bit % 8));
         assert_eq!(
-            genuine.verify_sum(&altered),
+            genuine.verify_sum(&[&altered[..], &PUBLISHED.opening].concat()),
             Err(VerificationError::SumDigestMismatch)
         );
         let verdict = ResultInput::certify_sum(PUBLISHED.outcome, altered).check(&FIXTURE.trust);
         assert!(
-            matches!(verdict, Err(Step::Decode | Step::Range | Step::Opening)),
+            matches!(verdict, Err(Step::Decode | Step::Range | Step::Hash)),
             "bit {bit}"
         );
     }
@@ -99,11 +99,12 @@ fn an_altered_list_is_rejected_even_when_its_digest_is_certified() {
 
 #[test]
 fn a_consistent_result_of_999_members_is_rejected() {
-    let members = build_list(PUBLISHED.members.entries()[..999].to_vec());
-    let last_update = build_update(list_selected(&ROUND).nth(999).unwrap());
-    let sum: [i64; DIMENSION] =
-        std::array::from_fn(|index| PUBLISHED.sum[index] - i64::from(last_update[index]));
-    let outcome = FIXTURE.build_published_outcome(&ROUND, Digest::default(), &members, &sum);
+    let members = build_list(
+        list_selected(&ROUND)
+            .take(999)
+            .map(|index| FIXTURE.sign_cheap_entry(&ROUND, index)),
+    );
+    let (outcome, _) = FIXTURE.publish_sum(&ROUND, Digest::default(), &members, &[]);
     let verdict = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
     assert_eq!(
         verdict.err(),
@@ -115,7 +116,7 @@ fn a_consistent_result_of_999_members_is_rejected() {
 fn an_omission_is_no_proof_of_misbehaviour_after_lost_storage() {
     let receipt = FIXTURE.sign_receipt(RoundNumber::FIRST, &PUBLISHED.members.entries()[999]);
     let outcome = Outcome {
-        verdict: Verdict::Aborted(AbortReason::StorageLost),
+        verdict: STORAGE_LOST,
         ..ABORTED.outcome
     };
     let verdict =
@@ -127,95 +128,59 @@ fn an_omission_is_no_proof_of_misbehaviour_after_lost_storage() {
 }
 
 #[test]
-fn a_member_that_cancels_the_other_commitments_fails_the_certified_blinding_sum() {
-    let (layout, target) = (ROUND.task().layout(), [42; DIMENSION]);
+fn a_member_that_cancels_the_other_commitments_fails_the_masked_sum_digest() {
+    // The forger is given the key sum in advance, which a real one learns only after the release.
+    let target = vec![42; DIMENSION];
+    let (header, opening) = PUBLISHED.opening.split_at(5);
+    let mut forged =
+        RoundResult::from_opening(&ROUND.to_parameters(), target.clone(), opening).unwrap();
+    let hash: Vec<u64> = hash_masked_sum(&forged)
+        .0
+        .into_iter()
+        .map(u64::from)
+        .collect();
+    get_result_parts(&mut forged)
+        .hash_sum
+        .copy_from_slice(&hash);
+    let result = join_result(&target, &[header, &forged.encode_opening()].concat());
+
     let (&last_entry, others) = PUBLISHED.members.entries().split_last().unwrap();
-    let valid_entries = ROUND.validate_entries(others).unwrap();
-    let others_commitment: Commitment = valid_entries.iter().map(ValidEntry::commitment).sum();
-    let round_key = FIXTURE.derive_round_key(ROUND.number());
-    let own_secrets =
-        round_key.decapsulate(&ROUND, last_entry.device_id(), &last_entry.encapsulation);
-    let own_blinding = own_secrets.unwrap().blinding;
-    let total = commit_update(layout, &target, &own_blinding).unwrap();
+    let total = commit_hash(ROUND.task().layout(), &hash);
     let device = FIXTURE.derive_device(list_selected(&ROUND).nth(999).unwrap());
-    let commitment = (total - others_commitment).to_bytes();
-    let rogue_entry = sign_again(
-        &device,
-        &Entry {
-            commitment,
-            ..last_entry
+    let commitment = (total - sum_commitments(others).unwrap()).to_bytes();
+    let members = build_list(
+        [
+            others,
+            &[sign_again(
+                &device,
+                &Entry {
+                    commitment,
+                    ..last_entry
+                },
+            )],
+        ]
+        .concat(),
+    );
+    let verdict = alter(&PUBLISHED.outcome.verdict, |verdict| {
+        if let Verdict::Published {
+            commitment_sum,
+            sum_digest,
+            ..
+        } = verdict
+        {
+            (*commitment_sum, *sum_digest) = (total.to_bytes(), Digest::hash_bytes(&result));
+        }
+    });
+    let outcome = verify_outcome(
+        &FIXTURE,
+        Outcome {
+            verdict,
+            ..FIXTURE.build_aborted_outcome(&ROUND, Digest::default(), &members)
         },
     );
-    let members = build_list([others, &[rogue_entry]].concat());
-    let sum = target.map(i64::from);
-
-    // With a blinding sum of the aggregator's choice, the forgery would pass every check.
-    assert_eq!(
-        verify_opening(layout, 1000, &sum, &own_blinding, &total),
-        Ok(())
-    );
-    let outcome = FIXTURE.build_published_outcome(&ROUND, Digest::default(), &members, &sum);
-    assert_eq!(
-        outcome.to_release().unwrap().commitment_sum,
-        total.to_bytes()
-    );
-    let outcome = verify_outcome(&FIXTURE, outcome);
     assert!(outcome.audit_members(&members.to_bytes()).is_ok());
     assert_eq!(
-        outcome.verify_sum(&encode_sum(&sum)),
-        Err(OpeningError::Mismatch.into())
+        outcome.verify_sum(&result),
+        Err(ResultError::MaskedSumDigest.into())
     );
-}
-
-#[test]
-fn a_collision_of_the_linear_hash_fails_the_range_check() {
-    let collision = build_hash_collision();
-    let fixture = Fixture::new(collision.len() as u32);
-    let (layout, blinding) = (fixture.trust.task.layout(), Blinding::default());
-
-    // Its values do not fit an i32, so show by linearity that it commits to the identity.
-    let commit_bits = |extract: fn(i64) -> i64| {
-        let values: Vec<_> = collision
-            .iter()
-            .map(|&value| extract(value) as i32)
-            .collect();
-        commit_update(layout, &values, &blinding).unwrap()
-    };
-    let high_part = (0..30).fold(commit_bits(|value| value >> 30), |point, _| point + point);
-    assert_eq!(
-        high_part + commit_bits(|value| value & ((1 << 30) - 1)),
-        Commitment::default()
-    );
-
-    // The true sum of the empty list is zero. The largest count gives the widest range.
-    let round = fixture.derive_round(RoundNumber::FIRST);
-    let verify_sum = |sum: &[i64]| {
-        let mut outcome =
-            fixture.build_published_outcome(&round, Digest::default(), &MemberList::default(), sum);
-        outcome.members.count = layout.max_clients();
-        verify_outcome(&fixture, outcome).verify_sum(&encode_sum(sum))
-    };
-    assert!(verify_sum(&vec![0; collision.len()]).is_ok());
-    assert!(matches!(
-        verify_sum(&collision),
-        Err(VerificationError::Opening(OpeningError::Range { .. }))
-    ));
-}
-
-/// Builds `(g_1, -g_0, 0, 0)` from the polynomials' definition in `docs/cryptography-v1.md`.
-fn build_hash_collision() -> Vec<i64> {
-    const DEGREE: usize = 4096;
-    let key = blake3::derive_key("onesum v1 commitment polynomial", &[]);
-    let mut bytes = vec![0; 2 * DEGREE * 8];
-    ctr::Ctr32BE::<aes::Aes256>::new(&key.into(), &[0; 16].into()).apply_keystream(&mut bytes);
-    let words = bytes.as_chunks().0.iter();
-    let coefficients: Vec<_> = words.map(|&word| i64::from_le_bytes(word) >> 6).collect();
-    let (first, second) = coefficients.split_at(DEGREE);
-    let negated_first = first.iter().map(|value| -value);
-    second
-        .iter()
-        .copied()
-        .chain(negated_first)
-        .chain([0; 2 * DEGREE])
-        .collect()
 }

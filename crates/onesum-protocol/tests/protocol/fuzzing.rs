@@ -44,11 +44,11 @@ fn fuzz_decoder<T>(
             bytes[start..start + 4].fill(0xff)
         }));
     }
-    let with_byte = |index: usize| decode(&alter(&valid.to_vec(), |bytes| bytes[index] = 2)).err();
+    let with_byte = |index: usize| decode(&alter(&valid.to_vec(), |bytes| bytes[index] = 3)).err();
     assert!(matches!(with_byte(0), Some(DecodeError::WrongMagic { .. })));
     assert!(matches!(
         with_byte(4),
-        Some(DecodeError::UnsupportedVersion { version: 2, .. })
+        Some(DecodeError::UnsupportedVersion { version: 3, .. })
     ));
 
     let accepted_count = generate_mutants(valid, MUTATION_COUNT)
@@ -70,6 +70,7 @@ fn submission_documents_decode_strictly() {
     fuzz_document(&FIXTURE.announce(&ROUND));
     fuzz_document(&entry.credential);
     fuzz_document(&entry);
+    fuzz_document(&FIXTURE.assign_model(ROUND.number(), ROUND.model_digest()));
     fuzz_document(&FIXTURE.sign_receipt(RoundNumber::FIRST, &entry));
 }
 
@@ -95,6 +96,19 @@ fn a_sum_decodes_strictly() {
             |bytes| decode_sum(bytes, DIMENSION),
             |sum| encode_sum(sum),
         );
+    }
+}
+
+#[test]
+fn a_mutated_result_is_rejected_even_when_its_digest_is_certified() {
+    let valid = join_result(&PUBLISHED.sum, &PUBLISHED.opening);
+    for bytes in generate_mutants(&valid, 500) {
+        let mut outcome = PUBLISHED.outcome;
+        if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
+            *sum_digest = Digest::hash_bytes(&bytes);
+        }
+        let outcome = VerifiedOutcome::new(FIXTURE.certify(outcome), ROUND.task(), ROUND.number());
+        assert_eq!(outcome.unwrap().verify_sum(&bytes).is_ok(), bytes == valid);
     }
 }
 

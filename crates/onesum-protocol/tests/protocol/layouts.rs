@@ -52,6 +52,8 @@ fn describe_entry() -> String {
 
 fn build_outcome(verdict: Verdict) -> Outcome {
     Outcome {
+        version: Version::V2,
+        model_digest: ModelDigest([0x27; 32]),
         descriptor: Descriptor {
             task_digest: Digest([0x11; 32]),
             round: RoundNumber(0x0102_0304_0506_0708),
@@ -112,6 +114,22 @@ fn assert_document<T: Document>(document: &T, magic: &[u8; 4], size: usize, layo
     );
 }
 
+/// [`assert_document`] for a structure that also has its version byte when it is nested.
+#[track_caller]
+fn assert_versioned_document<T: Document>(
+    document: &T,
+    magic: &[u8; 4],
+    size: usize,
+    layout: &str,
+) {
+    let layout = format!("version 02 {layout}");
+    assert_layout(document, size - 4, &layout);
+    assert_eq!(
+        document.to_bytes(),
+        [&magic[..], &parse_layout(&layout)].concat()
+    );
+}
+
 #[test]
 fn task() {
     let mut parameters = TaskParameters {
@@ -122,6 +140,9 @@ fn task() {
         schema_digest: None,
         enrolment_key: PublicKey([0x41; 32]),
         voting_keys: [0x42, 0x43, 0x44, 0x45].map(|byte| PublicKey([byte; 32])),
+        min_member_count: 1000,
+        norm_bound: Some(258),
+        first_round: RoundNumber(3),
     };
     let describe = |schema_digest| {
         format!(
@@ -132,12 +153,15 @@ fn task() {
         selection_ppm  40420f00
         schema_digest  {schema_digest}
         enrolment_key  41*32
-        voting_keys    42*32 43*32 44*32 45*32"
+        voting_keys    42*32 43*32 44*32 45*32
+        min_member_count  e8030000
+        norm_bound     01 0201000000000000
+        first_round    0300000000000000"
         )
     };
-    assert_layout(&parameters, 177, &describe("00"));
+    assert_layout(&parameters, 198, &describe("00"));
     parameters.schema_digest = Some(Digest([0x40; 32]));
-    assert_layout(&parameters, 209, &describe("01 40*32"));
+    assert_layout(&parameters, 230, &describe("01 40*32"));
 }
 
 #[test]
@@ -184,9 +208,7 @@ fn announcement() {
         signature         55*64";
     assert_layout(&identity, 233, identity_layout);
     let announcement = Announcement {
-        certificate: attach_votes(
-            build_outcome(Verdict::Aborted(AbortReason::StorageLost)).descriptor,
-        ),
+        certificate: attach_votes(build_outcome(crate::scenario::STORAGE_LOST).descriptor),
         identities: std::array::repeat(identity),
     };
     let layout = [DESCRIPTOR, VOTES, &identity_layout.repeat(3)].concat();
@@ -242,26 +264,32 @@ fn member_list_and_inclusion_proof() {
 fn release_and_outcome() {
     let published = Verdict::Published {
         commitment_sum: [0x23; 32],
-        blinding_sum: [0x24; 32],
+        binding: SumBinding::V2 {
+            key_digest: Digest([0x24; 32]),
+            masked_sum_digest: Digest([0x26; 32]),
+        },
         sum_digest: Digest([0x25; 32]),
     };
+    let abort = |reason, released| Verdict::Aborted { reason, released };
+    let members = build_outcome(published).members;
     for (verdict, size, verdict_layout) in [
-        (published, 501, "00 23*32 24*32 25*32"),
-        (Verdict::Aborted(AbortReason::TooFewMembers), 406, "01 00"),
+        (published, 565, "00 23*32 24*32 26*32 25*32"),
+        (abort(AbortReason::TooFewMembers, None), 439, "01 00 00"),
         (
-            Verdict::Aborted(AbortReason::CommitmentMismatch),
-            406,
-            "01 01",
+            abort(AbortReason::CommitmentMismatch, Some(members)),
+            475,
+            "01 01 01 e8030000 21*32",
         ),
-        (Verdict::Aborted(AbortReason::StorageLost), 406, "01 02"),
+        (abort(AbortReason::StorageLost, None), 439, "01 02 00"),
     ] {
         let layout = format!(
             "{DESCRIPTOR}
             previous_digest  20*32 {MEMBER_SET}
             list_digest      22*32
+            model_digest     27*32
             verdict          {verdict_layout} {VOTES}"
         );
-        assert_document(
+        assert_versioned_document(
             &attach_votes(build_outcome(verdict)),
             b"1SOC",
             size,
@@ -270,13 +298,14 @@ fn release_and_outcome() {
     }
 
     let release = build_outcome(published).to_release().unwrap();
-    let blinding_digest = hex::encode(blake3::derive_key("onesum v1 blinding sum", &[0x24; 32]));
     let layout = format!(
         "{DESCRIPTOR} {MEMBER_SET}
         commitment_sum   23*32
-        blinding_digest  {blinding_digest} {VOTES}"
+        key_digest       24*32
+        masked_sum_digest  26*32
+        model_digest     27*32 {VOTES}"
     );
-    assert_document(&attach_votes(release), b"1SRL", 404, &layout);
+    assert_versioned_document(&attach_votes(release), b"1SRL", 468, &layout);
 }
 
 #[test]

@@ -15,4 +15,6 @@ mod results;
 mod scenario;
 mod selection;
 mod trust;
+mod uploads;
 mod vectors;
+mod version_1;

@@ -1,15 +1,19 @@
 //! One or more results for each step of result verification.
 
+use onesum_crypto::RoundResult;
+use onesum_crypto::testing::get_result_parts;
 use onesum_protocol::*;
 
 use crate::case::{Case, Hex, Step, alter};
-use crate::results::{Members, ResultInput};
+use crate::results::{Members, OpeningEdit, ResultInput};
 use crate::scenario::*;
 
 pub fn build_cases() -> Vec<Case<ResultInput>> {
     let groups = [
         build_outcome_cases,
         build_sum_cases,
+        build_opening_cases,
+        build_release_cases,
         build_list_cases,
         build_receipt_cases,
         build_lost_storage_cases,
@@ -33,9 +37,7 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
             .certify(PUBLISHED.outcome.to_release().unwrap())
             .votes,
     };
-    let sibling = alter(&ABORTED.outcome, |outcome| {
-        outcome.verdict = Verdict::Aborted(AbortReason::StorageLost)
-    });
+    let sibling = alter(&ABORTED.outcome, |outcome| outcome.verdict = STORAGE_LOST);
     let skipping = alter(&follow(ABORTED.outcome), |edited| {
         let later = certify(&PUBLISHED.outcome, &|outcome| {
             outcome.descriptor.round.0 = 3
@@ -52,8 +54,8 @@ fn build_outcome_cases() -> Vec<Case<ResultInput>> {
     vec![
         accept("first round", ResultInput::certify(ABORTED.outcome)),
         accept("second round after the first", follow(ABORTED.outcome)),
-        reject("unknown verdict", Step::Decode, edit_abort(209, 2)),
-        reject("unknown abort reason", Step::Decode, edit_abort(210, 3)),
+        reject("unknown verdict", Step::Decode, edit_abort(241, 2)),
+        reject("unknown abort reason", Step::Decode, edit_abort(242, 3)),
         reject(
             "votes by the receipt key",
             Step::Certificate,
@@ -117,21 +119,9 @@ fn build_sum_cases() -> Vec<Case<ResultInput>> {
     let certify_values = |edit: fn(&mut Vec<i64>)| {
         ResultInput::certify_sum(PUBLISHED.outcome, encode_sum(&alter(&PUBLISHED.sum, edit)))
     };
-    let certify_opening = |edit: fn(&mut [u8; 32], &mut [u8; 32])| {
-        let mut outcome = PUBLISHED.outcome;
-        if let Verdict::Published {
-            commitment_sum,
-            blinding_sum,
-            ..
-        } = &mut outcome.verdict
-        {
-            edit(commitment_sum, blinding_sum);
-        }
-        ResultInput::certify_sum(outcome, encoded_sum.clone())
-    };
     let uncertified = ResultInput {
         sum: certify_values(|values| values[2] += 1).sum,
-        ..ResultInput::certify(PUBLISHED.outcome)
+        ..certify_values(|_| ())
     };
     let zeros_of_width_2 = b"1SSM\x01\x07\0\0\0\x02\0\0".to_vec();
 
@@ -143,16 +133,6 @@ fn build_sum_cases() -> Vec<Case<ResultInput>> {
             "sum of an aborted round",
             Step::SumDigest,
             ResultInput::certify_sum(ABORTED.outcome, encoded_sum.clone()),
-        ),
-        reject(
-            "negative commitment sum",
-            Step::OpeningEncoding,
-            certify_opening(|commitment, _| commitment[0] |= 1),
-        ),
-        reject(
-            "unreduced blinding sum",
-            Step::OpeningEncoding,
-            certify_opening(|_, blinding| blinding[31] |= 0x80),
         ),
         reject(
             "certified sum with an extra zero",
@@ -175,29 +155,127 @@ fn build_sum_cases() -> Vec<Case<ResultInput>> {
             ResultInput::certify_sum(PUBLISHED.outcome, zeros_of_width_2),
         ),
         reject(
-            "certified sum one below the minimum",
+            "certified sum above the range of a slot",
             Step::Range,
-            certify_values(|values| values[0] -= 1),
-        ),
-        reject(
-            "certified sum one above the maximum",
-            Step::Range,
-            certify_values(|values| values[1] += 1),
+            certify_values(|values| values[0] = 1 << 47),
         ),
         reject(
             "certified sum that is off by one",
-            Step::Opening,
+            Step::Hash,
             certify_values(|values| values[6] += 1),
         ),
         reject(
             "certified sum with two values swapped",
-            Step::Opening,
+            Step::Hash,
             certify_values(|values| values.swap(2, 3)),
         ),
+    ]
+}
+
+fn build_opening_cases() -> Vec<Case<ResultInput>> {
+    let (opening, end) = (&PUBLISHED.opening, PUBLISHED.opening.len());
+    let mut result =
+        RoundResult::from_opening(&ROUND.to_parameters(), PUBLISHED.sum.clone(), &opening[5..])
+            .unwrap();
+    let (parts, noise_size) = (get_result_parts(&mut result), usize::from(opening[5]));
+    let hash_start = end - size_of_val(parts.hash_sum);
+    let key_start = hash_start - size_of_val(parts.key_sum);
+    let noise_start = key_start - noise_size * parts.noise.len();
+    parts.noise[0] = 1 << 24;
+    let oversized = result.encode_opening();
+    let oversized = &oversized[..oversized.len() - (end - key_start)];
+
+    let replace_range = |range, bytes: &[u8]| {
+        ResultInput::certify_result(
+            PUBLISHED.outcome,
+            encode_sum(&PUBLISHED.sum),
+            OpeningEdit::new(range, bytes),
+        )
+    };
+    let flip_bit = |index: usize| replace_range(index..index + 1, &[opening[index] ^ 1]);
+    let alter_field = |field_index: usize| {
+        let mut outcome = PUBLISHED.outcome;
+        if let Verdict::Published {
+            commitment_sum,
+            binding:
+                SumBinding::V2 {
+                    key_digest,
+                    masked_sum_digest,
+                },
+            ..
+        } = &mut outcome.verdict
+        {
+            [commitment_sum, &mut key_digest.0, &mut masked_sum_digest.0][field_index][0] ^= 1;
+        }
+        ResultInput::certify_sum(outcome, encode_sum(&PUBLISHED.sum))
+    };
+
+    let reject = Case::reject;
+    vec![
         reject(
-            "wrong blinding sum",
-            Step::Opening,
-            certify_opening(|_, blinding| blinding[0] ^= 1),
+            "negative commitment sum",
+            Step::OpeningEncoding,
+            alter_field(0),
+        ),
+        reject("no opening", Step::Decode, replace_range(0..end, &[])),
+        reject(
+            "opening with a trailing byte",
+            Step::Decode,
+            replace_range(end..end, &[0]),
+        ),
+        reject("uncertified key sum", Step::KeyDigest, flip_bit(key_start)),
+        reject("wrong key digest", Step::KeyDigest, alter_field(1)),
+        reject(
+            "oversized noise",
+            Step::NoiseNorm,
+            replace_range(5..key_start, oversized),
+        ),
+        reject(
+            "oversized hash sum",
+            Step::HashRange,
+            flip_bit(hash_start + 7),
+        ),
+        reject("altered hash sum", Step::Opening, flip_bit(hash_start)),
+        reject("altered padding", Step::Hash, flip_bit(6)),
+        reject("altered noise", Step::Hash, flip_bit(noise_start)),
+        reject(
+            "wrong masked sum digest",
+            Step::MaskedSumDigest,
+            alter_field(2),
+        ),
+    ]
+}
+
+fn build_release_cases() -> Vec<Case<ResultInput>> {
+    use AbortReason::*;
+    let abort = |reason, count: Option<u32>| {
+        let released = count.map(|count| MemberSet {
+            count,
+            ..PUBLISHED.outcome.members
+        });
+        ResultInput::certify(Outcome {
+            verdict: Verdict::Aborted { reason, released },
+            ..PUBLISHED.outcome
+        })
+    };
+    let reject = |name, input| Case::reject(name, Step::Released, input);
+    vec![
+        Case::accept(
+            "lost storage after a release",
+            abort(StorageLost, Some(1001)),
+        ),
+        reject("release below the floor", abort(StorageLost, Some(999))),
+        reject(
+            "too few members after a release",
+            abort(TooFewMembers, Some(1000)),
+        ),
+        reject(
+            "mismatch without a release",
+            abort(CommitmentMismatch, None),
+        ),
+        reject(
+            "mismatch of another set",
+            abort(CommitmentMismatch, Some(1001)),
         ),
     ]
 }
@@ -231,7 +309,10 @@ fn build_list_cases() -> Vec<Case<ResultInput>> {
             *commitment_sum = entries[0].commitment;
         }
     });
-    let mismatch = Verdict::Aborted(AbortReason::CommitmentMismatch);
+    let mismatch = Verdict::Aborted {
+        reason: AbortReason::CommitmentMismatch,
+        released: Some(PUBLISHED.outcome.members),
+    };
 
     let (accept, reject) = (Case::accept, Case::reject);
     vec![
@@ -267,6 +348,14 @@ fn build_list_cases() -> Vec<Case<ResultInput>> {
             certify_entries(&PUBLISHED.members.entries()[..1]),
         ),
         reject(
+            "certified entries of another model",
+            Step::Entries,
+            certify_aborted(
+                &|outcome| outcome.model_digest = ROUND.model_digest(),
+                &ABORTED.members,
+            ),
+        ),
+        reject(
             "wrong commitment sum",
             Step::CommitmentSum,
             certify_published(wrong_total),
@@ -278,7 +367,7 @@ fn build_list_cases() -> Vec<Case<ResultInput>> {
         ),
         reject(
             "mismatch below the floor",
-            Step::AbortReason,
+            Step::Released,
             certify_aborted(&|outcome| outcome.verdict = mismatch, &ABORTED.members),
         ),
     ]
@@ -375,6 +464,18 @@ fn build_receipt_cases() -> Vec<Case<ResultInput>> {
             sign_statement(receipt_key, |statement| statement.entry_digest.0[0] ^= 1),
         ),
         reject(
+            "outcome of a model that the entry did not sign",
+            Step::Model,
+            ResultInput {
+                outcome: ResultInput::certify(Outcome {
+                    model_digest: ModelDigest::NONE,
+                    ..PUBLISHED.outcome
+                })
+                .outcome,
+                ..pair(&sign(5), &prove(5))
+            },
+        ),
+        reject(
             "receipted device is not listed",
             Step::ReceiptedEntry,
             look_up(&entries[999]),
@@ -385,7 +486,7 @@ fn build_receipt_cases() -> Vec<Case<ResultInput>> {
 /// After `storage_lost` the list may lack a receipted entry, but every other check still runs.
 fn build_lost_storage_cases() -> Vec<Case<ResultInput>> {
     let outcome = Outcome {
-        verdict: Verdict::Aborted(AbortReason::StorageLost),
+        verdict: STORAGE_LOST,
         ..ABORTED.outcome
     };
     let pair = |receipt: &Receipt| ResultInput {

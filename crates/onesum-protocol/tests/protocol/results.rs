@@ -1,5 +1,6 @@
 //! Result verification, from the certificate to the receipt.
 
+use onesum_crypto::ResultError;
 use onesum_crypto::v1::OpeningError;
 use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct ResultInput {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sum: Option<Hex>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub opening: Option<OpeningEdit>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub members: Option<Members>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Hex>,
@@ -34,6 +37,33 @@ pub enum Members {
     Inline(Hex),
 }
 
+/// The opening of [`PUBLISHED`], which is too long to repeat, with one range replaced.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpeningEdit {
+    start: usize,
+    end: usize,
+    replacement: Hex,
+}
+
+impl OpeningEdit {
+    pub fn new(range: std::ops::Range<usize>, replacement: &[u8]) -> Self {
+        Self {
+            start: range.start,
+            end: range.end,
+            replacement: Hex(replacement.into()),
+        }
+    }
+
+    fn build_opening(&self) -> Vec<u8> {
+        [
+            &PUBLISHED.opening[..self.start],
+            &self.replacement.0,
+            &PUBLISHED.opening[self.end..],
+        ]
+        .concat()
+    }
+}
+
 impl ResultInput {
     /// Holds only `outcome`, with genuine votes.
     pub fn certify(outcome: Outcome) -> Self {
@@ -42,6 +72,7 @@ impl ResultInput {
             outcome: Hex::encode(&FIXTURE.certify(outcome)),
             previous_outcome: None,
             sum: None,
+            opening: None,
             members: None,
             receipt: None,
             inclusion_proof: None,
@@ -49,12 +80,23 @@ impl ResultInput {
     }
 
     /// Holds `encoded_sum`, and genuine votes for its digest instead of the digest in `outcome`.
-    pub fn certify_sum(mut outcome: Outcome, encoded_sum: Vec<u8>) -> Self {
+    pub fn certify_sum(outcome: Outcome, encoded_sum: Vec<u8>) -> Self {
+        Self::certify_result(outcome, encoded_sum, OpeningEdit::new(0..0, &[]))
+    }
+
+    /// [`Self::certify_sum`] with an edited `opening`.
+    pub fn certify_result(
+        mut outcome: Outcome,
+        encoded_sum: Vec<u8>,
+        opening: OpeningEdit,
+    ) -> Self {
         if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
-            *sum_digest = Digest::hash_bytes(&encoded_sum);
+            *sum_digest =
+                Digest::hash_bytes(&[encoded_sum.clone(), opening.build_opening()].concat());
         }
         Self {
             sum: Some(Hex(encoded_sum)),
+            opening: Some(opening),
             ..Self::certify(outcome)
         }
     }
@@ -87,10 +129,16 @@ impl Input for ResultInput {
             outcome.verify_chain(None)?;
         }
         if let Some(sum) = &self.sum {
-            outcome.verify_sum(&sum.0)?;
+            let opening = self.opening.as_ref().map(OpeningEdit::build_opening);
+            outcome.verify_sum(&[sum.0.clone(), opening.unwrap_or_default()].concat())?;
         }
         let members = match &self.members {
-            Some(Members::Published) => Some(outcome.audit_members(&PUBLISHED.members.to_bytes())?),
+            Some(Members::Published) => {
+                Some(outcome.audit_members(&match outcome.outcome().version {
+                    Version::V1 => crate::version_1::MEMBERS.to_vec(),
+                    Version::V2 => PUBLISHED.members.to_bytes(),
+                })?)
+            }
             Some(Members::Inline(list)) => Some(outcome.audit_members(&list.0)?),
             None => None,
         };
@@ -128,6 +176,19 @@ impl From<VerificationError> for Step {
             MalformedOpening => Self::OpeningEncoding,
             Opening(OpeningError::Range { .. }) => Self::Range,
             Opening(_) => Self::Opening,
+            ImpossibleRelease => Self::Released,
+            ModelMismatch(_) => Self::Model,
+            InvalidResult(error) => match error {
+                ResultError::Encoding(_) => Self::Decode,
+                ResultError::MemberCount(_) => Self::MemberCount,
+                ResultError::KeyDigest => Self::KeyDigest,
+                ResultError::SlotRange => Self::Range,
+                ResultError::NoiseNorm => Self::NoiseNorm,
+                ResultError::HashRange => Self::HashRange,
+                ResultError::Commitment => Self::Opening,
+                ResultError::Hash => Self::Hash,
+                ResultError::MaskedSumDigest => Self::MaskedSumDigest,
+            },
             MemberListMismatch => Self::List,
             InvalidEntry(_) => Self::Entries,
             CommitmentSumMismatch => Self::CommitmentSum,
@@ -187,4 +248,49 @@ fn a_list_keeps_the_first_entry_of_a_device() {
     assert_eq!(members.find_entry(first.device_id()), Some(&first));
     assert_eq!(members.find_entry(DeviceId([0xff; 16])), None);
     assert_eq!(members.to_set(), ABORTED.outcome.members);
+}
+
+#[test]
+fn an_abort_must_name_the_decided_release() {
+    let release = PUBLISHED.outcome.to_release().unwrap();
+    let abort = |reason, released| Outcome {
+        verdict: Verdict::Aborted { reason, released },
+        ..PUBLISHED.outcome
+    };
+    let named = Some(release.members);
+    for (outcome, expected) in [
+        (PUBLISHED.outcome, [false, true]),
+        (abort(AbortReason::StorageLost, None), [true, false]),
+        (abort(AbortReason::StorageLost, named), [false, true]),
+        (
+            abort(AbortReason::StorageLost, Some(ABORTED.outcome.members)),
+            [false, false],
+        ),
+        (abort(AbortReason::TooFewMembers, None), [true, false]),
+        (abort(AbortReason::TooFewMembers, named), [false, false]),
+        (abort(AbortReason::CommitmentMismatch, None), [false, false]),
+        (abort(AbortReason::CommitmentMismatch, named), [false, true]),
+    ] {
+        let actual = [None, Some(&release)].map(|release| outcome.is_consistent_with(release));
+        assert_eq!(actual, expected, "{:?}", outcome.verdict);
+    }
+}
+
+#[test]
+fn min_member_count_raises_the_floor() {
+    let fixture =
+        testing::Fixture::with_parameters(|parameters| parameters.min_member_count = 1500);
+    let round = fixture.derive_round(ROUND.number());
+    for (count, expected) in [
+        (1499, Some(VerificationError::MemberCountOutOfRange(1499))),
+        (1500, None),
+    ] {
+        let outcome = alter(&PUBLISHED.outcome, |outcome| {
+            (outcome.descriptor, outcome.members.count) = (*round.descriptor(), count)
+        });
+        assert_eq!(
+            VerifiedOutcome::new(fixture.certify(outcome), round.task(), round.number()).err(),
+            expected
+        );
+    }
 }

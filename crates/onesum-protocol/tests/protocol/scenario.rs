@@ -2,11 +2,18 @@
 
 use std::sync::LazyLock;
 
-use onesum_crypto::v1::{KeySum, add_masked, unmask_sum};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::*;
 
 pub const DIMENSION: usize = 7;
+
+/// The model of [`ROUND`].
+pub const MODEL: &[u8] = b"model";
+
+pub const STORAGE_LOST: Verdict = Verdict::Aborted {
+    reason: AbortReason::StorageLost,
+    released: None,
+};
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     Fixture::with_parameters(|parameters| {
@@ -16,7 +23,11 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
 });
 
 /// The round that most cases refer to.
-pub static ROUND: LazyLock<Round> = LazyLock::new(|| FIXTURE.derive_round(RoundNumber(2)));
+pub static ROUND: LazyLock<Round> = LazyLock::new(|| {
+    FIXTURE
+        .derive_round(RoundNumber(2))
+        .with_model(ModelDigest::hash_model(MODEL))
+});
 
 /// Round 1, aborted with three members.
 pub static ABORTED: LazyLock<FinishedRound> = LazyLock::new(|| {
@@ -30,31 +41,38 @@ pub static ABORTED: LazyLock<FinishedRound> = LazyLock::new(|| {
         members,
         outcome,
         sum: Vec::new(),
+        opening: Vec::new(),
     }
 });
 
 /// Round 2. Its sum is unmasked from the uploads, as an aggregator computes it.
 pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
-    let (layout, round_key) = (
-        ROUND.task().layout(),
-        FIXTURE.derive_round_key(ROUND.number()),
+    let device_indexes = list_selected(&ROUND).take(MIN_MEMBER_COUNT as usize);
+    let submissions: Vec<_> = device_indexes.map(|index| prepare(&ROUND, index)).collect();
+    let members = build_list(submissions.iter().map(|submission| submission.entry));
+    let masked_sum = FIXTURE.sum_submissions(&ROUND, &submissions).unwrap();
+    let mut accumulator =
+        MemberAccumulator::new(ROUND.clone(), FIXTURE.derive_round_key(ROUND.number()));
+    accumulator.add_entries(members.entries()).unwrap();
+    let release = accumulator.to_release(masked_sum.compute_digest());
+    let OpenedSum { result, verdict } = masked_sum
+        .open_sum(&ROUND, &release, &accumulator.export_key())
+        .unwrap();
+    let list_digest = Digest::hash_bytes(&members.to_bytes());
+    let outcome = Outcome::new(
+        &ROUND,
+        ABORTED.outcome.digest(),
+        members.to_set(),
+        list_digest,
+        verdict,
     );
-    let (mut members, mut key_sum) = (MemberList::default(), KeySum::default());
-    let mut masked_sum = vec![0; layout.upload_size()];
-    for device_index in list_selected(&ROUND).take(MIN_MEMBER_COUNT as usize) {
-        let Submission { entry, body } = prepare(&ROUND, device_index);
-        let secrets = round_key.decapsulate(&ROUND, entry.device_id(), &entry.encapsulation);
-        key_sum.add_seed(&secrets.unwrap().mask_seed);
-        add_masked(&mut masked_sum, &body);
-        members.push(entry).unwrap();
-    }
-    let context = ROUND.descriptor_digest().0;
-    let sum = unmask_sum(layout, &context, &key_sum, members.count(), &masked_sum).unwrap();
-    let outcome = FIXTURE.build_published_outcome(&ROUND, ABORTED.outcome.digest(), &members, &sum);
+    assert!(outcome.is_consistent_with(Some(&release)));
+    let (sum, opening) = split_result(&result, DIMENSION).unwrap();
     FinishedRound {
         members,
         outcome,
         sum,
+        opening: opening.into(),
     }
 });
 
@@ -63,6 +81,8 @@ pub struct FinishedRound {
     pub outcome: Outcome,
     /// Empty after an abort.
     pub sum: Vec<i64>,
+    /// Empty after an abort.
+    pub opening: Vec<u8>,
 }
 
 /// Lists the indexes of the devices in the cohort of `round`.

@@ -38,8 +38,43 @@ fn each_error_names_its_cause() {
     let enrolment_key = FIXTURE.enrolment_key.public_key().to_string();
     for (variant, expected) in [
         (
-            text.replace("version = 1", "version = 2\nnew_field = 0"),
-            "format version 2",
+            text.replace("version = 2", "version = 3\nnew_field = 0"),
+            "format version 3",
+        ),
+        (
+            text.replace("version = 2", "version = 1"),
+            "version 1 has no url_key",
+        ),
+        (
+            text.replace("count = 1000", "count = 999"),
+            "min_member_count is 999",
+        ),
+        (
+            text.replace("count = 1000", "count = 65536"),
+            "min_member_count is 65536",
+        ),
+        (
+            text.replace("first_round = 1", "first_round = 0"),
+            "first_round is 0",
+        ),
+        (text.replace("first_round = 1", ""), "needs both"),
+        (
+            text.replace("min_member_count = 1000\nfirst_round = 1", ""),
+            "task.first_round is missing",
+        ),
+        (format!("{text}norm_bound = 0\n"), "norm_bound"),
+        (edit(|trust| trust.url_key = None), "url_key is missing"),
+        (
+            edit(|trust| trust.trainer_keys.clear()),
+            "trainer_keys is missing",
+        ),
+        (
+            edit(|trust| trust.owner_keys[0] = trust.owner_keys[1]),
+            "3 distinct keys",
+        ),
+        (
+            edit(|trust| trust.trainer_keys[0] = PublicKey([0; 32])),
+            "in trainer_keys is not a strong",
         ),
         (
             format!("min_members = 2\n{text}"),
@@ -143,4 +178,35 @@ fn a_receipt_by_a_retired_key_stays_valid() {
     assert_eq!(receipt.verify_receipt(&rotated), Ok(&receipt.statement));
     let removed = alter(&FIXTURE.trust, |trust| trust.receipt_keys = vec![new_key]);
     assert!(receipt.verify_receipt(&removed).is_err());
+}
+
+#[test]
+fn the_url_key_is_in_paths_but_not_in_debug_output() {
+    let (url_key, segment) = (FIXTURE.trust.url_key.unwrap(), "5a".repeat(16));
+    assert_eq!(
+        FIXTURE.trust.build_base_path().unwrap() + &api::build_sum_path(RoundNumber(7)),
+        format!("/v2/tasks/{segment}/rounds/7/sum")
+    );
+    assert!(url_key.matches_segment(&segment) && !url_key.matches_segment(&segment[2..]));
+    assert_eq!(format!("{url_key:?}"), "UrlKey(..)");
+}
+
+#[test]
+fn only_a_trainer_of_the_task_assigns_a_model() {
+    let assign_model =
+        |fixture: &Fixture| fixture.assign_model(RoundNumber(2), ModelDigest::hash_model(b""));
+    let valid = assign_model(&FIXTURE);
+    assert_eq!(
+        valid.verify_assignment(&FIXTURE.trust),
+        Ok(&valid.statement)
+    );
+    let untrusted = Signed::sign(valid.statement, &FIXTURE.receipt_key);
+    assert!(matches!(
+        untrusted.verify_assignment(&FIXTURE.trust),
+        Err(AssignmentError::Signature(_))
+    ));
+    assert_eq!(
+        assign_model(&Fixture::new(8)).verify_assignment(&FIXTURE.trust),
+        Err(AssignmentError::WrongTask)
+    );
 }

@@ -10,6 +10,7 @@ use hpke::aead::ExportOnlyAead;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Kem as _, OpModeR};
+use onesum_crypto::{ClippedUpdate, Seed, prepare_upload};
 use onesum_protocol::testing::{Fixture, derive_seed};
 use onesum_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -18,9 +19,9 @@ use serde_json::{Value, json};
 use crate::announcements::{self, AnnouncementInput};
 use crate::case::{Case, Hex, assert_cases};
 use crate::entries::{self, EntryInput, hash_entry_statement};
-use crate::result_cases;
 use crate::results::ResultInput;
 use crate::scenario::*;
+use crate::{result_cases, version_1};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,12 +38,15 @@ struct Vectors {
     announcements: Vec<Case<AnnouncementInput>>,
     entries: Vec<Case<EntryInput>>,
     results: Vec<Case<ResultInput>>,
+    migrated_trust: String,
+    migrated_results: Vec<Case<ResultInput>>,
 }
 
 #[test]
 fn the_files_are_current_and_each_case_fails_at_its_step() {
     let json = serde_json::to_string_pretty(&build_vectors()).unwrap() + "\n";
     synchronize_file("protocol-members.bin", &PUBLISHED.members.to_bytes());
+    synchronize_file("protocol-opening.bin", &PUBLISHED.opening);
     let stored = synchronize_file("protocol.json", json.as_bytes());
 
     let vectors: Vectors = serde_json::from_slice(&stored).unwrap();
@@ -50,6 +54,10 @@ fn the_files_are_current_and_each_case_fails_at_its_step() {
     assert_cases(&vectors.announcements, &trust);
     assert_cases(&vectors.entries, &trust);
     assert_cases(&vectors.results, &trust);
+    assert_cases(
+        &vectors.migrated_results,
+        &Trust::from_toml(&vectors.migrated_trust).unwrap(),
+    );
 }
 
 /// Returns the stored file, which must equal `expected` unless regeneration is requested.
@@ -85,14 +93,21 @@ fn build_vectors() -> Vectors {
         &[-1 << 51, (1 << 51) - 1],
     ];
     Vectors {
-        version: 1,
+        version: 2,
         trust: FIXTURE.trust.to_toml(),
-        tasks: [ROUND.task(), &with_schema.trust.task]
-            .map(describe_task)
-            .into(),
+        tasks: [
+            ROUND.task(),
+            &with_schema.trust.task,
+            &version_1::MIGRATED.trust.task,
+        ]
+        .map(describe_task)
+        .into(),
         round: json!({
             "descriptor": Hex(borsh::to_vec(ROUND.descriptor()).unwrap()),
             "descriptor_digest": ROUND.descriptor_digest(),
+            "model": hex::encode(MODEL),
+            "model_digest": ROUND.model_digest(),
+            "model_assignment": Hex::encode(&FIXTURE.assign_model(ROUND.number(), ROUND.model_digest())),
             "round_ikm": hex::encode(derive_seed("round", ROUND.number().0)),
         }),
         selection: (0..16).map(describe_selection).collect(),
@@ -105,19 +120,22 @@ fn build_vectors() -> Vectors {
         announcements: announcements::build_cases(),
         entries: entries::build_cases(),
         results: result_cases::build_cases(),
+        migrated_trust: version_1::MIGRATED.trust.to_toml(),
+        migrated_results: version_1::build_cases(),
     }
 }
 
 fn describe_submission() -> Value {
     let device_index = find_first_selected();
     let device = FIXTURE.derive_device(device_index);
-    let Submission { entry, body } = prepare(&ROUND, device_index);
+    let Submission { entry, body, .. } = prepare(&ROUND, device_index);
 
     // The library does not expose the exports, so derive them from the specification and show that
     // they reproduce the body and the commitment.
     let info = [
-        b"onesum v1 member secrets",
+        b"onesum v2 member seed",
         &ROUND.descriptor_digest().0[..],
+        &ROUND.model_digest().0,
         &device.id().0,
     ]
     .concat();
@@ -128,25 +146,38 @@ fn describe_submission() -> Value {
         &info,
     )
     .unwrap();
-    let (mut mask_seed, mut blinding_bytes) = ([0; 32], [0; 64]);
-    context.export(b"mask seed", &mut mask_seed).unwrap();
-    context.export(b"blinding", &mut blinding_bytes).unwrap();
-    let (layout, update) = (ROUND.task().layout(), build_update(device_index));
-    let blinding = onesum_crypto::v1::Blinding::from_uniform_bytes(&blinding_bytes);
-    let commitment = onesum_crypto::v1::commit_update(layout, &update, &blinding).unwrap();
-    let (seed, mut masked) = (
-        onesum_crypto::v1::MaskSeed::from_bytes(mask_seed),
-        vec![0; body.len()],
-    );
-    onesum_crypto::v1::mask_update(
-        layout,
-        &ROUND.descriptor_digest().0,
-        &seed,
-        &update,
-        &mut masked,
+    let mut seed = [0; 32];
+    context.export(b"seed", &mut seed).unwrap();
+    let update = build_update(device_index);
+    let clipped = ClippedUpdate::new(ROUND.task().layout(), &update).unwrap();
+    let id = [&device.id().0[..], &entry.encapsulation.0].concat();
+    let mut expected_body = vec![0; body.len()];
+    let claim = prepare_upload(
+        &ROUND.to_parameters(),
+        &id,
+        Seed::from_bytes(seed),
+        &clipped,
+        &mut expected_body,
     )
     .unwrap();
-    assert_eq!((commitment.to_bytes(), &masked), (entry.commitment, &body));
+    assert_eq!(
+        (claim.commitment.to_bytes(), &expected_body),
+        (entry.commitment, &body)
+    );
+
+    let random_bytes = derive_seed("randomness", device_index);
+    let inputs = [
+        random_bytes,
+        *device.signing_key().to_seed(),
+        ROUND.descriptor_digest().0,
+        ROUND.model_digest().0,
+    ];
+    let randomness = blake3::derive_key("onesum v2 hedged randomness", inputs.as_flattened());
+    let ephemeral_ikm = clipped.derive_key_material(&randomness, 0);
+    assert_eq!(
+        RoundSecretKey::derive(&ephemeral_ikm).public_key(),
+        entry.encapsulation.0
+    );
 
     let receipt = FIXTURE.sign_receipt(ROUND.number(), &entry);
     json!({
@@ -154,12 +185,11 @@ fn describe_submission() -> Value {
         "credential": Hex::encode(device.credential()),
         "enrolment_digest": device.credential().enrolment.digest(),
         "update": update,
-        "ephemeral_ikm": hex::encode(derive_seed("ephemeral", device_index)),
+        "random_bytes": hex::encode(random_bytes),
+        "ephemeral_ikm": hex::encode(ephemeral_ikm),
         "hpke_info": Hex(info),
-        "mask_seed": hex::encode(mask_seed),
-        "blinding_bytes": hex::encode(blinding_bytes),
-        "blinding": hex::encode(blinding.to_bytes()),
-        "body": Hex(body),
+        "seed": hex::encode(seed),
+        "body_blake3": Digest::hash_bytes(&body),
         "entry_statement_digest": hash_entry_statement(&entry),
         "entry": Hex::encode(&entry),
         "entry_digest": entry.digest(),
