@@ -134,8 +134,8 @@ const LANE_COUNT: usize = 8;
 const BAND_LENGTH: usize = 5;
 const BAND_COUNT: usize = PROJECTION_LENGTH.div_ceil(BAND_LENGTH);
 
-/// Bands that share each load of a column.
-const BANDS_PER_PASS: usize = 4;
+/// Bands that share each load of a column. Streaming the columns costs more than missing a bucket.
+const BANDS_PER_PASS: usize = 13;
 
 const _: () = assert!(BAND_COUNT.is_multiple_of(BANDS_PER_PASS));
 
