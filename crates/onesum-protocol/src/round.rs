@@ -127,7 +127,7 @@ impl Announcement {
     pub fn verify(&self, trust: &Trust) -> Result<Round, AnnouncementError> {
         let descriptor = self.certificate.verify(&trust.task)?;
         for (vote, identity) in self.certificate.votes.iter().zip(&self.identities) {
-            identity.verify_identity(trust, vote.replica_index)?;
+            identity.verify_in_round(trust, vote.replica_index, descriptor.round)?;
         }
         Ok(Round::from_trusted_descriptor(
             trust.task.clone(),
