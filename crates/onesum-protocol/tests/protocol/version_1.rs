@@ -116,7 +116,9 @@ fn each_version_is_valid_only_on_its_side_of_first_round() {
 
 #[test]
 fn each_stored_case_fails_at_its_step() {
-    for trust in [&load_trust(), &MIGRATED.trust] {
+    // The cases name rounds up to 3, all of which must precede first_round.
+    let original = load_trust();
+    for trust in [&original, &migrate_task(&original.task, 4).trust] {
         assert_cases::<AnnouncementInput>(&read_vector::<Vec<_>>("/announcements"), trust);
         assert_cases::<EntryInput>(&read_vector::<Vec<_>>("/entries"), trust);
         assert_cases::<ResultInput>(&read_vector::<Vec<_>>("/results"), trust);
