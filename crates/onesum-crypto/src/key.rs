@@ -1,94 +1,81 @@
-//! Mask keys: polynomials with uniform signed 16-bit coefficients, added over the integers.
-//!
-//! This is all of the mask that the trusted component runs. It uses no transform and no table.
-
-use std::ops::RangeInclusive;
+//! Seeds, the keys that they expand to, and sums of keys over the integers.
 
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::buffer::Buffer;
-use crate::keystream::Keystream;
-use crate::layout::MAX_CLIENTS;
-use crate::prime::MAX_DEGREE;
-use crate::simd::dispatch;
+use crate::keystream::{Keystream, derive_digest};
+use crate::ring::DEGREE;
+use crate::sampling::{BINOMIAL_BITS, sample_binomial};
+use crate::shape::MAX_CLIENTS;
 
-/// The number of coefficients in a key.
-pub(crate) const KEY_DEGREE: usize = MAX_DEGREE;
-
-const KEY_LABEL: &str = "onesum v1 mask key";
-
-/// Coefficients expanded at a time, so that they stay in the first-level cache.
-const CHUNK_LENGTH: usize = 2048;
-
-/// The coefficients of sums of up to [`MAX_CLIENTS`] keys. The reduction to residues is wrong for
-/// the largest `i64` values, so no decoded key may hold one.
-const COEFFICIENT_RANGE: RangeInclusive<i64> =
-    MAX_CLIENTS as i64 * i16::MIN as i64..=MAX_CLIENTS as i64 * i16::MAX as i64;
-
-/// The secret from which one client's mask key is expanded. Use it for one update only.
+/// The secret that one device shares with the enclave. Use it for one upload only.
 #[derive(ZeroizeOnDrop)]
-pub struct MaskSeed([u8; 32]);
+pub struct Seed(pub(crate) [u8; 32]);
 
-impl MaskSeed {
+impl Seed {
     /// Wraps 32 uniformly random bytes.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(bytes)
     }
-
-    pub(crate) fn open_keystream(&self, label: &str) -> Keystream {
-        Keystream::new(label, &self.0, 0)
-    }
 }
 
-/// The sum of the mask keys of a set of clients. It is erased on drop. The default is the empty sum.
+/// The sum of the keys of a set of devices. It is erased on drop. The default is the empty sum.
 #[derive(Clone)]
-pub struct KeySum(Buffer<i64>);
+pub struct KeySum(pub(crate) Buffer<i32>);
 
 impl Default for KeySum {
     fn default() -> Self {
-        Self(Buffer::new(KEY_DEGREE))
+        Self(Buffer::new(DEGREE))
     }
 }
 
 impl KeySum {
     /// The size of the encoding in bytes.
-    pub const ENCODED_SIZE: usize = KEY_DEGREE * size_of::<i64>();
+    pub const ENCODED_SIZE: usize = DEGREE * size_of::<i32>();
 
-    /// Adds the key that `seed` expands to.
-    pub fn add_seed(&mut self, seed: &MaskSeed) {
-        let mut keystream = seed.open_keystream(KEY_LABEL);
-        let mut chunk = Buffer::<i16>::new(CHUNK_LENGTH);
-        for sums in self.0.chunks_exact_mut(CHUNK_LENGTH) {
-            keystream.fill(&mut chunk);
-            dispatch!(|_simd| add_widened(sums, &chunk));
+    /// Adds the key that `seed` expands to, in constant time.
+    pub fn add_seed(&mut self, seed: &Seed) {
+        let key = sample_binomial(Keystream::new("onesum v2 mask key", &seed.0, 0), DEGREE);
+        for (sum, coefficient) in self.0.iter_mut().zip(key.iter()) {
+            *sum = sum.wrapping_add((*coefficient).into());
         }
     }
 
-    /// Encodes each coefficient as a little-endian `i64`.
+    /// Returns the digest that votes and certificates contain instead of the sum.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        derive_digest("onesum v2 key digest", &[self.as_bytes()])
+    }
+
+    /// Encodes each coefficient as a little-endian `i32`.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        Zeroizing::new(bytemuck::cast_slice(&self.0).to_vec())
+        Zeroizing::new(self.as_bytes().to_vec())
     }
 
-    /// Decodes the output of [`Self::to_bytes`]. Fails unless there are [`Self::ENCODED_SIZE`] bytes,
-    /// and each coefficient is possible in a sum of [`MAX_CLIENTS`] keys.
+    /// Decodes a released sum. Fails unless there are [`Self::ENCODED_SIZE`] bytes, and each
+    /// coefficient is possible in a sum of [`MAX_CLIENTS`] keys.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        if bytes.len() != Self::ENCODED_SIZE {
-            return None;
-        }
+        let bytes: &[u8; Self::ENCODED_SIZE] = bytes.try_into().ok()?;
         let mut sum = Self::default();
         bytemuck::cast_slice_mut(&mut sum.0).copy_from_slice(bytes);
-        let is_in_range = sum.0.iter().all(|value| COEFFICIENT_RANGE.contains(value));
-        is_in_range.then_some(sum)
+        let is_possible = |value: &i32| value.unsigned_abs() <= MAX_CLIENTS * BINOMIAL_BITS / 2;
+        sum.0.iter().all(is_possible).then_some(sum)
     }
 
-    pub(crate) fn coefficients(&self) -> &[i64] {
-        &self.0
+    pub(crate) fn from_seed(seed: &Seed) -> Self {
+        let mut key = Self::default();
+        key.add_seed(seed);
+        key
     }
-}
 
-#[inline(always)]
-fn add_widened(sums: &mut [i64], addends: &[i16]) {
-    for (sum, addend) in sums.iter_mut().zip(addends) {
-        *sum = sum.wrapping_add((*addend).into());
+    /// Expands the noise from the key, so that the mask is a function of the key alone.
+    pub(crate) fn derive_noise(&self, length: usize) -> Buffer<i8> {
+        sample_binomial(
+            Keystream::new("onesum v2 mask noise", self.as_bytes(), 0),
+            length,
+        )
+    }
+
+    fn as_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
     }
 }

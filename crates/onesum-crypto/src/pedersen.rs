@@ -7,10 +7,16 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub};
 use std::sync::OnceLock;
 
-use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoPoint};
+use curve25519_dalek::ristretto::{
+    CompressedRistretto, RistrettoPoint, VartimeRistrettoPrecomputation,
+};
 use curve25519_dalek::scalar::Scalar;
-use curve25519_dalek::traits::{MultiscalarMul, VartimeMultiscalarMul};
+use curve25519_dalek::traits::{
+    MultiscalarMul, VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul,
+};
 use zeroize::ZeroizeOnDrop;
+
+use crate::scalar::SCALAR_BITS;
 
 /// The secret scalar that hides a commitment, or a sum of such scalars.
 #[derive(Clone, Default, ZeroizeOnDrop)]
@@ -124,6 +130,53 @@ pub(crate) fn multiply_public<'a>(
         [&blinding.0].into_iter().chain(scalars),
         (0..scalars.len() + 1).map(get_generator),
     ))
+}
+
+/// Commits to public `fields` of `field_bits` bits each, without a blinding and in variable time.
+pub(crate) fn commit_fields<F: Copy + Into<u64>>(fields: &[F], field_bits: u32) -> Commitment {
+    let pack_scalar = |fields: &[F]| {
+        let mut words = [0_u64; 5];
+        for (&field, start) in fields.iter().zip((0..).step_by(field_bits as usize)) {
+            let shifted = u128::from(field.into()) << (start % 64);
+            words[start / 64] |= shifted as u64;
+            words[start / 64 + 1] |= (shifted >> 64) as u64;
+        }
+        let [words @ .., _] = words;
+        Scalar::from_bytes_mod_order(bytemuck::cast(words))
+    };
+    let scalars: Vec<_> = fields
+        .chunks((SCALAR_BITS / field_bits) as usize)
+        .map(pack_scalar)
+        .collect();
+    if scalars.len() <= TABLE_COUNT * TABLE_LENGTH {
+        multiply_with_tables(&scalars)
+    } else {
+        multiply_public(&scalars, &Blinding::default(), get_generator)
+    }
+}
+
+/// Generators in one table of multiples, which takes 10 kB for each.
+const TABLE_LENGTH: usize = 128;
+
+/// With more generators than these tables hold, Pippenger's method is about as fast.
+const TABLE_COUNT: usize = 2;
+
+fn multiply_with_tables(scalars: &[Scalar]) -> Commitment {
+    static TABLES: [OnceLock<VartimeRistrettoPrecomputation>; TABLE_COUNT] =
+        [const { OnceLock::new() }; TABLE_COUNT];
+
+    let multiply_batch = |(index, scalars): (usize, &[Scalar])| {
+        let generators = (1 + index * TABLE_LENGTH..)
+            .take(TABLE_LENGTH)
+            .map(get_generator);
+        let table = TABLES[index].get_or_init(|| VartimeRistrettoPrecomputation::new(generators));
+        Commitment(table.vartime_multiscalar_mul(scalars))
+    };
+    scalars
+        .chunks(TABLE_LENGTH)
+        .enumerate()
+        .map(multiply_batch)
+        .sum()
 }
 
 /// Hashes `index` to a generator.

@@ -1,95 +1,144 @@
-//! Consecutive 256-bit words, stored limb by limb so that access to their bit fields vectorizes.
+//! Tiles of 256 residues modulo one prime: their 30-bit encoding, and constant-time kernels on them.
 
-use bytemuck::{Pod, Zeroable};
+use crate::modular::Modulus;
+use crate::simd::Simd;
 
-use crate::word::Word;
+pub(crate) const TILE_LENGTH: usize = 256;
+pub(crate) const RESIDUE_BITS: u32 = 30;
+pub(crate) const RESIDUE_MASK: u32 = (1 << RESIDUE_BITS) - 1;
+pub(crate) const TILE_SIZE: usize = TILE_LENGTH * RESIDUE_BITS as usize / 8;
 
-/// The number of words in a tile.
-pub(crate) const TILE_LENGTH: usize = 64;
+/// The most tiles in one [`add_combination`]. Their products and its constant stay below `3q * 2^32`.
+pub(crate) const MAX_TERM_COUNT: usize = 11;
 
-/// One value for each word of a tile.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-pub(crate) struct Row(pub [u64; TILE_LENGTH]);
+pub(crate) type Tile = [u32; TILE_LENGTH];
 
-impl Row {
-    pub const ZERO: Self = Self([0; TILE_LENGTH]);
-}
+/// 240 little-endian words. Each holds one residue, and above it two bits of one of the last 16.
+pub(crate) type PackedTile = [u8; TILE_SIZE];
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(transparent)]
-pub(crate) struct Tile([Row; 4]);
+const LANE_COUNT: usize = 16;
+const WORDS_PER_LANE: usize = 15;
 
-impl Tile {
-    pub const ZERO: Self = Self([Row::ZERO; 4]);
-
-    #[inline(always)]
-    pub fn get_word(&self, index: usize) -> Word {
-        let [a, b, c, d] = &self.0;
-        Word([a.0[index], b.0[index], c.0[index], d.0[index]])
-    }
-
-    #[inline(always)]
-    pub fn set_word(&mut self, index: usize, word: Word) {
-        for (limbs, limb) in self.0.iter_mut().zip(word.0) {
-            limbs.0[index] = limb;
+/// Encodes residues below 2^30.
+#[inline(always)]
+pub(crate) fn pack_tile(tile: &Tile, packed: &mut PackedTile) {
+    let words = packed.as_chunks_mut().0;
+    for lane in 0..LANE_COUNT {
+        let last = tile[LANE_COUNT * WORDS_PER_LANE + lane];
+        for step in 0..WORDS_PER_LANE {
+            let index = LANE_COUNT * step + lane;
+            words[index] = (tile[index] | last >> (2 * step) << RESIDUE_BITS).to_le_bytes();
         }
     }
+}
 
-    /// Sets the bits of each word's `field` to the low bits of its value. They must be zero before.
-    #[inline(always)]
-    pub fn insert_field(&mut self, field: Field, values: &Row) {
-        for (limb_index, limbs) in self.0.iter_mut().enumerate() {
-            if let Some((limb_offset, field_offset)) = field.find_overlap(limb_index) {
-                for (limb, value) in limbs.0.iter_mut().zip(&values.0) {
-                    *limb |= (value & field.get_mask()) >> field_offset << limb_offset;
+/// The inverse of [`pack_tile`]. The results are below 2^30, but not necessarily below q.
+#[inline(always)]
+pub(crate) fn unpack_tile(packed: &PackedTile, tile: &mut Tile) {
+    let words = packed.as_chunks().0;
+    for lane in 0..LANE_COUNT {
+        let mut last = 0;
+        for step in 0..WORDS_PER_LANE {
+            let index = LANE_COUNT * step + lane;
+            let word = u32::from_le_bytes(words[index]);
+            tile[index] = word & RESIDUE_MASK;
+            last |= word >> RESIDUE_BITS << (2 * step);
+        }
+        tile[LANE_COUNT * WORDS_PER_LANE + lane] = last;
+    }
+}
+
+/// Whether every residue is below q.
+#[inline(always)]
+pub(crate) fn is_canonical<S: Simd>(modulus: Modulus<S>, tile: &Tile) -> bool {
+    let mut signs = u32::MAX;
+    for residue in tile {
+        signs &= residue.wrapping_sub(modulus.prime.value);
+    }
+    signs >> 31 == 1
+}
+
+/// Adds canonical residues.
+#[inline(always)]
+pub(crate) fn add_tile<S: Simd>(modulus: Modulus<S>, sums: &mut Tile, addends: &Tile) {
+    let simd = modulus.simd;
+    for (sums, addends) in sums
+        .chunks_exact_mut(S::LANES)
+        .zip(addends.chunks_exact(S::LANES))
+    {
+        let sum = simd.add(simd.load(sums), simd.load(addends));
+        simd.store(sums, simd.reduce_once(sum, modulus.q));
+    }
+}
+
+/// Adds `(constant + sum(terms * factors)) / 2^32` to the canonical `sums`. Every operand is below
+/// 2^30, and there are at most [`MAX_TERM_COUNT`] terms.
+#[inline(always)]
+pub(crate) fn add_combination<S: Simd>(
+    modulus: Modulus<S>,
+    sums: &mut Tile,
+    constant: u32,
+    terms: &[Tile],
+    factors: &[u32],
+) {
+    /// Vectors that share each load of a factor.
+    const BATCH_LENGTH: usize = 4;
+
+    let simd = modulus.simd;
+    let initial = simd.multiply_add_wide([simd.splat(0); 2], simd.splat(constant), simd.splat(1));
+    for start in (0..TILE_LENGTH).step_by(BATCH_LENGTH * S::LANES) {
+        let mut batch = [initial; BATCH_LENGTH];
+        for (term, factor) in terms.iter().zip(factors) {
+            let values = term[start..][..BATCH_LENGTH * S::LANES].chunks_exact(S::LANES);
+            for (wide, values) in batch.iter_mut().zip(values) {
+                *wide = simd.multiply_add_wide(*wide, simd.load(values), simd.splat(*factor));
+            }
+        }
+        let sums = sums[start..][..BATCH_LENGTH * S::LANES].chunks_exact_mut(S::LANES);
+        for (wide, sums) in batch.iter().zip(sums) {
+            let [low, high] = simd.split_wide(*wide);
+            let addend =
+                modulus.reduce_partially(modulus.divide_by_radix(low, simd.add(high, modulus.q)));
+            simd.store(
+                sums,
+                modulus.reduce_fully(simd.add(simd.load(sums), addend)),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::prime::PRIMES;
+    use crate::simd::dispatch;
+
+    #[test]
+    fn largest_combination_does_not_overflow_on_any_backend() {
+        for backend in crate::Backend::list_supported() {
+            for prime in PRIMES {
+                let term: Tile = std::array::from_fn(|index| RESIDUE_MASK - index as u32);
+                let (terms, factors) = ([term; MAX_TERM_COUNT], [RESIDUE_MASK; MAX_TERM_COUNT]);
+                let mut sums = [prime.value - 1; TILE_LENGTH];
+                backend.run_scoped(|| {
+                    dispatch!(|simd| add_combination(
+                        Modulus::new(simd, prime),
+                        &mut sums,
+                        RESIDUE_MASK,
+                        &terms,
+                        &factors
+                    ))
+                });
+                for (sum, value) in sums.into_iter().zip(term) {
+                    let expected =
+                        (1 + MAX_TERM_COUNT as i128 * i128::from(value)) * i128::from(RESIDUE_MASK);
+                    assert!(sum < prime.value);
+                    assert_eq!(
+                        prime.reduce(i128::from(sum + 1) << 32),
+                        prime.reduce(expected)
+                    );
                 }
             }
         }
-    }
-
-    #[inline(always)]
-    pub fn extract_field(&self, field: Field) -> Row {
-        let mut values = Row::ZERO;
-        for (limb_index, limbs) in self.0.iter().enumerate() {
-            if let Some((limb_offset, field_offset)) = field.find_overlap(limb_index) {
-                for (limb, value) in limbs.0.iter().zip(&mut values.0) {
-                    *value |= limb >> limb_offset << field_offset & field.get_mask();
-                }
-            }
-        }
-        values
-    }
-}
-
-/// A public range of fewer than 64 bit positions. Positions outside the word are ignored.
-#[derive(Clone, Copy)]
-pub(crate) struct Field {
-    pub start: i32,
-    pub width: u32,
-}
-
-impl Field {
-    /// [`Tile::insert_field`] for one word.
-    #[inline(always)]
-    pub fn insert(self, word: &mut Word, value: u64) {
-        for (limb_index, limb) in word.0.iter_mut().enumerate() {
-            if let Some((limb_offset, field_offset)) = self.find_overlap(limb_index) {
-                *limb |= (value & self.get_mask()) >> field_offset << limb_offset;
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn get_mask(self) -> u64 {
-        (1 << self.width) - 1
-    }
-
-    /// Returns the position of the first shared bit within the limb, and within the field.
-    #[inline(always)]
-    fn find_overlap(self, limb_index: usize) -> Option<(i32, i32)> {
-        let offset = self.start - 64 * limb_index as i32;
-        (-self.width.cast_signed() < offset && offset < 64)
-            .then_some((offset.max(0), (-offset).max(0)))
     }
 }
