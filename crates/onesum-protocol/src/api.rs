@@ -4,6 +4,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,6 +50,53 @@ pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
 /// `PUT` sets the round's model with a signed [`ModelAssignment`](crate::ModelAssignment).
 pub fn build_model_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/model")
+}
+
+/// The path of the JSON array of a round's [`RefusedUpload`]s.
+pub fn build_refusals_path(round: RoundNumber) -> String {
+    format!("/rounds/{round}/refusals")
+}
+
+/// A device whose upload failed validation in some round.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct RefusedUpload {
+    /// The device that signed the upload.
+    pub device_id: DeviceId,
+    /// The check that failed.
+    pub reason: RefusalReason,
+    /// Whether two replicas gave the same failing reply, or the check needs no replica.
+    pub is_confirmed: bool,
+}
+
+/// The check that an upload failed.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RefusalReason {
+    #[error("the body has a non-canonical residue, scalar or padding")]
+    Encoding,
+    #[error(
+        "the proof does not show that the update is masked with its key and within the norm bound"
+    )]
+    Proof,
+    #[error("the commitment does not match the masked update")]
+    Commitment,
 }
 
 /// `GET` returns the round's outcome certificate.
