@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use onesum_fs::{get_parent_directory, sync_directory};
 use onesum_protocol::{
-    Receipt, RoundNumber, Task, Trust, VerificationError, decode_sum, encode_sum,
+    MigrationRequired, Receipt, RoundNumber, Task, Trust, VerificationError, Version,
+    compute_max_opening_size, join_result, split_result,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,19 +19,19 @@ use crate::files::{MAX_SMALL_FILE_BYTES, parse_versioned_json, read_file};
 use crate::result::{compute_list_size, verify_outcome};
 use crate::{ClientError, FileError, ResultFiles, RoundResult, npy};
 
-const VERSION: u32 = 1;
-
 const MANIFEST_FILE: &str = "bundle.json";
 const OUTCOME_FILE: &str = "outcome.bin";
 const PREVIOUS_OUTCOME_FILE: &str = "previous-outcome.bin";
 const MEMBERS_FILE: &str = "members.bin";
 const SUM_FILE: &str = "sum.npy";
-const FILE_NAMES: [&str; 5] = [
+const OPENING_FILE: &str = "opening.bin";
+const FILE_NAMES: [&str; 6] = [
     MANIFEST_FILE,
     OUTCOME_FILE,
     PREVIOUS_OUTCOME_FILE,
     MEMBERS_FILE,
     SUM_FILE,
+    OPENING_FILE,
 ];
 
 /// Everything that the full audit of one round needs. It is unverified until [`Bundle::audit`].
@@ -38,7 +39,7 @@ const FILE_NAMES: [&str; 5] = [
 pub struct Bundle {
     /// The round that the files claim to describe.
     pub round: RoundNumber,
-    /// The files, with the sum in its wire encoding.
+    /// The files, with the sum and its opening in their wire encoding.
     pub files: ResultFiles,
 }
 
@@ -55,6 +56,7 @@ pub enum BundleError {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Manifest {
+    /// The round's protocol version.
     version: u32,
     round: RoundNumber,
 }
@@ -81,12 +83,15 @@ impl Bundle {
             };
         let manifest = read_optional(MANIFEST_FILE, MAX_SMALL_FILE_BYTES)?
             .ok_or_else(|| BundleError::NotABundle(directory.into()))?;
-        let Manifest { round, .. } = parse_versioned_json(
+        let Manifest { version, round } = parse_versioned_json(
             &directory.join(MANIFEST_FILE),
             &manifest,
             "bundle manifest",
-            VERSION,
+            Version::V2 as u32,
         )?;
+        if version > task.version() as u32 {
+            return Err(MigrationRequired.into());
+        }
         let outcome = read_file(&directory.join(OUTCOME_FILE), MAX_SMALL_FILE_BYTES)?;
         // With the wrong trust file, this error says more than one about the sum's length would.
         verify_outcome(task, round, &outcome)?;
@@ -94,10 +99,17 @@ impl Bundle {
         let sum = sum_path
             .exists()
             .then(|| npy::read_sum(&sum_path, task.layout().dimension()));
+        let opening = read_optional(OPENING_FILE, compute_max_opening_size(task))?;
+        let sum = match (sum.transpose()?, opening, task.for_round(round).version()) {
+            (None, None, _) => None,
+            (None, Some(_), _) => return Err(ClientError::MissingFile("sum")),
+            (Some(_), None, Version::V2) => return Err(ClientError::MissingFile("opening")),
+            (Some(values), opening, _) => Some(join_result(&values, &opening.unwrap_or_default())),
+        };
         let files = ResultFiles {
             outcome: outcome.into(),
             previous_outcome: read_optional(PREVIOUS_OUTCOME_FILE, MAX_SMALL_FILE_BYTES)?,
-            sum: sum.transpose()?.map(|values| encode_sum(&values).into()),
+            sum: sum.map(Bytes::from),
             inclusion_proof: None,
             members: read_optional(
                 MEMBERS_FILE,
@@ -136,17 +148,18 @@ impl Bundle {
     /// or mixed bundle there.
     pub fn write(&self, directory: &Path, task: &Task) -> Result<(), ClientError> {
         Self::check_destination(directory)?;
-        let sum = self
+        let result = self
             .files
             .sum
             .as_ref()
-            .map(|bytes| decode_sum(bytes, task.layout().dimension()));
-        let sum = sum
+            .map(|bytes| split_result(bytes, task.layout().dimension()));
+        let (sum, opening) = result
             .transpose()
             .map_err(VerificationError::from)?
-            .map(|values| npy::encode_sum(&values));
+            .map(|(values, opening)| (npy::encode_sum(&values), opening))
+            .unzip();
         let manifest = Manifest {
-            version: VERSION,
+            version: task.for_round(self.round).version() as u32,
             round: self.round,
         };
         let manifest = serde_json::to_string_pretty(&manifest)
@@ -161,6 +174,7 @@ impl Bundle {
             ),
             (MEMBERS_FILE, self.files.members.as_deref()),
             (SUM_FILE, sum.as_deref()),
+            (OPENING_FILE, opening.filter(|bytes| !bytes.is_empty())),
         ];
         let files = files
             .into_iter()

@@ -1,4 +1,4 @@
-//! The asynchronous client. `submit.rs` and `fetch.rs` hold its operations.
+//! The asynchronous client. `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
 
 use std::sync::Arc;
 
@@ -7,7 +7,8 @@ use url::Url;
 
 use crate::{Aggregators, ClientError, ClientOptions, HttpTransport, Transport};
 
-/// A client of one task, for any number of devices. It needs a tokio runtime.
+/// A client of one task, for any number of devices. It needs a tokio runtime and a version 2
+/// trust file.
 ///
 /// Clones share connections. CPU-heavy and disk work runs on tokio's blocking threads. Dropping an
 /// operation's future cancels it, with the same effect as a crash: it is safe to run again.
@@ -41,10 +42,10 @@ impl Client {
         transport: Arc<dyn Transport>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        Ok(Self {
-            trust: trust.into(),
-            aggregators: Aggregators::new(urls, transport, options)?,
-        })
+        let trust = trust.into();
+        let aggregators =
+            Aggregators::new(urls, transport, options)?.with_base_path(&trust.build_base_path()?);
+        Ok(Self { trust, aggregators })
     }
 
     /// The trust file that every reply is checked against.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use onesum_crypto::UpdateError;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    AnnouncementError, DecodeError, Receipt, ReceiptError, RoundNumber, SubmissionError,
-    VerificationError,
+    AnnouncementError, AssignmentError, DecodeError, MigrationRequired, ModelDigest, Receipt,
+    ReceiptError, RoundNumber, SubmissionError, VerificationError,
 };
 use url::Url;
 
@@ -29,6 +29,29 @@ pub enum ClientError {
         "the device's credential was not issued by this task's enrolment authority; check that the device file and the trust file belong together"
     )]
     ForeignCredential,
+    #[error(transparent)]
+    MigrationRequired(#[from] MigrationRequired),
+    #[error("{0}")]
+    Assignment(AssignmentError),
+    /// Nothing was recorded or sent, so the update can join a later round that has its model.
+    #[error(
+        "round {round} expects {}, but this update names {}; nothing was sent, and the update can still join a round with its model",
+        describe_model(.announced), describe_model(.own)
+    )]
+    WrongModel {
+        round: RoundNumber,
+        announced: ModelDigest,
+        own: ModelDigest,
+    },
+    /// The update was encoded for, or first submitted under, the model `bound`.
+    #[error(
+        "this update was encoded or first submitted with {}, so it cannot be submitted with {}",
+        describe_model(.bound), describe_model(.given)
+    )]
+    InconsistentModel {
+        bound: ModelDigest,
+        given: ModelDigest,
+    },
     #[error(transparent)]
     Update(#[from] UpdateError),
     #[error(transparent)]
@@ -81,10 +104,11 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// The API's error code, if aggregators answered with one.
+    /// The API's error code, if aggregators answered with one or announced another model.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused(problem) => Some(problem.code),
+            Self::WrongModel { .. } => Some(ErrorCode::WrongModel),
             Self::Reply(error) => error.code(),
             Self::RequestsFailed(failures) => {
                 failures.iter().find_map(|failure| failure.error.code())
@@ -157,11 +181,20 @@ impl RequestError {
 
     /// Returns the problem if it is a fact about the round or the device, not about one URL.
     pub(crate) fn as_final_refusal(&self) -> Option<&Problem> {
-        use ErrorCode::{ResultExpired, Revoked, RoundClosed, RoundFull};
+        use ErrorCode::{
+            InvalidUpload, ModelConflict, ResultExpired, Revoked, RoundClosed, RoundFull,
+            WrongModel,
+        };
         match self {
             Self::Problem(problem) => matches!(
                 problem.code,
-                RoundClosed | RoundFull | Revoked | ResultExpired
+                RoundClosed
+                    | RoundFull
+                    | Revoked
+                    | ResultExpired
+                    | InvalidUpload
+                    | WrongModel
+                    | ModelConflict
             )
             .then_some(problem),
             _ => None,
@@ -188,6 +221,13 @@ impl From<VerificationError> for ClientError {
 impl From<ReceiptError> for ClientError {
     fn from(error: ReceiptError) -> Self {
         Self::Receipt(error)
+    }
+}
+
+fn describe_model(digest: &ModelDigest) -> String {
+    match *digest {
+        ModelDigest::NONE => "no model".into(),
+        digest => format!("model {digest}"),
     }
 }
 

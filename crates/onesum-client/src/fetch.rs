@@ -5,20 +5,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::{
-    ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
+    ErrorCode, RefusedUpload, build_members_path, build_outcome_path, build_proof_path,
+    build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
     Document, MemberList, Receipt, ReceiptStatement, RoundNumber, Verdict, VerificationError,
-    VerifiedOutcome, VerifiedSum,
+    VerifiedOutcome, VerifiedSum, compute_max_result_size,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep_until};
 
 use crate::network::Aggregators;
-use crate::reply::check_status;
+use crate::reply::{check_status, parse_json};
 use crate::result::{
-    check_receipt, compute_list_size, compute_max_sum_size, get_abort_reason,
-    requires_inclusion_proof, verify_outcome, verify_proof,
+    check_receipt, compute_list_size, get_abort_reason, requires_inclusion_proof, verify_outcome,
+    verify_proof,
 };
 use crate::{Bundle, Client, ClientError, Progress, RequestError, ResultFiles, RoundResult, Wait};
 
@@ -28,6 +29,9 @@ const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 
 /// Bounds the request rate if an aggregator answers a long poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// About 700,000 refused uploads.
+const MAX_REFUSALS_BYTES: usize = 64 << 20;
 
 impl Client {
     /// Runs the phone check on `round`: certificate, chain, range, opening, and the inclusion of
@@ -141,15 +145,17 @@ impl Client {
         self.aggregators.fetch(&path, parse).await
     }
 
-    /// Downloads the encoded sum, and checks only that it has the certified digest.
+    /// Downloads the sum with its opening, and checks only that they have the certified digest.
     pub async fn download_sum(&self, outcome: &VerifiedOutcome) -> Result<Bytes, ClientError> {
         let digest = match outcome.outcome().verdict {
             Verdict::Published { sum_digest, .. } => sum_digest,
-            Verdict::Aborted(reason) => return Err(VerificationError::Aborted(reason).into()),
+            Verdict::Aborted { reason, .. } => {
+                return Err(VerificationError::Aborted(reason).into());
+            }
         };
         let path = build_sum_path(outcome.outcome().round());
         self.aggregators
-            .download(&path, digest, compute_max_sum_size(&self.trust.task))
+            .download(&path, digest, compute_max_result_size(&self.trust.task))
             .await
     }
 
@@ -173,6 +179,17 @@ impl Client {
             round: outcome.outcome().round(),
             files,
         })
+    }
+
+    /// Fetches the uploads that failed validation in `round`, which is open or still retained. The
+    /// list is one aggregator's unsigned record.
+    pub async fn fetch_refusals(
+        &self,
+        round: RoundNumber,
+    ) -> Result<Vec<RefusedUpload>, ClientError> {
+        let parse = |status, body: &[u8]| parse_json(check_status(status, body)?);
+        let aggregators = self.aggregators.with_max_reply_bytes(MAX_REFUSALS_BYTES);
+        aggregators.fetch(&build_refusals_path(round), parse).await
     }
 
     /// Fetches what both the phone check and the full audit need.

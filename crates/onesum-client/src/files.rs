@@ -7,11 +7,12 @@ use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use onesum_protocol::{Document, Receipt, Trust};
+use onesum_protocol::{Document, ModelDigest, Receipt, SigningKey, Trust};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::retry_on_intr;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
 
 /// Bounds a trust file, a receipt, a certificate or a manifest.
 pub(crate) const MAX_SMALL_FILE_BYTES: usize = 1 << 20;
@@ -61,6 +62,21 @@ pub fn read_receipt_file(path: impl AsRef<Path>) -> Result<Receipt, FileError> {
     let path = path.as_ref();
     Receipt::from_bytes(&read_file(path, MAX_SMALL_FILE_BYTES)?)
         .map_err(|error| FileError::from_contents(path, error))
+}
+
+/// Reads a private key, such as `authority/trainer.key`.
+pub fn read_key_file(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
+    let path = path.as_ref();
+    let bytes = Zeroizing::new(read_file(path, MAX_SMALL_FILE_BYTES)?);
+    SigningKey::from_file_bytes(&bytes).map_err(|error| FileError::from_contents(path, error))
+}
+
+/// Computes the digest of a model file of any format and size.
+pub fn hash_model_file(path: impl AsRef<Path>) -> Result<ModelDigest, FileError> {
+    let path = path.as_ref();
+    File::open(path)
+        .and_then(ModelDigest::hash_reader)
+        .map_err(|cause| FileError::new("read", path, cause))
 }
 
 /// Replaces the file at `path`, with mode 0600. The contents are durable on return.

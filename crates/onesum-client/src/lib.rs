@@ -38,14 +38,15 @@ pub use device::{
 };
 pub use error::{ClientError, RequestError, UrlFailure};
 pub use files::{
-    FileError, lock_file, read_file, read_receipt_file, read_text_file, read_trust_file,
-    write_file_atomically,
+    FileError, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
+    read_text_file, read_trust_file, write_file_atomically,
 };
+pub use onesum_protocol::{ModelDigest, Update};
 pub use open_round::OpenRound;
 pub use reply::check_status;
 pub use result::{
-    ResultFiles, RoundResult, check_receipt, compute_list_size, compute_max_sum_size,
-    requires_inclusion_proof, verify_outcome, verify_proof,
+    ResultFiles, RoundResult, check_receipt, compute_list_size, requires_inclusion_proof,
+    verify_outcome, verify_proof,
 };
 pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
 pub use urls::{check_urls, join_url};
@@ -63,7 +64,7 @@ mod options;
 #[cfg(feature = "network")]
 mod submit;
 #[cfg(feature = "network")]
-mod suspects;
+mod trainer;
 
 #[cfg(feature = "network")]
 pub use {
@@ -71,6 +72,5 @@ pub use {
     follower::OutcomeFollower,
     network::{Aggregators, BodyStream, HttpTransport, Transport},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
-    submit::Update,
-    suspects::{Suspect, SuspectFinder, SuspectReport},
+    submit::SubmitReport,
 };

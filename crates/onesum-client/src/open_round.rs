@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
-use onesum_protocol::{Announcement, Round, Trust};
+use onesum_protocol::{Announcement, ModelDigest, Round, Trust};
 
-use crate::RequestError;
 use crate::reply::{check_status, parse_json};
+use crate::{ClientError, RequestError};
 
 /// The time for preparing an upload and opening a connection.
 const SETUP_TIME: Duration = Duration::from_secs(1);
@@ -17,8 +17,11 @@ const MAX_ROUND_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
 /// A round that attested enclave replicas announced.
 #[derive(Clone, Debug)]
 pub struct OpenRound {
-    /// The verified round.
+    /// The verified round, without a model: see [`Self::bind_model`].
     pub round: Round,
+    /// The model that the aggregator says the round admits. It is unsigned, and a device never
+    /// signs it: that would let the server claim that different models are one.
+    pub announced_model: ModelDigest,
     /// The round's length. It is unsigned, so it affects only scheduling.
     pub duration: Duration,
     /// The time to the deadline when the reply was sent. It is unsigned too.
@@ -26,15 +29,29 @@ pub struct OpenRound {
 }
 
 impl OpenRound {
-    /// Verifies the reply to `GET /v1/rounds/current`.
+    /// Verifies the reply to `GET BASE/rounds/current`.
     pub fn verify_reply(trust: &Trust, status: u16, body: &[u8]) -> Result<Self, RequestError> {
         let current: CurrentRound = parse_json(check_status(status, body)?)?;
         let announcement: Announcement = decode_base64(&current.announcement)?;
         Ok(Self {
             round: announcement.verify(trust)?,
+            announced_model: current.model_digest,
             duration: Duration::from_millis(current.duration_ms).min(MAX_ROUND_DURATION),
             remaining: Duration::from_millis(current.remaining_ms).min(MAX_ROUND_DURATION),
         })
+    }
+
+    /// Returns the round for an update that was trained on `own`, the digest that this device
+    /// computed. Fails if the round would refuse it, so ask before preparing the update.
+    pub fn bind_model(&self, own: ModelDigest) -> Result<Round, ClientError> {
+        if own != self.announced_model {
+            return Err(ClientError::WrongModel {
+                round: self.round.number(),
+                announced: self.announced_model,
+                own,
+            });
+        }
+        Ok(self.round.clone().with_model(own))
     }
 
     /// Whether to start in this round rather than wait for the next. An update that misses the

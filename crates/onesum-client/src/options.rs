@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{ModelDigest, RoundNumber};
 use url::Url;
 
 use crate::RequestError;
@@ -43,6 +43,9 @@ pub struct SubmitOptions {
     /// The only round to join: the client waits for it to open and fails if it has closed. With
     /// this set, repeating a saved submission returns its receipt at any later time.
     pub round: Option<RoundNumber>,
+    /// The digest that this device computed from the model that it trained on, never a server's.
+    /// Encoded tensors carry their own. Default: [`ModelDigest::NONE`].
+    pub model: ModelDigest,
     /// The assumed uplink speed, for deciding whether a round has enough time left.
     /// Default: 1,250,000 (10 Mbit/s).
     pub uplink_bytes_per_second: u64,
@@ -57,6 +60,7 @@ impl Default for SubmitOptions {
     fn default() -> Self {
         Self {
             round: None,
+            model: ModelDigest::NONE,
             uplink_bytes_per_second: 1_250_000,
             pace: false,
             wait_for_selection: false,

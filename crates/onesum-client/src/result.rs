@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use onesum_protocol::{
-    AbortReason, Certificate, Document, InclusionProof, MemberList, Receipt, ReceiptStatement,
-    RoundNumber, Task, Trust, Verdict, VerificationError, VerifiedOutcome, VerifiedSum,
+    AbortReason, Certificate, Document, InclusionProof, MemberList, MemberSet, ModelDigest,
+    Receipt, ReceiptStatement, RoundNumber, Task, Trust, Verdict, VerificationError,
+    VerifiedOutcome, VerifiedSum,
 };
 
 use crate::ClientError;
@@ -11,15 +12,15 @@ use crate::ClientError;
 /// The unverified bodies of a round's result requests.
 #[derive(Clone, Debug, Default)]
 pub struct ResultFiles {
-    /// `/v1/rounds/R/outcome`.
+    /// `BASE/rounds/R/outcome`.
     pub outcome: Bytes,
     /// The previous round's outcome, unless this is the first round.
     pub previous_outcome: Option<Bytes>,
-    /// `/v1/rounds/R/sum`, unless the round was aborted.
+    /// `BASE/rounds/R/sum`, the sum with its opening, unless the round was aborted.
     pub sum: Option<Bytes>,
-    /// `/v1/rounds/R/members/DEVICE`, to check a receipt without the member list.
+    /// `BASE/rounds/R/members/DEVICE`, to check a receipt without the member list.
     pub inclusion_proof: Option<Bytes>,
-    /// `/v1/rounds/R/members`, for the full audit.
+    /// `BASE/rounds/R/members`, for the full audit.
     pub members: Option<Bytes>,
 }
 
@@ -51,6 +52,20 @@ impl RoundResult {
     /// Why the round has no sum, or `None` if it has one.
     pub fn abort_reason(&self) -> Option<AbortReason> {
         get_abort_reason(&self.outcome)
+    }
+
+    /// The certified model that every member signed.
+    pub fn model_digest(&self) -> ModelDigest {
+        self.outcome.outcome().model_digest
+    }
+
+    /// The set whose sum the aggregator could unmask although the round was aborted, if any. A
+    /// version 1 abort does not record it.
+    pub fn released_set(&self) -> Option<MemberSet> {
+        match self.outcome.outcome().verdict {
+            Verdict::Published { .. } => None,
+            Verdict::Aborted { released, .. } => released,
+        }
     }
 }
 
@@ -141,10 +156,7 @@ pub fn check_receipt<'a>(
 }
 
 pub(crate) fn get_abort_reason(outcome: &VerifiedOutcome) -> Option<AbortReason> {
-    match outcome.outcome().verdict {
-        Verdict::Published { .. } => None,
-        Verdict::Aborted(reason) => Some(reason),
-    }
+    outcome.outcome().verdict.abort_reason()
 }
 
 /// A round whose storage was lost may have lost entries too, so an omission proves nothing.
@@ -155,9 +167,4 @@ pub fn requires_inclusion_proof(outcome: &VerifiedOutcome) -> bool {
 /// The size of the encoded member list: a header, a count and the entries.
 pub fn compute_list_size(member_count: u32) -> usize {
     9 + onesum_protocol::Entry::SIZE * member_count as usize
-}
-
-/// The size of the encoded sum at the greatest width: a header, a count, a width and the values.
-pub fn compute_max_sum_size(task: &Task) -> usize {
-    10 + size_of::<i64>() * task.layout().dimension()
 }

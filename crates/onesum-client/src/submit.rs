@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{
-    DeviceId, Hashable, Receipt, Round, RoundNumber, SELECT_ALL_PPM, SubmissionError,
+    DeviceId, Hashable, ModelDigest, Receipt, Round, RoundNumber, SELECT_ALL_PPM, SubmissionError,
+    Update,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::sleep;
 
 use crate::reply::{check_status, parse_receipt};
-use crate::ticket::{check_update, prepare_checked_upload};
-use crate::{Client, ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, SubmitOptions};
+use crate::ticket::{CheckedUpdate, check_update, prepare_checked_upload};
+use crate::{
+    Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress, SubmitOptions,
+};
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
 /// how late the device notices an early close.
@@ -24,11 +27,15 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// Such a device also asks between one and two of these after the deadline.
 const DEADLINE_POLL_DELAY: Duration = Duration::from_millis(250);
 
-/// Any owner of an update's values, such as `Vec<i32>` or `Arc<[i32]>`. The values are not copied,
-/// and must not change during a submission.
-pub trait Update: AsRef<[i32]> + Send + 'static {}
-
-impl<T: AsRef<[i32]> + Send + 'static> Update for T {}
+/// What the local caller learns from a submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct SubmitReport {
+    /// The verified receipt.
+    pub receipt: Receipt,
+    /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
+    pub is_clipped: bool,
+}
 
 impl Client {
     /// Submits `update` to one round, and returns its verified receipt.
@@ -39,20 +46,48 @@ impl Client {
     pub async fn submit(
         &self,
         store: Arc<dyn DeviceStore>,
-        update: impl Update,
+        update: impl Update + Send + 'static,
         options: &SubmitOptions,
     ) -> Result<Receipt, ClientError> {
-        let (device_id, task_digest) = (store.device().id(), self.trust.task.digest());
-        let (trust, reader) = (Arc::clone(&self.trust), Arc::clone(&store));
-        let (update, update_hash, history) = run_blocking(move || {
-            let update_hash = check_update(&trust.task, reader.device(), update.as_ref())?;
-            Ok::<_, ClientError>((update, update_hash, reader.load_history()?))
+        Ok(self
+            .submit_with_report(store, update, options)
+            .await?
+            .receipt)
+    }
+
+    /// Like [`Self::submit`], and also reports whether the update was clipped.
+    pub async fn submit_with_report(
+        &self,
+        store: Arc<dyn DeviceStore>,
+        update: impl Update + Send + 'static,
+        options: &SubmitOptions,
+    ) -> Result<SubmitReport, ClientError> {
+        let (trust, reader, model) = (Arc::clone(&self.trust), Arc::clone(&store), options.model);
+        let (update, checked, history) = run_blocking(move || {
+            let checked = check_update(&trust.task, reader.device(), &update, model)?;
+            Ok::<_, ClientError>((update, checked, reader.load_history()?))
         })
         .await?;
+        let submission = self.submit_checked(store, update, checked, history, options);
+        Ok(SubmitReport {
+            receipt: submission.await?,
+            is_clipped: checked.is_clipped,
+        })
+    }
 
+    async fn submit_checked(
+        &self,
+        store: Arc<dyn DeviceStore>,
+        update: impl Update + Send + 'static,
+        checked: CheckedUpdate,
+        history: History,
+        options: &SubmitOptions,
+    ) -> Result<Receipt, ClientError> {
+        let (device_id, task) = (store.device().id(), &self.trust.task);
+        let (update_hash, model_digest) = (checked.hash, checked.model_digest);
         let round = match history.find_first_attempt(update_hash) {
-            None => self.choose_round(device_id, options).await?,
-            Some(first) if first.task_digest != task_digest => {
+            None => self.choose_round(device_id, model_digest, options).await?,
+            Some(first) if first.task_digest != task.for_round(first.round).digest() => {
                 return Err(ClientError::UpdateReused {
                     round: first.round,
                     receipt: None,
@@ -73,12 +108,13 @@ impl Client {
                         }),
                     };
                 }
-                open
+                first.check_model(model_digest)?;
+                open.with_model(model_digest)
             }
         };
 
         // Asking first saves an upload, and leaves a conflicting update unused for the next round.
-        if history.has_attempt_in(task_digest, round.number())
+        if history.has_attempt_in(task.digest(), round.number())
             && let Some(receipt) = self.fetch_receipt(round.number(), device_id).await?
         {
             let history = run_blocking(move || store.load_history()).await?;
@@ -93,7 +129,7 @@ impl Client {
         });
         let writer = Arc::clone(&store);
         let upload = run_blocking(move || {
-            prepare_checked_upload(&*writer, &round, update.as_ref(), update_hash)
+            prepare_checked_upload(&*writer, &round, update.as_values(), update_hash)
         })
         .await?;
         let receipt = self.aggregators.upload(&self.trust, &upload).await?;
@@ -147,10 +183,12 @@ impl Client {
         }
     }
 
-    /// Waits for a round that selects the device and has time for the upload.
+    /// Waits for a round that selects the device and has time for the upload. Fails if that round
+    /// announces another model than `model_digest`.
     async fn choose_round(
         &self,
         device_id: DeviceId,
+        model_digest: ModelDigest,
         options: &SubmitOptions,
     ) -> Result<Round, ClientError> {
         let uplink = options.uplink_bytes_per_second;
@@ -175,10 +213,12 @@ impl Client {
                 draw_poll_delay(&open, options)
             } else if !is_selected {
                 return Err(SubmissionError::NotSelected(round).into());
-            } else if std::mem::take(&mut must_pace) {
-                open.draw_start_delay(uplink)
             } else {
-                return Ok(open.round);
+                let bound_round = open.bind_model(model_digest)?;
+                if !std::mem::take(&mut must_pace) {
+                    return Ok(bound_round);
+                }
+                open.draw_start_delay(uplink)
             };
             self.aggregators
                 .report_progress(Progress::WaitingToStart { round, delay });

@@ -7,12 +7,13 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use onesum_crypto::ClippedUpdate;
 use onesum_protocol::api::{
-    ENTRY_HEADER, ErrorCode, OFFSET_HEADER, build_update_path, encode_base64,
+    ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, build_update_path, encode_base64,
 };
 use onesum_protocol::{
-    Device, Digest, Document, Entry, Hashable, Receipt, Round, RoundNumber, Submission,
-    SubmissionError, Task, Trust, prepare_submission,
+    DecodeError, Device, Digest, Document, Entry, Hashable, ModelDigest, Receipt, Round,
+    RoundNumber, Submission, SubmissionError, Task, Trust, Update, prepare_submission,
 };
 use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
@@ -24,36 +25,43 @@ use crate::{Attempt, ClientError, DeviceStore, FileError, RequestError, write_fi
 
 /// Masks `update` for `round`, and ties it to that round for good. Blocks on the CPU and the disk.
 ///
+/// `round` comes from [`OpenRound::bind_model`](crate::OpenRound::bind_model).
+///
 /// The attempt is durable in `store` before anything that could be sent is returned. Preparing the
 /// same update again for the same round is safe; for any other it is
 /// [`ClientError::UpdateReused`]. After any other error the update is still unused.
 pub fn prepare_upload(
     store: &dyn DeviceStore,
     round: &Round,
-    update: &[i32],
+    update: &(impl Update + ?Sized),
 ) -> Result<PreparedUpload, ClientError> {
-    let update_hash = check_update(round.task(), store.device(), update)?;
-    prepare_checked_upload(store, round, update, update_hash)
+    let checked = check_update(round.task(), store.device(), update, round.model_digest())?;
+    let round = round.clone().with_model(checked.model_digest);
+    prepare_checked_upload(store, &round, update.as_values(), checked.hash)
 }
 
-/// A masked update that is ready to send. It reveals nothing about the update.
+/// A masked update that is ready to send. Its ticket and body reveal nothing about the update.
 #[derive(Clone, Debug)]
 pub struct PreparedUpload {
     /// The request's path and headers.
     pub ticket: UploadTicket,
     /// The request's body.
     pub body: Bytes,
+    /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
+    pub is_clipped: bool,
 }
 
 impl PreparedUpload {
     /// Wraps a submission that the caller prepared, and whose one-round rule the caller enforces.
-    pub fn from_submission(round: RoundNumber, submission: Submission) -> Self {
+    pub fn from_submission(round: &Round, submission: Submission) -> Self {
         Self {
             ticket: UploadTicket {
-                round,
+                round: round.number(),
                 entry: submission.entry,
+                model_digest: round.model_digest(),
             },
             body: submission.body.into(),
+            is_clipped: submission.is_clipped,
         }
     }
 
@@ -70,11 +78,39 @@ pub struct UploadTicket {
     pub round: RoundNumber,
     /// The signed entry.
     pub entry: Entry,
+    /// The model that the entry signed.
+    pub model_digest: ModelDigest,
 }
 
 impl Document for UploadTicket {
     const NAME: &'static str = "upload ticket";
     const MAGIC: [u8; 4] = *b"1SUT";
+    const VERSION: u8 = 2;
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match StoredTicket::<_, 1>::from_bytes(bytes) {
+            Err(DecodeError::UnsupportedVersion { .. }) => {
+                Ok(StoredTicket::<_, { Self::VERSION }>::from_bytes(bytes)?.0)
+            }
+            result => result.map(|StoredTicket((round, entry))| Self {
+                round,
+                entry,
+                model_digest: ModelDigest::NONE,
+            }),
+        }
+    }
+}
+
+/// The fields of one format version. A version 1 ticket has no model, and still finds its receipt.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredTicket<T, const VERSION: u8>(T);
+
+impl<T: BorshSerialize + BorshDeserialize, const VERSION: u8> Document
+    for StoredTicket<T, VERSION>
+{
+    const NAME: &'static str = UploadTicket::NAME;
+    const MAGIC: [u8; 4] = UploadTicket::MAGIC;
+    const VERSION: u8 = VERSION;
 }
 
 /// What to do after a reply.
@@ -95,7 +131,7 @@ pub enum UploadStep {
 }
 
 impl UploadTicket {
-    /// The path of the upload (`PUT`) and of its lookup (`GET`).
+    /// The path of the upload (`PUT`) and of its lookup (`GET`), after [`Trust::build_base_path`].
     pub fn build_path(&self) -> String {
         build_update_path(self.round, self.entry.device_id())
     }
@@ -104,6 +140,9 @@ impl UploadTicket {
     /// An upload also needs `Content-Length`, which HTTP stacks add themselves.
     pub fn build_headers(&self, offset: u64) -> Vec<(&'static str, String)> {
         let mut headers = vec![(ENTRY_HEADER, encode_base64(&self.entry))];
+        if self.model_digest != ModelDigest::NONE {
+            headers.push((MODEL_HEADER, self.model_digest.to_string()));
+        }
         headers.extend((offset > 0).then(|| (OFFSET_HEADER, offset.to_string())));
         headers
     }
@@ -179,20 +218,41 @@ impl UploadTicket {
     }
 }
 
-/// Refuses what every round of `task` would refuse, and returns the update's hash.
+/// What is known about an update before it has a round.
+#[derive(Clone, Copy)]
+pub(crate) struct CheckedUpdate {
+    pub(crate) hash: Digest,
+    pub(crate) model_digest: ModelDigest,
+    #[cfg_attr(
+        not(feature = "network"),
+        expect(dead_code, reason = "only `Client` reports it")
+    )]
+    pub(crate) is_clipped: bool,
+}
+
+/// Refuses what every round of `task` would refuse. `given` is the model that the caller named.
 pub(crate) fn check_update(
     task: &Task,
     device: &Device,
-    update: &[i32],
-) -> Result<Digest, ClientError> {
-    task.layout().check_update(update)?;
+    update: &(impl Update + ?Sized),
+    given: ModelDigest,
+) -> Result<CheckedUpdate, ClientError> {
+    let bound = update.bound_model().unwrap_or(given);
+    if given != bound && given != ModelDigest::NONE {
+        return Err(ClientError::InconsistentModel { bound, given });
+    }
+    let is_clipped = ClippedUpdate::new(task.layout(), update.as_values())?.is_clipped();
     if !device
         .credential()
         .is_issued_by(task.parameters().enrolment_key)
     {
         return Err(ClientError::ForeignCredential);
     }
-    Ok(hash_update(device, update))
+    Ok(CheckedUpdate {
+        hash: hash_update(device, update.as_values()),
+        model_digest: bound,
+        is_clipped,
+    })
 }
 
 pub(crate) fn prepare_checked_upload(
@@ -210,8 +270,9 @@ pub(crate) fn prepare_checked_upload(
         round: round.number(),
         update_hash,
         entry_digest: submission.entry.digest(),
+        model_digest: round.model_digest(),
     })?;
-    Ok(PreparedUpload::from_submission(round.number(), submission))
+    Ok(PreparedUpload::from_submission(round, submission))
 }
 
 fn prepare_hedged_submission(

@@ -39,6 +39,7 @@ pub mod testing;
 mod trust;
 #[cfg(feature = "toml")]
 mod trust_file;
+mod update;
 pub mod v1;
 mod validation;
 mod verification;
@@ -73,6 +74,7 @@ pub use task::{
 pub use trust::{OWNER_KEY_COUNT, Trust, UrlKey};
 #[cfg(feature = "toml")]
 pub use trust_file::TrustError;
+pub use update::Update;
 pub use validation::{RoundChallenge, ValidationQuery, ValidationReply};
 pub use verification::{VerificationError, VerifiedOutcome, VerifiedSum};
 pub use version::{MigrationRequired, Version};

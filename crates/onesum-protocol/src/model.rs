@@ -3,10 +3,14 @@
 //! A server that gave one device a different model could isolate that device's update in the sum.
 //! So each device signs the digest that it computed itself, and a round admits only one digest.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::define_byte_string;
 use crate::{Digest, Document, Hashable, RoundNumber, SignatureError, Signed, Trust};
+
+const MODEL_CONTEXT: &str = "onesum v2 model";
 
 define_byte_string!(
     /// Identifies a model with its training settings. The default is [`ModelDigest::NONE`].
@@ -23,7 +27,13 @@ impl ModelDigest {
     ///
     /// `model` must hold everything from the server that influenced the update.
     pub fn hash_model(model: &[u8]) -> Self {
-        Self(blake3::derive_key("onesum v2 model", model))
+        Self(blake3::derive_key(MODEL_CONTEXT, model))
+    }
+
+    /// [`Self::hash_model`] of everything that `reader` yields, in constant memory.
+    pub fn hash_reader(reader: impl io::Read) -> io::Result<Self> {
+        let mut hasher = blake3::Hasher::new_derive_key(MODEL_CONTEXT);
+        Ok(Self(hasher.update_reader(reader)?.finalize().into()))
     }
 }
 

@@ -1,8 +1,10 @@
 //! Turns one device's tensors and weight into an update.
 
 use std::collections::HashMap;
+use std::ops::Deref;
+use std::slice;
 
-use onesum_protocol::SigningKey;
+use onesum_protocol::{ModelDigest, SigningKey, Update};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zeroize::Zeroizing;
@@ -10,7 +12,7 @@ use zeroize::Zeroizing;
 use crate::float::{NotFinite, Quantizer};
 use crate::integer::Digits;
 use crate::schema::Encoding;
-use crate::{EncodeError, Schema, Tensor, Values};
+use crate::{EncodeError, Model, Schema, Tensor, Values};
 
 const ROUNDING_CONTEXT: &str = "onesum v1 rounding seed";
 
@@ -18,7 +20,7 @@ const ROUNDING_CONTEXT: &str = "onesum v1 rounding seed";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedUpdate {
     /// [`Schema::dimension`] values, each within the schema's `value_bits`.
-    pub values: Vec<i32>,
+    pub values: EncodedValues,
     /// Each tensor that had values beyond its clip, with their number, in the schema's order.
     pub clipped_counts: Vec<(String, usize)>,
 }
@@ -28,10 +30,67 @@ impl EncodedUpdate {
     pub fn count_clipped(&self) -> usize {
         self.clipped_counts.iter().map(|(_, count)| count).sum()
     }
+
+    /// The digest of the model that [`Schema::encode`] was given.
+    pub fn model_digest(&self) -> ModelDigest {
+        self.values.model_digest
+    }
+}
+
+/// A slice of values that stays bound to its model, so that no submission can omit the digest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedValues {
+    values: Vec<i32>,
+    model_digest: ModelDigest,
+}
+
+impl EncodedValues {
+    /// Takes the values. Whoever submits them must then name the model.
+    pub fn into_vec(self) -> Vec<i32> {
+        self.values
+    }
+}
+
+impl Deref for EncodedValues {
+    type Target = [i32];
+
+    fn deref(&self) -> &[i32] {
+        &self.values
+    }
+}
+
+impl<'a> IntoIterator for &'a EncodedValues {
+    type Item = &'a i32;
+    type IntoIter = slice::Iter<'a, i32>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.values.iter()
+    }
+}
+
+impl Update for EncodedValues {
+    fn as_values(&self) -> &[i32] {
+        &self.values
+    }
+
+    fn bound_model(&self) -> Option<ModelDigest> {
+        Some(self.model_digest)
+    }
+}
+
+impl Update for EncodedUpdate {
+    fn as_values(&self) -> &[i32] {
+        &self.values
+    }
+
+    fn bound_model(&self) -> Option<ModelDigest> {
+        self.values.bound_model()
+    }
 }
 
 impl Schema {
-    /// Matches `tensors` by name, then clips, weights, rounds and flattens them.
+    /// Matches `tensors` by name, then clips, weights, rounds and flattens them. The update is
+    /// bound to `model`, on which its values do not depend.
     ///
     /// The rounding is pseudorandom, keyed by `device_key` and by each tensor's contents. The same
     /// tensors therefore give the same update, which the client refuses to put into a second round.
@@ -42,6 +101,7 @@ impl Schema {
         tensors: &[Tensor<'_>],
         weight: u32,
         device_key: &SigningKey,
+        model: Model<'_>,
     ) -> Result<EncodedUpdate, EncodeError> {
         let max_weight = self.parameters().max_weight;
         if weight > max_weight {
@@ -50,20 +110,12 @@ impl Schema {
         let tensors = self.match_tensors(tensors)?;
         let rounding_key =
             Zeroizing::new(blake3::derive_key(ROUNDING_CONTEXT, &*device_key.to_seed()));
-        let mut update = EncodedUpdate {
-            values: vec![0; self.dimension()],
-            clipped_counts: Vec::new(),
-        };
-        self.weight_digits.split(
-            weight.into(),
-            &mut update.values[..self.weight_digits.count],
-        );
+        let (mut values, mut clipped_counts) = (vec![0; self.dimension()], Vec::new());
+        self.weight_digits
+            .split(weight.into(), &mut values[..self.weight_digits.count]);
 
         for (tensor, segment) in tensors.into_iter().zip(&self.segments) {
-            let (name, output) = (
-                || tensor.name.clone(),
-                &mut update.values[segment.range.clone()],
-            );
+            let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
                 Encoding::Float { clip } => {
                     let quantizer = Quantizer {
@@ -78,9 +130,7 @@ impl Schema {
                             index,
                         },
                     )?;
-                    update
-                        .clipped_counts
-                        .extend((clipped_count > 0).then(|| (name(), clipped_count)));
+                    clipped_counts.extend((clipped_count > 0).then(|| (name(), clipped_count)));
                 }
                 Encoding::Integer {
                     max_magnitude,
@@ -95,7 +145,13 @@ impl Schema {
                 }
             }
         }
-        Ok(update)
+        Ok(EncodedUpdate {
+            values: EncodedValues {
+                values,
+                model_digest: model.compute_digest()?,
+            },
+            clipped_counts,
+        })
     }
 
     /// Returns the tensors in the schema's order, if they are exactly the schema's.

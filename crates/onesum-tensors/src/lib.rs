@@ -3,7 +3,7 @@
 //!
 //! ```
 //! use onesum_protocol::SigningKey;
-//! use onesum_tensors::{DataType, Schema, SchemaParameters, Tensor, TensorSpec, Values};
+//! use onesum_tensors::{DataType, Model, Schema, SchemaParameters, Tensor, TensorSpec, Values};
 //!
 //! let schema = Schema::new(SchemaParameters {
 //!     value_bits: 32,
@@ -12,7 +12,9 @@
 //!     tensors: vec![TensorSpec::new("bias", DataType::Float64, [2])],
 //! })?;
 //! let device_key = SigningKey::generate();
-//! let encode = |values: &[f64], weight| schema.encode(&[Tensor::new("bias", [2], values)], weight, &device_key);
+//! let base = [Tensor::new("bias", [2], vec![0.5, 0.5])];
+//! let model = Model::Tensors { tensors: &base, settings: b"learning_rate=0.1" };
+//! let encode = |values: &[f64], weight| schema.encode(&[Tensor::new("bias", [2], values)], weight, &device_key, model);
 //! let (first, second) = (encode(&[1.0, 0.0], 300)?, encode(&[2.0, 0.0], 100)?);
 //! let sum: Vec<i64> = first.values.iter().zip(&second.values).map(|(&a, &b)| i64::from(a) + i64::from(b)).collect();
 //!
@@ -27,12 +29,14 @@ mod encode;
 mod error;
 mod float;
 mod integer;
+mod model;
 mod schema;
 mod tensor;
 
 pub use decode::WeightedMean;
-pub use encode::EncodedUpdate;
+pub use encode::{EncodedUpdate, EncodedValues};
 pub use error::{DecodeError, EncodeError, SchemaError, TaskMismatch};
 pub use half::f16;
+pub use model::{Model, ModelHasher};
 pub use schema::{Schema, SchemaParameters, TensorSpec};
 pub use tensor::{DataType, Tensor, Values};

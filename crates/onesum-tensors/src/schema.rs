@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use half::f16;
-use onesum_crypto::MAX_DIMENSION;
-use onesum_crypto::v1::Layout;
-use onesum_protocol::{Digest, Task};
+use onesum_crypto::{Layout, MAX_DIMENSION};
+use onesum_protocol::{Digest, MIN_MEMBER_COUNT, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::integer::Digits;
@@ -107,7 +106,7 @@ impl Schema {
             ref tensors,
             clip,
         } = parameters;
-        Layout::new(1, value_bits, 1)?;
+        Layout::new(1, value_bits, MIN_MEMBER_COUNT, None)?;
         check_clip(clip, MAX_CLIP, || "the schema".into())?;
         if max_weight == 0 {
             return Err(SchemaError::ZeroMaxWeight);

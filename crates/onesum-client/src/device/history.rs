@@ -4,7 +4,7 @@
 //! report a failure, so the rule holds from the moment an upload is prepared, whatever any reply
 //! says. Attempts are never removed.
 
-use onesum_protocol::{Device, Digest, ReceiptStatement, RoundNumber};
+use onesum_protocol::{Device, Digest, ModelDigest, ReceiptStatement, RoundNumber};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -28,6 +28,23 @@ pub struct Attempt {
     pub update_hash: Digest,
     /// The entry. Each attempt has a fresh mask, and so its own entry.
     pub entry_digest: Digest,
+    /// The model that the entry signed.
+    #[serde(default, skip_serializing_if = "is_no_model")]
+    pub model_digest: ModelDigest,
+}
+
+impl Attempt {
+    /// An update was trained on one model, so every attempt must name that of the first.
+    pub(crate) fn check_model(&self, given: ModelDigest) -> Result<(), ClientError> {
+        match self.model_digest {
+            bound if bound == given => Ok(()),
+            bound => Err(ClientError::InconsistentModel { bound, given }),
+        }
+    }
+}
+
+fn is_no_model(digest: &ModelDigest) -> bool {
+    *digest == ModelDigest::NONE
 }
 
 /// A device's attempts, oldest first.
@@ -40,22 +57,19 @@ impl History {
         &self.0
     }
 
-    /// Appends `attempt`, unless its update belongs to another round or task.
+    /// Appends `attempt`, unless its update belongs to another round, task or model.
     pub fn push(&mut self, attempt: Attempt) -> Result<(), ClientError> {
-        match self.find_first_attempt(attempt.update_hash) {
-            Some(first)
-                if (first.task_digest, first.round) != (attempt.task_digest, attempt.round) =>
-            {
-                Err(ClientError::UpdateReused {
+        if let Some(first) = self.find_first_attempt(attempt.update_hash) {
+            if (first.task_digest, first.round) != (attempt.task_digest, attempt.round) {
+                return Err(ClientError::UpdateReused {
                     round: first.round,
                     receipt: None,
-                })
+                });
             }
-            _ => {
-                self.0.push(attempt);
-                Ok(())
-            }
+            first.check_model(attempt.model_digest)?;
         }
+        self.0.push(attempt);
+        Ok(())
     }
 
     /// Finds the attempt that tied an update to its round.
@@ -93,7 +107,7 @@ impl History {
     }
 }
 
-/// Computes [`Attempt::update_hash`]. It depends on no task, so the rule holds across tasks.
+/// Computes [`Attempt::update_hash`]. It depends on no task or model, so the rule holds across them.
 pub(crate) fn hash_update(device: &Device, update: &[i32]) -> Digest {
     let key = Zeroizing::new(blake3::derive_key(
         HASH_KEY_CONTEXT,

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use http::header::RETRY_AFTER;
+use futures::stream::{self, FuturesUnordered};
+use http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use http::{Method, Request, Response};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use rand::seq::SliceRandom;
@@ -16,22 +17,25 @@ use url::Url;
 use super::failover::Failover;
 use super::transport::describe_root_cause;
 use super::{BodyStream, Transport};
-use crate::reply::{check_status, parse_json};
+use crate::reply::{check_status, parse_error, parse_json};
 use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join_url};
 
-/// Bounds every reply other than a sum or a member list.
+/// Bounds every reply other than a sum, a member list or a list of refusals.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// Interchangeable aggregators of one task. Clones share which URL worked last.
 #[derive(Clone)]
 pub struct Aggregators {
     urls: Arc<[Url]>,
+    /// Precedes each path. It holds the task's URL key, so errors and progress never include it.
+    base_path: Arc<str>,
+    max_reply_bytes: usize,
     transport: Arc<dyn Transport>,
     preferred_index: Arc<AtomicUsize>,
     pub(crate) options: ClientOptions,
 }
 
-/// A complete reply of at most [`MAX_REPLY_BYTES`].
+/// A complete reply of bounded size.
 pub(super) struct Reply {
     pub(super) status: u16,
     pub(super) retry_after: Option<Duration>,
@@ -51,10 +55,26 @@ impl Aggregators {
         }
         Ok(Self {
             urls: urls.into(),
+            base_path: Arc::default(),
+            max_reply_bytes: MAX_REPLY_BYTES,
             transport,
             preferred_index: Arc::default(),
             options,
         })
+    }
+
+    pub(crate) fn with_base_path(&self, base_path: &str) -> Self {
+        Self {
+            base_path: base_path.into(),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn with_max_reply_bytes(&self, max_reply_bytes: usize) -> Self {
+        Self {
+            max_reply_bytes,
+            ..self.clone()
+        }
     }
 
     /// The base URLs, in the order of failover.
@@ -64,10 +84,11 @@ impl Aggregators {
 
     /// Fetches one aggregator's unsigned status. Needs no trust file.
     pub async fn fetch_status(&self) -> Result<Status, ClientError> {
-        self.fetch(STATUS_PATH, |status, body| {
-            parse_json(check_status(status, body)?)
-        })
-        .await
+        self.with_base_path("")
+            .fetch(STATUS_PATH, |status, body| {
+                parse_json(check_status(status, body)?)
+            })
+            .await
     }
 
     /// Repeats a `GET` across the URLs until `parse` accepts a reply.
@@ -88,11 +109,36 @@ impl Aggregators {
         retry_timeout: Duration,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
+        let exchange = |url_index, timeout| self.get(url_index, path, &[], server_wait + timeout);
+        self.retry_exchange(retry_timeout, exchange, parse).await
+    }
+
+    /// Repeats an idempotent `PUT` of a small body across the URLs until one accepts it.
+    pub(crate) async fn put(&self, path: &str, body: Bytes) -> Result<(), ClientError> {
+        let headers = &[(CONTENT_LENGTH.as_str(), body.len().to_string())];
+        let exchange = |url_index, timeout| {
+            let body = stream::iter([Ok(body.clone())]).boxed();
+            apply_timeout(timeout, self.exchange(url_index, path, headers, Some(body)))
+        };
+        let parse = |status, body: &[u8]| match status {
+            204 => Ok(()),
+            _ => Err(parse_error(status, body)),
+        };
+        self.retry_exchange(self.options.retry_timeout, exchange, parse)
+            .await
+    }
+
+    /// Calls `exchange` with a URL's index and its reply timeout until `parse` accepts a reply.
+    async fn retry_exchange<T, F: Future<Output = Result<Reply, RequestError>>>(
+        &self,
+        retry_timeout: Duration,
+        exchange: impl Fn(usize, Duration) -> F,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+    ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, retry_timeout);
         loop {
             let url_index = failover.wait_for_url().await?;
-            let reply_timeout = server_wait + failover.get_reply_timeout();
-            match self.get(url_index, path, &[], reply_timeout).await {
+            match exchange(url_index, failover.get_reply_timeout()).await {
                 Ok(reply) => match parse(reply.status, &reply.body) {
                     Ok(value) => return Ok(value),
                     Err(error) => failover.record_failure(error, reply.retry_after)?,
@@ -169,8 +215,19 @@ impl Aggregators {
         headers: &[(&str, String)],
         reply_timeout: Duration,
     ) -> Result<Reply, RequestError> {
-        let exchange = async { read_reply(self.send(url_index, path, headers, None).await?).await };
-        apply_timeout(reply_timeout, exchange).await
+        apply_timeout(reply_timeout, self.exchange(url_index, path, headers, None)).await
+    }
+
+    /// Like [`Self::send`], and reads the whole reply.
+    pub(super) async fn exchange(
+        &self,
+        url_index: usize,
+        path: &str,
+        headers: &[(&str, String)],
+        body: Option<BodyStream>,
+    ) -> Result<Reply, RequestError> {
+        self.read_reply(self.send(url_index, path, headers, body).await?)
+            .await
     }
 
     /// Sends a `PUT` if there is a body, and otherwise a `GET`. Has no timeout.
@@ -187,7 +244,7 @@ impl Aggregators {
             } else {
                 Method::GET
             })
-            .uri(join_url(&self.urls[url_index], path));
+            .uri(join_url(&self.urls[url_index], &self.base_path) + path);
         let request = headers
             .iter()
             .fold(builder, |builder, (name, value)| {
@@ -197,32 +254,33 @@ impl Aggregators {
             .map_err(|error| RequestError::Connection(error.to_string()))?;
         self.transport.send(request).await
     }
-}
 
-pub(super) async fn read_reply(response: Response<BodyStream>) -> Result<Reply, RequestError> {
-    let (head, mut stream) = response.into_parts();
-    let mut body = Vec::new();
-    while let Some(chunk) = read_chunk(&mut stream).await? {
-        if body.len() + chunk.len() > MAX_REPLY_BYTES {
-            return Err(RequestError::TooLarge(MAX_REPLY_BYTES));
+    pub(super) async fn read_reply(
+        &self,
+        response: Response<BodyStream>,
+    ) -> Result<Reply, RequestError> {
+        let (head, mut stream) = response.into_parts();
+        let mut body = Vec::new();
+        while let Some(chunk) = read_chunk(&mut stream).await? {
+            if body.len() + chunk.len() > self.max_reply_bytes {
+                return Err(RequestError::TooLarge(self.max_reply_bytes));
+            }
+            body.extend_from_slice(&chunk);
         }
-        body.extend_from_slice(&chunk);
+        // The date form of the header would need a correct clock.
+        let retry_after = head
+            .headers
+            .get(RETRY_AFTER)
+            .and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok(Reply {
+            status: head.status.as_u16(),
+            retry_after: retry_after.map(Duration::from_secs),
+            body,
+        })
     }
-    // The date form of the header would need a correct clock.
-    let retry_after = head
-        .headers
-        .get(RETRY_AFTER)
-        .and_then(|value| value.to_str().ok()?.parse().ok());
-    Ok(Reply {
-        status: head.status.as_u16(),
-        retry_after: retry_after.map(Duration::from_secs),
-        body,
-    })
 }
 
-pub(super) async fn read_chunk(
-    stream: &mut BodyStream,
-) -> Result<Option<bytes::Bytes>, RequestError> {
+pub(super) async fn read_chunk(stream: &mut BodyStream) -> Result<Option<Bytes>, RequestError> {
     let chunk = stream.next().await.transpose();
     chunk.map_err(|error| RequestError::Connection(describe_root_cause(&error)))
 }

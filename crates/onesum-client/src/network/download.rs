@@ -7,7 +7,7 @@ use http::header::{CONTENT_LENGTH, RANGE};
 use http::{Response, StatusCode};
 use onesum_protocol::Digest;
 
-use super::aggregators::{apply_timeout, read_chunk, read_reply};
+use super::aggregators::{apply_timeout, read_chunk};
 use super::failover::Failover;
 use super::{Aggregators, BodyStream};
 use crate::reply::parse_error;
@@ -82,7 +82,7 @@ impl Aggregators {
             // The prefix is as long as the file but has another digest.
             StatusCode::RANGE_NOT_SATISFIABLE => return Ok(()),
             _ => {
-                let reply = apply_timeout(idle_timeout, read_reply(response))
+                let reply = apply_timeout(idle_timeout, self.read_reply(response))
                     .await
                     .map_err(|error| (error, None))?;
                 return Err((parse_error(reply.status, &reply.body), reply.retry_after));

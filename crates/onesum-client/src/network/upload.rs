@@ -16,7 +16,7 @@ use onesum_protocol::{Receipt, Trust};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::aggregators::{Reply, read_reply};
+use super::aggregators::Reply;
 use super::failover::Failover;
 use super::{Aggregators, BodyStream};
 use crate::reply::parse_error;
@@ -177,7 +177,7 @@ impl Uploader<'_> {
     }
 
     async fn send_body(&mut self, url_index: usize, offset: u64) -> Result<Reply, RequestError> {
-        let PreparedUpload { ticket, body } = self.upload;
+        let PreparedUpload { ticket, body, .. } = self.upload;
         let total_bytes = body.len() as u64;
         let offset = offset.min(total_bytes);
         let mut headers = ticket.build_headers(offset);
@@ -188,15 +188,10 @@ impl Uploader<'_> {
         let (_body_guard, guard_dropped) = oneshot::channel::<()>();
         let stream = self.stream_body(offset, Arc::clone(&progress));
         let stream = stream.take_until(guard_dropped).boxed();
-        let exchange = async {
-            let path = ticket.build_path();
-            read_reply(
-                self.aggregators
-                    .send(url_index, &path, &headers, Some(stream))
-                    .await?,
-            )
-            .await
-        };
+        let path = ticket.build_path();
+        let exchange = self
+            .aggregators
+            .exchange(url_index, &path, &headers, Some(stream));
         let result = tokio::select! {
             biased;
             reply = exchange => reply.map_err(Interruption::Failed),

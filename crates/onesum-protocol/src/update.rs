@@ -1,0 +1,21 @@
+//! What a device submits: values, and the model that they were trained on if their owner knows it.
+
+use crate::ModelDigest;
+
+/// Any owner of an update's values, such as `Vec<i32>`, `Arc<[i32]>` or encoded tensors. The values
+/// are not copied, and must not change during a submission.
+pub trait Update {
+    /// The values.
+    fn as_values(&self) -> &[i32];
+
+    /// The only model under which the update may be submitted, or `None` if the caller names it.
+    fn bound_model(&self) -> Option<ModelDigest> {
+        None
+    }
+}
+
+impl<T: AsRef<[i32]> + ?Sized> Update for T {
+    fn as_values(&self) -> &[i32] {
+        self.as_ref()
+    }
+}
