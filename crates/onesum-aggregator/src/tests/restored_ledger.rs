@@ -5,7 +5,7 @@ use onesum_protocol::{AbortReason, MemberSet, RoundNumber, Signed};
 use onesum_quorum::Watermark;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{CommitStatus, Ledger, Transaction};
-use onesum_testing::wait_for_value;
+use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code, is_append, is_outcome_write};
 use crate::AggregatorError;
@@ -144,6 +144,47 @@ async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
     cluster.ledger = MemoryLedger::new();
     let node = cluster.start_node().await;
     cluster.assert_published(&node, &phones).await;
+    cluster.assert_next_round_publishes(&node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    // The outcome is proposed only once the result's files are stored.
+    let result_write = node.faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
+    cluster.close_round().await;
+    let quorum = cluster.enclave.connect();
+    wait_until_async("every replica holds the release", async || {
+        let states = quorum.probe_replicas().await;
+        states
+            .iter()
+            .all(|state| matches!(state, Ok(state) if state.holds_release))
+    })
+    .await;
+
+    let (voters, others) = cluster.enclave.replicas.split_at(2);
+    let old_disks: Vec<_> = voters.iter().map(|voter| voter.take_snapshot().0).collect();
+    others.iter().for_each(|other| other.set_disk_full(true));
+    result_write.release().await;
+    wait_until_async("two replicas have stored a vote", async || {
+        (voters.iter()).all(|voter| !old_disks.contains(&voter.take_snapshot().0))
+    })
+    .await;
+    crash(node).await;
+    for replica in others {
+        replica.restart();
+        replica.set_disk_full(false);
+    }
+
+    cluster.ledger = MemoryLedger::new();
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
     cluster.assert_next_round_publishes(&node).await;
 }
 
