@@ -125,14 +125,9 @@ impl Maintenance {
     }
 
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {
-        // Until the replicas hold an outcome, a restored ledger would finalize its round again.
-        let unfinished_round = match head.last_certificate() {
-            Some(last) if self.quorum.relay_outcome(last).await.is_err() => last.statement.round(),
-            _ => head.pending_round(),
-        };
         // Listing finds what a crash, a paused writer or an absent store left behind.
         for directory in [CHECKPOINTS, WATERMARKS] {
-            self.delete_rounds(directory, |round| round < unfinished_round)
+            self.delete_rounds(directory, |round| round < head.pending_round())
                 .await?;
         }
         self.delete_rounds(RESULTS, |round| self.archive.is_expired(&head, round))

@@ -70,10 +70,10 @@ impl Parts {
         let upload_size = trust.task.layout().upload_size();
         let memory_budget = MemoryBudget::from_settings(&settings)?;
         let (jitter, metrics) = (Jitter::new(rng), Metrics::new());
+        let failures = FailureLog::new(metrics.step_failures.clone());
         let view = Arc::new(LedgerView::new(ledger.clone(), &trust.task, round_duration));
         Ok(Arc::new(Self {
             process: ProcessId(jitter.draw_value(0..=u128::MAX)),
-            failures: FailureLog::new(metrics.step_failures.clone()),
             lifecycle: Arc::default(),
             revocations: Revocations::new(ledger.clone()).into(),
             announcements: Announcements::new(trust.clone(), ledger.clone(), quorum.clone()).into(),
@@ -95,6 +95,7 @@ impl Parts {
                 settings.receipt_key.clone(),
                 quorum.clone(),
                 view.clone(),
+                failures.clone(),
             )),
             archive: Archive::new(blobs.clone(), trust.task.clone(), settings.retained_rounds)
                 .into(),
@@ -106,6 +107,7 @@ impl Parts {
             blobs,
             quorum,
             jitter,
+            failures,
             metrics,
             view,
         }))

@@ -24,6 +24,15 @@ pub(crate) struct Readiness {
 }
 
 impl Readiness {
+    /// Fails until recovery has checked the ledger. A restored one would show members as absent.
+    pub fn check_started(&self) -> Result<(), Unready> {
+        if self.lifecycle.is_started() {
+            Ok(())
+        } else {
+            self.check_readiness()
+        }
+    }
+
     pub fn check_readiness(&self) -> Result<(), Unready> {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);

@@ -55,10 +55,7 @@ impl Submissions {
         device_id: DeviceId,
         entry: Option<&Entry>,
     ) -> RequestResult<Receipt> {
-        if !self.readiness.lifecycle.is_started() {
-            // A restored ledger would show a receipted device as absent.
-            return Err(Unready::Starting.into());
-        }
+        self.readiness.check_started()?;
         let membership = self.receipts.find_current_membership(round, device_id);
         resolve_membership(apply_storage_timeout(membership).await??, round)?.ok_or_else(|| {
             let received_bytes = self.staging.count_received_bytes(round, device_id, entry);
@@ -77,6 +74,7 @@ impl Submissions {
         offset: usize,
         frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> RequestResult<Receipt> {
+        self.readiness.check_started()?;
         if self
             .view
             .head()

@@ -56,6 +56,9 @@ impl Receipts {
             if round < head.pending_round() {
                 return self.search_archive(&head, round, device_id).await;
             }
+            if head.lost_rounds.contains(&round) {
+                return Err(AggregatorError::RoundRecovering(round));
+            }
             if let Some(membership) = self.search_log(&*log?, device_id).await? {
                 return Ok(membership);
             }

@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey, Trust};
-use onesum_quorum::{Quorum, Watermark};
+use onesum_quorum::{Quorum, Refusal, ReplicaError, Watermark};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use crate::error::Result;
 use crate::ledger::{LedgerView, RoundLog};
-use crate::retry::RETRY_INTERVAL;
+use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 /// The fewest replicas that have a member in common with every quorum.
 pub(crate) const RECEIPT_REPLICA_COUNT: usize = REPLICA_COUNT - QUORUM_SIZE + 1;
@@ -31,6 +31,7 @@ pub(crate) struct Watermarks {
     receipt_key: SigningKey,
     quorum: Quorum,
     view: Arc<LedgerView>,
+    failures: FailureLog,
     rounds: watch::Sender<BTreeMap<RoundNumber, RoundState>>,
     /// Wakes the writer of each replica.
     requested: [Notify; REPLICA_COUNT],
@@ -76,12 +77,14 @@ impl Watermarks {
         receipt_key: SigningKey,
         quorum: Quorum,
         view: Arc<LedgerView>,
+        failures: FailureLog,
     ) -> Self {
         Self {
             trust,
             receipt_key,
             quorum,
             view,
+            failures,
             rounds: watch::Sender::default(),
             requested: Default::default(),
         }
@@ -191,15 +194,21 @@ impl Watermarks {
             let swap =
                 self.quorum
                     .swap_watermark(replica_index as u8, expected, self.sign_watermark(log));
-            // The probes report a failing replica, and the round clock a failing ledger.
             let held = match swap.await {
                 Ok(Some(signed)) => match self.check_watermark(log, &signed).await {
                     Ok(held) => Some(held),
                     Err(error) if error.is_fatal() => return Err(error),
+                    // The round clock reports a failing ledger.
                     Err(_) => break,
                 },
                 Ok(None) => None,
-                Err(_) => break,
+                Err(ReplicaError::Refused(Refusal::RoundFinished { .. })) => break,
+                Err(error) => {
+                    if self.failures.should_log("watermark") {
+                        tracing::warn!(replica_index, %error, "a replica did not store a watermark");
+                    }
+                    break;
+                }
             };
             self.rounds.send_modify(|rounds| {
                 rounds.entry(log.round()).or_default().held[replica_index] = held;

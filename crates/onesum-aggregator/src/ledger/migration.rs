@@ -45,6 +45,7 @@ impl From<ScheduleV1> for Schedule {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ClockV1 {
     elapsed_ms: u64,
+    /// It includes the extensions so far, and becomes the base of any further one.
     duration_ms: u64,
     /// Above `duration_ms` after a loss of uploads for which the round has not been extended.
     recovery_end_ms: u64,

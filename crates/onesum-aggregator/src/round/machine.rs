@@ -143,7 +143,11 @@ impl RoundMachine {
             .and_then(|(loss_round, loss_ms)| (loss_round == round).then_some(loss_ms));
         let deadline_ms = observation.compute_deadline_ms(&observation.clock);
         let committed_until_ms = elapsed_ms.saturating_sub(observation.backlog.as_millis() as u64);
-        let flushed_ms = (committed_until_ms >= deadline_ms).then_some(deadline_ms);
+        // A deadline that has since been extended is flushed too, to show that the node was alive.
+        let duration_ms = observation.clock.duration_ms.max(1);
+        let flushed_ms = [deadline_ms, committed_until_ms / duration_ms * duration_ms]
+            .into_iter()
+            .find(|time_ms| (1..=committed_until_ms).contains(time_ms));
         NodeRecord {
             round,
             loss_ms: stored.loss_ms.max(loss_ms),
@@ -185,11 +189,9 @@ impl RoundMachine {
         }
         if observation.is_underfilled() {
             clock.underfilled_ms = elapsed_ms;
-            // A node that fails just before the deadline cannot report its loss. This counts only as
-            // a round's first loss, so that a node that is gone for good extends it once.
-            let last_loss_ms =
-                find_last_loss_ms(observation.round, &clock, observation.nodes.values());
-            if has_flush_timed_out && last_loss_ms.is_none() {
+            // A node that fails just before the deadline cannot report its loss.
+            if has_flush_timed_out && observation.is_missing_flush_new(&clock, recorded_deadline_ms)
+            {
                 clock.loss_ms = Some(recorded_deadline_ms);
             }
         }
@@ -225,6 +227,16 @@ impl Observation<'_> {
     /// Starts and takeovers are routine in a task that no device uses yet.
     fn has_devices(&self) -> bool {
         self.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT
+    }
+
+    /// A node that is gone for good must extend a round only once. So a missing flush counts if it
+    /// is the round's first loss, or if the node flushed the round's previous deadline.
+    fn is_missing_flush_new(&self, clock: &Clock, deadline_ms: u64) -> bool {
+        let last_duration = deadline_ms.saturating_sub(clock.duration_ms)..deadline_ms;
+        find_last_loss_ms(self.round, clock, self.nodes.values()).is_none()
+            || (self.nodes.values().filter(|node| node.round == self.round))
+                .filter_map(|node| node.flushed_ms)
+                .any(|flushed_ms| last_duration.contains(&flushed_ms))
     }
 
     /// Whether every node has committed the uploads that were complete at `deadline_ms`.

@@ -170,6 +170,16 @@ fn a_follower_lost_at_the_deadline_extends_an_underfilled_round_once() {
 }
 
 #[test]
+fn a_follower_lost_at_an_extended_deadline_extends_the_round_again() {
+    let mut simulation = Simulation::new(20);
+    simulation.run(5.0, 0..3, 999);
+    simulation.restart(1..2);
+    simulation.run(34.0, 0..3, 999);
+    simulation.run(30.0, 0..2, 999);
+    assert_eq!(simulation.close_seconds, [60.6]);
+}
+
+#[test]
 fn a_short_round_waits_for_devices_to_return_but_only_until_it_is_filled() {
     for (returned_count, close_seconds) in [(0, 15.2), (1_000, 11.2)] {
         let mut simulation = Simulation::new(2);
