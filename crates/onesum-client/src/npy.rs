@@ -5,8 +5,8 @@ use std::io;
 use std::path::Path;
 
 use npyz::{DType, NpyFile, NpyHeader, Order, TypeChar, WriterBuilder};
+use onesum_crypto::Layout;
 use onesum_crypto::UpdateError;
-use onesum_crypto::v1::Layout;
 
 use crate::FileError;
 use crate::files::read_prefix;

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use onesum_protocol::{
     AbortReason, Certificate, Document, InclusionProof, MemberList, MemberSet, ModelDigest,
-    Receipt, ReceiptStatement, RoundNumber, Task, Trust, Verdict, VerificationError,
-    VerifiedOutcome, VerifiedSum,
+    Receipt, ReceiptStatement, RoundNumber, Task, Trust, VerificationError, VerifiedOutcome,
+    VerifiedSum,
 };
 
 use crate::ClientError;
@@ -62,10 +62,7 @@ impl RoundResult {
     /// The set whose sum the aggregator could unmask although the round was aborted, if any. A
     /// version 1 abort does not record it.
     pub fn released_set(&self) -> Option<MemberSet> {
-        match self.outcome.outcome().verdict {
-            Verdict::Published { .. } => None,
-            Verdict::Aborted { released, .. } => released,
-        }
+        self.outcome.outcome().verdict.released_set()
     }
 }
 

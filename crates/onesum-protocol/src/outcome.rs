@@ -205,6 +205,14 @@ impl Verdict {
         }
     }
 
+    /// The set that an aborted round released, if it names one.
+    pub fn released_set(&self) -> Option<MemberSet> {
+        match *self {
+            Self::Published { .. } => None,
+            Self::Aborted { released, .. } => released,
+        }
+    }
+
     fn write_fields(self, version: Version, writer: &mut impl io::Write) -> io::Result<()> {
         match self {
             Self::Published {

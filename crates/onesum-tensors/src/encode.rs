@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Deref;
-use std::slice;
+use std::{slice, vec};
 
 use onesum_protocol::{ModelDigest, SigningKey, Update};
 use rand::SeedableRng;
@@ -56,6 +56,15 @@ impl Deref for EncodedValues {
 
     fn deref(&self) -> &[i32] {
         &self.values
+    }
+}
+
+impl IntoIterator for EncodedValues {
+    type Item = i32;
+    type IntoIter = vec::IntoIter<i32>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.values.into_iter()
     }
 }
 
