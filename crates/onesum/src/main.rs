@@ -70,6 +70,8 @@ enum Command {
     Etcd(commands::node::ConfinedArguments),
     /// Time the client, the verifier and the kernels beside their baselines
     Bench(commands::bench::Arguments),
+    /// Make a round admit only updates that were trained on one model
+    SetModel(commands::set_model::Arguments),
     /// Upload one update and save its receipt
     Submit(commands::submit::Arguments),
     /// Download a round's result, verify it and write it as a bundle
@@ -82,7 +84,7 @@ enum Command {
     Simulate(commands::simulate::Arguments),
     /// Follow the outcome chain and audit every round
     Audit(commands::audit::Arguments),
-    /// Rank the devices that may have caused commitment-mismatch aborts
+    /// List the devices whose uploads failed validation
     Suspects(commands::suspects::Arguments),
 }
 
@@ -122,6 +124,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Store(arguments) => commands::node::run_store(arguments),
         Command::Etcd(arguments) => commands::node::run_etcd(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
+        Command::SetModel(arguments) => commands::set_model::run(arguments),
         Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Result(arguments) => commands::result::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),

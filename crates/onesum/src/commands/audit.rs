@@ -33,7 +33,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } else {
         Wait::NonBlocking
     };
-    let mut follower = range.follow_outcomes(&client)?;
+    range.check_order()?;
+    let mut follower = client.follow_outcomes(range.from);
     runtime::block_on_current_thread(async {
         while let Some(outcome) = range.fetch_next_outcome(&mut follower, wait).await? {
             let round = outcome.outcome().round();

@@ -73,12 +73,12 @@ pub struct RoundRange {
 }
 
 impl RoundRange {
-    /// Starts following the chain at the first round.
-    pub fn follow_outcomes(&self, client: &Client) -> anyhow::Result<OutcomeFollower> {
+    /// Fails if the range is empty.
+    pub fn check_order(&self) -> anyhow::Result<()> {
         if let Some(to) = self.to.filter(|&to| to < self.from) {
             anyhow::bail!("--to {to} is before --from {}", self.from);
         }
-        Ok(client.follow_outcomes(self.from))
+        Ok(())
     }
 
     /// Returns the next outcome, or `None` at the end of the range.

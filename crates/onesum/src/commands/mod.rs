@@ -18,6 +18,7 @@ pub mod repair;
 pub mod result;
 pub mod revoke;
 pub mod rollout;
+pub mod set_model;
 pub mod simulate;
 pub mod status;
 pub mod submit;

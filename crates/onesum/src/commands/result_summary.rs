@@ -4,7 +4,7 @@ use std::fmt;
 use std::process::ExitCode;
 
 use onesum_client::RoundResult;
-use onesum_protocol::{AbortReason, Digest, Hashable, RoundNumber, Verdict, VerifiedOutcome};
+use onesum_protocol::{AbortReason, Digest, Hashable, ModelDigest, RoundNumber, VerifiedOutcome};
 use serde::Serialize;
 
 use super::EXIT_ROUND_ABORTED;
@@ -18,11 +18,21 @@ pub struct ResultSummary {
     member_count: u32,
     abort_reason: Option<AbortReason>,
     outcome_digest: Digest,
+    /// The model that every member signed, if the round has one.
+    model_digest: Option<ModelDigest>,
+    /// The set whose sum the aggregator could unmask although the round was aborted.
+    released: Option<ReleasedSet>,
     /// False if only the certificate and the chain were checked.
     audited: bool,
     /// Absent without a receipt. A receipt that the result omits is an error instead.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     receipt_included: bool,
+}
+
+#[derive(Serialize)]
+struct ReleasedSet {
+    member_count: u32,
+    root: Digest,
 }
 
 impl ResultSummary {
@@ -38,16 +48,18 @@ impl ResultSummary {
     /// Summarizes a certificate.
     pub fn from_outcome(outcome: &VerifiedOutcome) -> Self {
         let outcome = outcome.outcome();
-        let (name, abort_reason) = match outcome.verdict {
-            Verdict::Published { .. } => ("published", None),
-            Verdict::Aborted(reason) => ("aborted", Some(reason)),
-        };
+        let abort_reason = outcome.verdict.abort_reason();
         Self {
             round: outcome.round(),
-            outcome: name,
+            outcome: abort_reason.map_or("published", |_| "aborted"),
             member_count: outcome.members.count,
             abort_reason,
             outcome_digest: outcome.digest(),
+            model_digest: Some(outcome.model_digest).filter(|&digest| digest != ModelDigest::NONE),
+            released: outcome.verdict.released_set().map(|set| ReleasedSet {
+                member_count: set.count,
+                root: set.root,
+            }),
             audited: false,
             receipt_included: false,
         }
@@ -79,6 +91,16 @@ impl fmt::Display for ResultSummary {
             (true, false) => "verified",
             (true, true) => "verified, with the receipted update among them",
         };
-        write!(formatter, ", {} members; {checks}", self.member_count)
+        write!(formatter, ", {} members; {checks}", self.member_count)?;
+        if let Some(digest) = self.model_digest {
+            write!(formatter, "; model {digest}")?;
+        }
+        if let Some(ReleasedSet { member_count, .. }) = self.released {
+            write!(
+                formatter,
+                "; the key to a sum of {member_count} members was released"
+            )?;
+        }
+        Ok(())
     }
 }

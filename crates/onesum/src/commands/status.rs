@@ -8,6 +8,7 @@ use anyhow::ensure;
 use indicatif::DecimalBytes;
 use onesum_client::{Aggregators, HttpTransport, read_trust_file};
 use onesum_protocol::api::{ReplicaStatus, Status};
+use onesum_protocol::{MigrationRequired, Version};
 
 use super::client_arguments::UrlArguments;
 use crate::output::print_line;
@@ -30,6 +31,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let trust = arguments.trust.map(read_trust_file).transpose()?;
+    if (trust.as_ref()).is_some_and(|trust| trust.task.version() == Version::V1) {
+        return Err(MigrationRequired.into());
+    }
     let tls_authority = trust
         .as_ref()
         .and_then(|trust| trust.tls_authority.as_deref());

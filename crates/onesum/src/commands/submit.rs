@@ -7,9 +7,10 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
-    ClientError, DeviceFile, SubmitOptions, npy, read_receipt_file, write_file_atomically,
+    ClientError, DeviceFile, SubmitOptions, hash_model_file, npy, read_receipt_file,
+    write_file_atomically,
 };
-use onesum_protocol::{Document, Receipt, RoundNumber};
+use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber};
 use serde_json::json;
 
 use super::client_arguments::{ClientArguments, parse_round};
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// Where to write the signed receipt
     #[arg(long, value_name = "FILE")]
     receipt: PathBuf,
+    /// The model file that the update was trained on, with any training settings from the server
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
     /// Join only this round, waiting for it to open if necessary
     #[arg(long, value_parser = parse_round)]
     round: Option<RoundNumber>,
@@ -58,15 +62,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = &arguments.receipt;
     check_receipt_path(path)
         .with_context(|| format!("cannot write the receipt to {}", path.display()))?;
+    let model = arguments.model.as_ref().map(hash_model_file).transpose()?;
     let options = SubmitOptions {
         round: arguments.round,
+        model: model.unwrap_or(ModelDigest::NONE),
         uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
         pace: arguments.pace,
         wait_for_selection: arguments.wait_for_selection,
     };
 
     let result = runtime::block_on_current_thread(async {
-        Ok(client.submit(device, update, &options).await)
+        Ok(client.submit_with_report(device, update, &options).await)
     })?;
     display.finish();
     if let Err(
@@ -79,20 +85,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         save_receipt(path, receipt)?;
         bail!("{error}. Its receipt is now in {}", path.display());
     }
-    let receipt = result?;
-    save_receipt(path, &receipt)?;
+    let report = result?;
+    save_receipt(path, &report.receipt)?;
 
-    let statement = receipt.statement;
+    let statement = report.receipt.statement;
     if arguments.json {
         print_line(json!({
             "round": statement.round,
             "device_id": statement.device_id,
             "entry_digest": statement.entry_digest,
             "receipt": path.to_string_lossy(),
+            "clipped": report.is_clipped,
         }))?;
     } else {
+        let note = match report.is_clipped {
+            true => ", clipped to the task's norm bound",
+            false => "",
+        };
         print_line(format_args!(
-            "saved in round {}; the receipt is in {}",
+            "saved in round {}{note}; the receipt is in {}",
             statement.round,
             path.display()
         ))?;

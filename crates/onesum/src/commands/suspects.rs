@@ -1,10 +1,14 @@
-//! `onesum suspects`: ranks the devices that may have caused commitment-mismatch aborts.
+//! `onesum suspects`: lists the devices whose uploads failed validation.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use onesum_client::{Client, SuspectFinder, SuspectReport, Wait};
-use onesum_protocol::{AbortReason, Entry, RoundNumber, Verdict};
+use onesum_client::{Client, ClientError, Wait};
+use onesum_protocol::api::{ErrorCode, RefusalReason, RefusedUpload};
+use onesum_protocol::{DeviceId, MemberList, RoundNumber};
+use serde::Serialize;
 use serde_json::json;
 
 use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
@@ -13,18 +17,19 @@ use crate::progress::ProgressDisplay;
 use crate::runtime;
 
 #[derive(clap::Args)]
+#[command(mut_arg("to", |argument| argument.help("The last round [default: the open round]")))]
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
     #[command(flatten)]
     range: RoundRange,
-    /// Clear no device for joining a published round; finds one that is faulty only at times
+    /// Download no member list, and so do not show whether a device later joined a published round
     #[arg(long)]
     ignore_published: bool,
     /// The most suspects to list
     #[arg(long, value_name = "N", default_value_t = 20)]
     limit: usize,
-    /// Print only the id of each device that is the only suspect in some round, for `onesum revoke --file`
+    /// Print only the id of each device with a confirmed refusal, for `onesum revoke --file`
     #[arg(long, conflicts_with_all = ["json", "limit"])]
     isolated: bool,
     /// Print the result as JSON
@@ -32,125 +37,184 @@ pub struct Arguments {
     json: bool,
 }
 
-/// The member lists that were read.
-#[derive(Default)]
-struct Survey {
-    finder: SuspectFinder,
-    aborted_rounds: Vec<RoundNumber>,
-    published_count: usize,
-    expired_count: usize,
+/// A device with at least one refused upload.
+#[derive(Serialize)]
+struct Suspect {
+    device_id: DeviceId,
+    refusal_count: u32,
+    /// Whether a refusal is confirmed, so that one faulty replica cannot explain it.
+    isolated: bool,
+    last_refused_round: RoundNumber,
+    last_reason: RefusalReason,
+    /// The latest published round that it joined after its last refusal.
+    later_published_round: Option<RoundNumber>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.range.check_order()?;
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
-    let survey = runtime::block_on_current_thread(survey_rounds(&client, &arguments, &display))?;
-    display.show_step("ranking the suspects".into());
-    let report = survey.finder.rank_suspects();
+    let suspects = runtime::block_on_current_thread(find_suspects(&client, &arguments, &display))?;
     display.finish();
+
+    let shown = &suspects[..suspects.len().min(arguments.limit)];
     if arguments.isolated {
-        let mut isolated = report.suspects.iter().filter(|suspect| suspect.is_isolated);
+        let mut isolated = suspects.iter().filter(|suspect| suspect.isolated);
         isolated.try_for_each(|suspect| print_line(suspect.device_id))?;
     } else if arguments.json {
-        print_json(&survey, &report, arguments.limit)?;
+        print_line(json!({"suspect_count": suspects.len(), "suspects": shown}))?;
     } else {
-        print_table(&survey, &report, arguments.limit)?;
+        print_line(format_args!("suspects: {}", suspects.len()))?;
+        print_table(shown)?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-async fn survey_rounds(
+async fn find_suspects(
     client: &Client,
     arguments: &Arguments,
     display: &ProgressDisplay,
-) -> anyhow::Result<Survey> {
-    let mut follower = arguments.range.follow_outcomes(client)?;
-    let (mut aborted, mut published) = (Vec::new(), Vec::new());
-    while let Some(outcome) = arguments
-        .range
-        .fetch_next_outcome(&mut follower, Wait::NonBlocking)
-        .await?
-    {
-        display.show_step(format!(
-            "reading the outcome of round {}",
-            outcome.outcome().round()
-        ));
-        match outcome.outcome().verdict {
-            Verdict::Aborted(AbortReason::CommitmentMismatch) => aborted.push(outcome),
-            Verdict::Published { .. } if !arguments.ignore_published => published.push(outcome),
-            _ => {}
-        }
+) -> anyhow::Result<Vec<Suspect>> {
+    let RoundRange { from, to } = arguments.range;
+    let open_round = client.fetch_open_round().await?.round.number();
+    let last_round = to.unwrap_or(open_round).min(open_round);
+    // Newest first, so that the work is bounded by the retention and not by the task's age.
+    let rounds = (from.0..=last_round.0).rev().map(RoundNumber);
+    let mut refusals = Vec::new();
+    for round in rounds.clone() {
+        display.show_step(format!("reading the refusals of round {round}"));
+        let uploads = skip_expired(fetch_retained_refusals(client, round).await);
+        let Some(uploads) = uploads.with_context(|| format!("round {round}"))? else {
+            break;
+        };
+        refusals.extend(uploads.into_iter().map(|upload| (round, upload)));
     }
 
-    let mut survey = Survey::default();
-    for outcome in aborted.iter().chain(&published) {
-        let round = outcome.outcome().round();
-        let is_published = matches!(outcome.outcome().verdict, Verdict::Published { .. });
-        if is_published && survey.aborted_rounds.is_empty() {
+    let mut suspects = rank_suspects(refusals);
+    if arguments.ignore_published || arguments.isolated {
+        return Ok(suspects);
+    }
+    for round in rounds {
+        let unresolved: Vec<_> = (suspects.iter_mut().take(arguments.limit))
+            .filter(|suspect| {
+                suspect.later_published_round.is_none() && suspect.last_refused_round < round
+            })
+            .collect();
+        if unresolved.is_empty() {
             break;
         }
-        let members = skip_expired(client.fetch_members(outcome).await);
-        let Some(members) = members.with_context(|| format!("round {round}"))? else {
-            survey.expired_count += 1;
-            continue;
-        };
-        let device_ids = members.entries().iter().map(Entry::device_id);
-        if is_published {
-            survey.finder.add_published_round(device_ids);
-            survey.published_count += 1;
-        } else {
-            survey.finder.add_aborted_round(round, device_ids);
-            survey.aborted_rounds.push(round);
+        let members = fetch_published_members(client, round).await;
+        let members = members.with_context(|| format!("round {round}"))?;
+        for suspect in unresolved {
+            suspect.later_published_round = members.find_entry(suspect.device_id).map(|_| round);
         }
     }
-    Ok(survey)
+    Ok(suspects)
 }
 
-fn print_json(survey: &Survey, report: &SuspectReport, limit: usize) -> anyhow::Result<()> {
-    let suspects = report.suspects.iter().take(limit).map(|suspect| {
-        json!({
-            "device_id": suspect.device_id,
-            "abort_count": suspect.abort_count,
-            "isolated": suspect.is_isolated,
-            "log_odds": suspect.log_odds,
-        })
-    });
-    print_line(json!({
-        "aborted_rounds": survey.aborted_rounds,
-        "published_round_count": survey.published_count,
-        "expired_round_count": survey.expired_count,
-        "unexplained_rounds": report.unexplained_rounds,
-        "suspect_count": report.suspects.len(),
-        "suspects": suspects.collect::<Vec<_>>(),
-    }))
-}
-
-fn print_table(survey: &Survey, report: &SuspectReport, limit: usize) -> anyhow::Result<()> {
-    print_line(format_args!(
-        "rounds: {} aborted for a commitment mismatch, {} published and used, {} expired\nsuspects: {}",
-        survey.aborted_rounds.len(),
-        survey.published_count,
-        survey.expired_count,
-        report.suspects.len(),
-    ))?;
-    if !report.suspects.is_empty() {
-        print_line(format_args!("{:32}  aborts  log odds", "device"))?;
+/// Fails with `result_expired` if `round` is no longer retained.
+async fn fetch_retained_refusals(
+    client: &Client,
+    round: RoundNumber,
+) -> Result<Vec<RefusedUpload>, ClientError> {
+    let uploads = client.fetch_refusals(round).await?;
+    if uploads.is_empty() {
+        // An expired round's list is empty too, but a lookup of any device in it fails.
+        client.fetch_receipt(round, DeviceId([0; 16])).await?;
     }
-    for suspect in report.suspects.iter().take(limit) {
-        let note = if suspect.is_isolated {
-            "  the only suspect in some round"
-        } else {
-            ""
-        };
+    Ok(uploads)
+}
+
+/// Returns an empty list unless `round` is published and retained.
+async fn fetch_published_members(
+    client: &Client,
+    round: RoundNumber,
+) -> Result<MemberList, ClientError> {
+    match client.fetch_outcome(round, Wait::NonBlocking).await {
+        Ok(outcome) if outcome.outcome().verdict.abort_reason().is_none() => {
+            Ok(skip_expired(client.fetch_members(&outcome).await)?.unwrap_or_default())
+        }
+        Err(error) if error.code() != Some(ErrorCode::OutcomePending) => Err(error),
+        _ => Ok(MemberList::default()),
+    }
+}
+
+/// Groups `refusals`, which are newest first, by device. Confirmed and frequent ones rank first.
+fn rank_suspects(refusals: Vec<(RoundNumber, RefusedUpload)>) -> Vec<Suspect> {
+    let mut suspects = BTreeMap::new();
+    for (round, upload) in refusals {
+        let suspect = suspects.entry(upload.device_id).or_insert(Suspect {
+            device_id: upload.device_id,
+            refusal_count: 0,
+            isolated: false,
+            last_refused_round: round,
+            last_reason: upload.reason,
+            later_published_round: None,
+        });
+        suspect.refusal_count += 1;
+        suspect.isolated |= upload.is_confirmed;
+    }
+    let mut suspects: Vec<_> = suspects.into_values().collect();
+    suspects.sort_by_key(|suspect| Reverse((suspect.isolated, suspect.refusal_count)));
+    suspects
+}
+
+fn print_table(suspects: &[Suspect]) -> anyhow::Result<()> {
+    if !suspects.is_empty() {
         print_line(format_args!(
-            "{}  {:6}  {:8.1}{note}",
-            suspect.device_id, suspect.abort_count, suspect.log_odds
+            "{:32}  refusals  confirmed  last refusal",
+            "device"
         ))?;
     }
-    if let Some(round) = report.unexplained_rounds.first() {
+    for suspect in suspects {
+        let note = (suspect.later_published_round)
+            .map(|round| format!("; later joined published round {round}"));
         print_line(format_args!(
-            "every member of round {round} also joined a published round; run again with --ignore-published"
+            "{}  {:8}  {:9}  round {} ({}){}",
+            suspect.device_id,
+            suspect.refusal_count,
+            if suspect.isolated { "yes" } else { "no" },
+            suspect.last_refused_round,
+            <&str>::from(suspect.last_reason),
+            note.unwrap_or_default(),
         ))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_confirmed_refusal_isolates_a_device() {
+        let refusals = [
+            (9, 1, false),
+            (9, 2, false),
+            (8, 1, false),
+            (7, 1, false),
+            (7, 2, true),
+            (7, 3, true),
+        ];
+        let refusals = refusals.map(|(round, device_index, is_confirmed)| {
+            let upload = RefusedUpload {
+                device_id: DeviceId([device_index; 16]),
+                reason: RefusalReason::Proof,
+                is_confirmed,
+            };
+            (RoundNumber(round), upload)
+        });
+        let rows: Vec<_> = rank_suspects(refusals.into())
+            .iter()
+            .map(|suspect| {
+                (
+                    suspect.device_id.0[0],
+                    suspect.isolated,
+                    suspect.refusal_count,
+                    suspect.last_refused_round.0,
+                )
+            })
+            .collect();
+        assert_eq!(rows, [(2, true, 2, 9), (3, true, 1, 7), (1, false, 3, 9)]);
+    }
 }

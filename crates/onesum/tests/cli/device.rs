@@ -1,12 +1,15 @@
-//! The device's and the auditor's commands against a running cluster.
+//! The device's, the trainer's and the auditor's commands against a running cluster.
 
 use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use onesum_client::{Client, MemoryDevice, PreparedUpload, SubmitOptions, npy, prepare_upload};
+use onesum_client::{Client, MemoryDevice, PreparedUpload, SubmitOptions, npy};
 use onesum_cluster::{Enroller, Role};
-use onesum_protocol::{Device, Digest, Document, Entry, MIN_MEMBER_COUNT, RoundNumber};
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::testing::{Fault, prepare_faulty_submission};
+use onesum_protocol::{Device, Digest, Document, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
+use onesum_testing::extract_fixture;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use url::Url;
@@ -14,6 +17,7 @@ use url::Url;
 use crate::support::{ChildGuard, Supervisor, Workspace, list_files};
 
 const DIMENSION: usize = 100;
+const CONFIG_ARGUMENT: &str = "--config task/aggregator-0/config.toml";
 
 /// A running deployment with the device file `device.json`.
 struct Service {
@@ -67,6 +71,20 @@ impl Service {
         );
     }
 
+    fn enroll_devices(&self, count: u32) -> Vec<Device> {
+        let enroller = Enroller::open(&self.workspace.resolve("task")).unwrap();
+        (0..count).map(|_| enroller.enroll_device()).collect()
+    }
+
+    /// Closes `round`, and returns its summary and its sum.
+    fn publish_round(&self, round: u64) -> (Value, Vec<i64>) {
+        self.workspace
+            .expect_success(&format!("close {round} {CONFIG_ARGUMENT}"));
+        let summary = self.run_for_json(&format!("result {round} --output bundle --wait"));
+        let sum = npy::read_sum(&self.workspace.resolve("bundle/sum.npy"), DIMENSION);
+        (summary, sum.unwrap())
+    }
+
     /// Writes an update that repeats `value`, and returns the command that submits it.
     fn build_submit_command(&self, value: i64, receipt: &str) -> String {
         self.workspace.write_file(
@@ -77,17 +95,12 @@ impl Service {
     }
 
     /// Submits `[value; DIMENSION]` from each device, through the library.
-    fn submit_cohort(
-        &self,
-        devices: &[Device],
-        round: u64,
-        value: i32,
-        faulty_device: Option<&Device>,
-    ) {
+    fn submit_cohort(&self, devices: &[Device], round: u64, value: i32, model: ModelDigest) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let client = Client::new(self.workspace.read_trust(), self.urls.clone()).unwrap();
             let options = SubmitOptions {
                 round: Some(RoundNumber(round)),
+                model,
                 ..SubmitOptions::default()
             };
             // Each batch stays well within the usual limit of 1,024 file descriptors.
@@ -105,47 +118,36 @@ impl Service {
                 }
                 submissions.join_all().await;
             }
-            if let Some(device) = faulty_device {
-                submit_contradicting_update(&client, device).await;
-            }
         });
     }
-}
 
-async fn submit_contradicting_update(client: &Client, device: &Device) {
-    let round = client.fetch_open_round().await.unwrap().round;
-    let PreparedUpload { mut ticket, body } =
-        prepare_upload(&MemoryDevice::new(device.clone()), &round, &[1; DIMENSION]).unwrap();
-    let body = vec![0x55; body.len()];
-    ticket.entry = Entry::sign(
-        &round,
-        device,
-        ticket.entry.encapsulation,
-        ticket.entry.commitment,
-        Digest::hash_bytes(&body),
-    );
-    client
-        .upload(&PreparedUpload {
-            ticket,
-            body: body.into(),
+    /// Uploads a body in which `device` flipped a bit before it signed, and returns the refusal.
+    fn submit_faulty_update(&self, device: &Device) -> Option<ErrorCode> {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = Client::new(self.workspace.read_trust(), self.urls.clone()).unwrap();
+            let round = client.fetch_open_round().await.unwrap().round;
+            let submission = prepare_faulty_submission(
+                &round,
+                device,
+                &[1; DIMENSION],
+                &[0; 32],
+                Fault::FlippedBit,
+            );
+            let upload = PreparedUpload::from_submission(&round, submission.unwrap());
+            client.upload(&upload).await.unwrap_err().code()
         })
-        .await
-        .unwrap();
+    }
 }
 
 #[test]
 fn a_published_round_and_an_aborted_one_are_verified_and_audited() {
     let service = Service::start("--round-seconds 20 --tls");
     let workspace = &service.workspace;
-    let enroller = Enroller::open(&workspace.resolve("task")).unwrap();
-    let cohort: Vec<_> = (1..MIN_MEMBER_COUNT)
-        .map(|_| enroller.enroll_device())
-        .collect();
+    let cohort = service.enroll_devices(MIN_MEMBER_COUNT - 1);
     let submit_first = service.build_submit_command(-7, "first.receipt");
     assert_eq!(service.run_for_json(&submit_first)["round"], 1);
-    service.submit_cohort(&cohort, 1, i32::MAX, None);
-    let faulty_device = enroller.enroll_device();
-    service.submit_cohort(&cohort, 2, 1, Some(&faulty_device));
+    service.submit_cohort(&cohort, 1, i32::MAX, ModelDigest::NONE);
+    service.submit_cohort(&cohort, 2, 1, ModelDigest::NONE);
 
     // The update of round 1 stays out of round 2, but its receipt is recovered.
     let receipt = fs::read(workspace.resolve("first.receipt")).unwrap();
@@ -186,19 +188,7 @@ fn a_published_round_and_an_aborted_one_are_verified_and_audited() {
     assert_eq!(
         workspace.expect_success(&format!("audit --to 2 {}", service.client_arguments)),
         "round 1: published, 1000 members; verified\n\
-         round 2: aborted (the sum contradicts the members' commitments), 1000 members; verified\n"
-    );
-    let report = service.run_for_json("suspects");
-    assert_eq!(
-        (
-            &report["suspect_count"],
-            &report["suspects"][0]["device_id"]
-        ),
-        (&json!(1), &json!(faulty_device.id()))
-    );
-    assert_eq!(
-        service.run_for_json("suspects --ignore-published")["suspect_count"],
-        1_000
+         round 2: aborted (too few members), 999 members; verified\n"
     );
 }
 
@@ -217,11 +207,12 @@ fn check_offline_verification(workspace: &Workspace, sum: &[i64]) {
     );
     expect_rejection(
         "published/bundle.json",
-        br#"{"version": 1, "round": 2}"#,
+        br#"{"version": 2, "round": 2}"#,
         "expected round 2",
     );
     for (path, expected_message) in [
         ("published/members.bin", "the member list differs"),
+        ("published/opening.bin", "the sum differs"),
         ("published/outcome.bin", "invalid signature"),
         ("first.receipt", "not authentic"),
     ] {
@@ -250,6 +241,117 @@ fn check_offline_verification(workspace: &Workspace, sum: &[i64]) {
             .expect_success(verify)
             .contains("with the receipted update")
     );
+}
+
+#[test]
+fn a_device_that_becomes_faulty_is_refused_and_no_new_device_is_blamed() {
+    let service = Service::start("--round-seconds 3600");
+    let workspace = &service.workspace;
+    let devices = service.enroll_devices(MIN_MEMBER_COUNT + 1);
+    let (faulty, old_cohort, new_cohort) =
+        (&devices[0], &devices[..devices.len() - 1], &devices[1..]);
+    service.submit_cohort(old_cohort, 1, 1, ModelDigest::NONE);
+    service.publish_round(1);
+    assert_eq!(service.run_for_json("suspects")["suspect_count"], 0);
+
+    service.submit_cohort(new_cohort, 2, 2, ModelDigest::NONE);
+    assert_eq!(
+        service.submit_faulty_update(faulty),
+        Some(ErrorCode::InvalidUpload)
+    );
+    assert_eq!(service.publish_round(2).1, [2_000; DIMENSION]);
+    assert_eq!(service.run_for_json("suspects --to 1")["suspect_count"], 0);
+
+    service.submit_cohort(old_cohort, 3, 3, ModelDigest::NONE);
+    service.publish_round(3);
+    for (options, expected) in [("", json!(3)), ("--ignore-published", json!(null))] {
+        let suspect = &service.run_for_json(&format!("suspects {options}"))["suspects"][0];
+        assert_eq!(suspect["last_refused_round"], 2);
+        assert_eq!(suspect["later_published_round"], expected);
+    }
+
+    let mut suspects =
+        workspace.build_command(&format!("suspects --isolated {}", service.client_arguments));
+    let mut suspects = ChildGuard(suspects.stdout(Stdio::piped()).spawn().unwrap());
+    let mut revoke = workspace.build_command(&format!("revoke --file - {CONFIG_ARGUMENT}"));
+    revoke.stdin(suspects.0.stdout.take().unwrap());
+    assert_eq!(revoke.output().unwrap().stdout, b"devices revoked: 1\n");
+    assert_eq!(
+        workspace.expect_success(&format!("revoke --list {CONFIG_ARGUMENT}")),
+        format!("{}\n", faulty.id())
+    );
+}
+
+#[test]
+fn a_round_admits_and_certifies_only_its_assigned_model() {
+    let service = Service::start("--round-seconds 3600");
+    let workspace = &service.workspace;
+    workspace.write_file("model.bin", "weights");
+    workspace.write_file("other.bin", "other weights");
+    let model = ModelDigest::hash_model(b"weights");
+    let format_assignment =
+        |file, key| format!("set-model {file} --round 1 --trainer-key task/authority/{key}.key");
+    service.expect_failure(
+        &format_assignment("model.bin", "receipt"),
+        1,
+        "trainer_keys",
+    );
+    service.expect_failure(&format_assignment("absent.bin", "trainer"), 1, "absent.bin");
+    for _ in 0..2 {
+        let assignment = service.run_for_json(&format_assignment("model.bin", "trainer"));
+        assert_eq!(assignment, json!({"round": 1, "model_digest": model}));
+    }
+    service.expect_failure(&format_assignment("other.bin", "trainer"), 1, "model");
+
+    let (submit, unused_device) = (
+        service.build_submit_command(5, "receipt"),
+        workspace.read_text("device.json"),
+    );
+    for options in ["", "--model other.bin"] {
+        let expected = format!("round 1 expects model {model}");
+        service.expect_failure(&format!("{submit} {options}"), 1, &expected);
+    }
+    assert_eq!(workspace.read_text("device.json"), unused_device);
+    assert_eq!(
+        service.run_for_json(&format!("{submit} --model model.bin"))["clipped"],
+        false
+    );
+
+    service.submit_cohort(&service.enroll_devices(MIN_MEMBER_COUNT - 1), 1, 1, model);
+    let (summary, sum) = service.publish_round(1);
+    assert_eq!(summary["model_digest"], json!(model));
+    assert_eq!(sum, [1_004; DIMENSION]);
+    let line = workspace.expect_success("verify bundle --trust task/trust.toml --receipt receipt");
+    assert!(line.ends_with(&format!("; model {model}\n")), "{line}");
+}
+
+#[test]
+fn an_update_over_the_norm_bound_is_saved_and_reported_as_clipped() {
+    let service = Service::start("--round-seconds 3600 --norm-bound 100000");
+    let submit = service.build_submit_command(1_000_000, "receipt");
+    assert_eq!(service.run_for_json(&submit)["clipped"], true);
+    let command = format!("{submit} {}", service.client_arguments);
+    let line = service.workspace.expect_success(&command);
+    assert!(line.starts_with("saved in round 1, clipped"), "{line}");
+}
+
+#[test]
+fn a_version_1_trust_file_works_only_offline() {
+    let workspace = Workspace::new();
+    extract_fixture("v1/local", &workspace.resolve(""));
+    workspace
+        .expect_success("verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt");
+    let port = workspace.get_base_port();
+    for command in [
+        "submit updates/3-0.npy --device devices/unused.json --receipt receipt",
+        "result 1 --output result",
+        "audit",
+        "suspects",
+        "status",
+    ] {
+        let command = format!("{command} --trust task/trust.toml --url http://127.0.0.1:{port}");
+        workspace.expect_failure(&command, 1, "use the new trust file");
+    }
 }
 
 #[test]

@@ -153,8 +153,9 @@ async fn retries_reach_the_aggregator_that_holds_the_partial_upload() {
     let upload = prepare_upload(&device, &round, &vec![1; DIMENSION as usize]).unwrap();
 
     let http_client = build_http_client(client.trust());
+    let path = client.trust().build_base_path().unwrap() + &upload.ticket.build_path();
     let build_request = |method| {
-        let request = http_client.request(method, format!("{url}{}", upload.ticket.build_path()));
+        let request = http_client.request(method, format!("{url}{path}"));
         request.header(api::ENTRY_HEADER, api::encode_base64(&upload.ticket.entry))
     };
     let first_half = Ok::<_, io::Error>(upload.body.slice(..upload.body.len() / 2));
