@@ -1,5 +1,9 @@
 # Isolating faulty devices
 
+This inference, which commit f86b687 has with its example, is replaced by [validated uploads](validated-uploads.md) and their
+recorded refusals. It failed in two trials. A device that was correct in one round and faulty in the next was cleared, and a new honest
+member was revoked instead. With 100 faulty devices among 11,000, all 230 rounds aborted and nobody was isolated.
+
 ## Problem
 
 A device whose update contradicts its commitment aborts each round that it joins, and the sum does not say who it was. Every

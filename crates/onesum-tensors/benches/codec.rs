@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use onesum_protocol::SigningKey;
-use onesum_tensors::{Schema, SchemaParameters, Tensor, TensorSpec, Values, f16};
+use onesum_tensors::{Model, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16};
 
 const ELEMENT_COUNT: usize = 2_000_000;
 const RUN_COUNT: usize = 21;
@@ -29,7 +29,7 @@ fn main() {
         let tensors = [Tensor::new("weights", [ELEMENT_COUNT], values)];
         let encode = || {
             schema
-                .encode(black_box(&tensors), 500, &device_key)
+                .encode(black_box(&tensors), 500, &device_key, Model::None)
                 .unwrap()
         };
         let sum: Vec<i64> = encode().values.into_iter().map(i64::from).collect();

@@ -1,10 +1,10 @@
 //! Sums of encoded updates decode to the weighted mean of the original tensors.
 
-use onesum_crypto::v1::Layout;
+use onesum_crypto::Layout;
 use onesum_protocol::{Digest, SigningKey};
 use onesum_tensors::DataType::{Float16, Float32, Float64, Int32, Int64};
 use onesum_tensors::{
-    DecodeError, EncodeError, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16,
+    DecodeError, EncodeError, Model, Schema, SchemaParameters, Tensor, TensorSpec, Values, f16,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -28,10 +28,18 @@ fn add_updates<'a>(
     schema: &Schema,
     members: impl IntoIterator<Item = (Vec<Tensor<'a>>, u32)>,
 ) -> Vec<i64> {
-    let layout = Layout::new(schema.dimension(), schema.parameters().value_bits, 65_535).unwrap();
+    let layout = Layout::new(
+        schema.dimension(),
+        schema.parameters().value_bits,
+        65_535,
+        None,
+    )
+    .unwrap();
     let mut sum = vec![0; schema.dimension()];
     for (index, (tensors, weight)) in members.into_iter().enumerate() {
-        let update = schema.encode(&tensors, weight, &derive_key(index)).unwrap();
+        let update = schema
+            .encode(&tensors, weight, &derive_key(index), Model::None)
+            .unwrap();
         layout.check_update(&update.values).unwrap();
         sum.iter_mut()
             .zip(update.values)
@@ -87,15 +95,21 @@ fn parameters_buffers_and_scalars_keep_their_types_shapes_and_order() {
 #[test]
 fn tensors_are_matched_by_name() {
     let (schema, mut tensors) = build_model();
-    let expected = schema.encode(&tensors, 7, &derive_key(0));
+    let expected = schema.encode(&tensors, 7, &derive_key(0), Model::None);
     tensors.reverse();
-    assert_eq!(schema.encode(&tensors, 7, &derive_key(0)), expected);
+    assert_eq!(
+        schema.encode(&tensors, 7, &derive_key(0), Model::None),
+        expected
+    );
 
     let mut parameters = schema.parameters().clone();
     parameters.tensors.reverse();
     let reordered = Schema::new(parameters).unwrap();
     assert_eq!(reordered.digest(), schema.digest());
-    assert_eq!(reordered.encode(&tensors, 7, &derive_key(0)), expected);
+    assert_eq!(
+        reordered.encode(&tensors, 7, &derive_key(0), Model::None),
+        expected
+    );
 }
 
 #[test]
@@ -105,7 +119,7 @@ fn a_wrong_tensor_is_refused_by_name() {
         let mut tensors = tensors.clone();
         edit(&mut tensors);
         schema
-            .encode(&tensors, 1, &derive_key(0))
+            .encode(&tensors, 1, &derive_key(0), Model::None)
             .unwrap_err()
             .to_string()
     };
@@ -155,7 +169,12 @@ fn nan_and_infinity_are_refused_with_their_index() {
             Values::from(&floats[..]),
         ] {
             let schema = build_schema(32, 1, 1.0, &[TensorSpec::new("w", values.dtype(), [3000])]);
-            let result = schema.encode(&[Tensor::new("w", [3000], values)], 1, &derive_key(0));
+            let result = schema.encode(
+                &[Tensor::new("w", [3000], values)],
+                1,
+                &derive_key(0),
+                Model::None,
+            );
             assert_eq!(
                 result,
                 Err(EncodeError::NotFinite {
@@ -178,7 +197,9 @@ fn clipped_values_are_counted_per_tensor() {
         Tensor::new("narrow", [4], vec![1.0_f32, 1.5, f32::MIN, -1.0]),
         Tensor::new("wide", [2], vec![50.0_f32, -100.0]),
     ];
-    let update = schema.encode(&tensors, 1, &derive_key(0)).unwrap();
+    let update = schema
+        .encode(&tensors, 1, &derive_key(0), Model::None)
+        .unwrap();
     assert_eq!(update.clipped_counts, [("narrow".into(), 2)]);
     assert_eq!(update.count_clipped(), 2);
     let mean = schema
@@ -246,7 +267,9 @@ fn the_largest_level_survives_every_dither() {
     let schema = build_schema(32, 1, 0.3, &[TensorSpec::new("w", Float32, [1 << 22])]);
     let tensors = [Tensor::new("w", [1 << 22], vec![1.0_f32; 1 << 22])];
     for index in 0..8 {
-        let update = schema.encode(&tensors, 1, &derive_key(index)).unwrap();
+        let update = schema
+            .encode(&tensors, 1, &derive_key(index), Model::None)
+            .unwrap();
         assert!(
             update.values[1..]
                 .iter()
@@ -288,10 +311,15 @@ fn a_weight_or_an_integer_beyond_its_bound_is_refused() {
     let schema = build_schema(32, 60_000, 1.0, &[spec]);
     assert_eq!(schema.dimension(), 3);
     let encode = |values: Vec<i32>, weight| {
-        schema.encode(&[Tensor::new("n", [2], values)], weight, &derive_key(0))
+        schema.encode(
+            &[Tensor::new("n", [2], values)],
+            weight,
+            &derive_key(0),
+            Model::None,
+        )
     };
     assert_eq!(
-        encode(vec![1_000, -1_000], 60_000).unwrap().values,
+        encode(vec![1_000, -1_000], 60_000).unwrap().values[..],
         [60_000, 60_000_000, -60_000_000]
     );
     assert_eq!(
@@ -330,12 +358,12 @@ fn equal_tensors_give_equal_updates_on_one_device_only() {
     let schema = build_schema(8, 1, 1.0, &[TensorSpec::new("w", Float16, [200])]);
     let tensors = [Tensor::new("w", [200], vec![f16::from_f32(0.5); 200])];
     assert_eq!(
-        schema.encode(&tensors, 1, &derive_key(0)),
-        schema.encode(&tensors, 1, &derive_key(0))
+        schema.encode(&tensors, 1, &derive_key(0), Model::None),
+        schema.encode(&tensors, 1, &derive_key(0), Model::None)
     );
     assert_ne!(
-        schema.encode(&tensors, 1, &derive_key(0)),
-        schema.encode(&tensors, 1, &derive_key(1))
+        schema.encode(&tensors, 1, &derive_key(0), Model::None),
+        schema.encode(&tensors, 1, &derive_key(1), Model::None)
     );
 }
 
@@ -356,7 +384,9 @@ fn rounding_errors_identify_a_members_tensor_only_with_its_private_key() {
     let members = (0..MEMBER_COUNT).map(|index| (build_tensors(levels[index % 2]), 1));
     let sum = add_updates(&schema, members);
     let correlate_errors = |key: &SigningKey, level: f64| -> f64 {
-        let update = schema.encode(&build_tensors(level), 1, key).unwrap();
+        let update = schema
+            .encode(&build_tensors(level), 1, key, Model::None)
+            .unwrap();
         let pairs = update.values.into_iter().zip(&sum).skip(1);
         pairs
             .map(|(value, &total)| (f64::from(value) - level) * total as f64)

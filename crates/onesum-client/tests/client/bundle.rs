@@ -5,9 +5,7 @@ use std::path::PathBuf;
 
 use onesum_client::{Bundle, BundleError, ClientError, RoundResult, npy};
 use onesum_protocol::testing::{Fixture, generate_mutants};
-use onesum_protocol::{
-    Digest, Document, MemberList, Outcome, RoundNumber, Verdict, Vote, encode_sum,
-};
+use onesum_protocol::{Digest, Document, MemberList, Outcome, RoundNumber, Verdict, Vote};
 use tempfile::TempDir;
 
 use crate::mock::{FinishedRound, PUBLISHED_DIMENSION, get_published_round};
@@ -112,8 +110,9 @@ fn apply_alteration(alter: fn(&mut FinishedRound)) -> FinishedRound {
     alter(&mut round);
     round.outcome.members = round.members.to_set();
     round.outcome.list_digest = Digest::hash_bytes(&round.members.to_bytes());
+    let result = round.encode_result();
     if let Verdict::Published { sum_digest, .. } = &mut round.outcome.verdict {
-        *sum_digest = Digest::hash_bytes(&encode_sum(&round.sum));
+        *sum_digest = Digest::hash_bytes(&result);
     }
     round
 }
@@ -170,6 +169,7 @@ fn a_damaged_or_missing_file_is_rejected() {
         "previous-outcome.bin",
         "members.bin",
         "sum.npy",
+        "opening.bin",
     ] {
         let path = scenario.get_path(name);
         let original = fs::read(&path).unwrap();
@@ -218,6 +218,12 @@ fn an_aborted_round_replaces_an_older_bundle_and_admits_no_sum() {
     assert_eq!(fs::read_dir(scenario.get_path("..")).unwrap().count(), 1);
 
     fs::write(
+        scenario.get_path("opening.bin"),
+        &get_published_round().opening,
+    )
+    .unwrap();
+    assert!(matches!(audit(), Err(ClientError::MissingFile("sum"))));
+    fs::write(
         scenario.get_path("sum.npy"),
         npy::encode_sum(&get_published_round().sum),
     )
@@ -249,7 +255,13 @@ fn a_mutated_file_is_refused_or_gives_the_same_result() {
         Some((bundle, (files.outcome, files.sum, files.members)))
     };
     let (_, expected) = read_files().unwrap();
-    for name in ["bundle.json", "outcome.bin", "members.bin", "sum.npy"] {
+    for name in [
+        "bundle.json",
+        "outcome.bin",
+        "members.bin",
+        "sum.npy",
+        "opening.bin",
+    ] {
         let path = scenario.get_path(name);
         let original = fs::read(&path).unwrap();
         for bytes in generate_mutants(&original, 200) {

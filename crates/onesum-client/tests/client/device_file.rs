@@ -6,7 +6,7 @@ use std::{fs, thread};
 
 use onesum_client::{Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, prepare_upload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
-use onesum_protocol::{Credential, Digest, RoundNumber};
+use onesum_protocol::{Credential, Digest, ModelDigest, RoundNumber};
 use tempfile::TempDir;
 
 fn create_file() -> (TempDir, PathBuf) {
@@ -22,6 +22,7 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         round: RoundNumber(round),
         update_hash: Digest([update_number; 32]),
         entry_digest: Digest([round as u8; 32]),
+        model_digest: ModelDigest([update_number; 32]),
     }
 }
 

@@ -3,6 +3,7 @@
 mod bundle;
 mod device_file;
 mod mock;
+mod model;
 mod npy;
 mod restore;
 mod results;
@@ -11,3 +12,4 @@ mod steps;
 mod submit;
 mod transport;
 mod upload;
+mod version_1;

@@ -1,7 +1,7 @@
 //! Updates as NumPy writes them, and files that are not updates.
 
 use onesum_client::npy::{encode_sum, read_sum, read_update};
-use onesum_crypto::v1::Layout;
+use onesum_crypto::Layout;
 use onesum_protocol::testing::generate_mutants;
 use tempfile::NamedTempFile;
 
@@ -24,7 +24,7 @@ fn write_file(bytes: &[u8]) -> NamedTempFile {
 }
 
 fn read(bytes: &[u8], dimension: usize, value_bits: u32) -> Result<Vec<i32>, String> {
-    let layout = Layout::new(dimension, value_bits, 1_000).unwrap();
+    let layout = Layout::new(dimension, value_bits, 1_000, None).unwrap();
     read_update(write_file(bytes).path(), &layout).map_err(|error| error.to_string())
 }
 

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{ClientError, RoundResult, Wait};
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, RefusalReason, RefusedUpload};
 use onesum_protocol::{
     AbortReason, Digest, Document, Hashable, MemberList, RoundNumber, Verdict, VerificationError,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::mock::{Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION, get_published_round};
+use crate::mock::{
+    Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION, PUBLISHED_MODEL, get_published_round,
+};
 
 const ROUND: RoundNumber = RoundNumber(2);
 
@@ -118,9 +120,7 @@ async fn a_download_resumes_at_any_aggregator() {
     check_as_member(&mock, NODE_COUNT).await.unwrap();
     assert_eq!(
         mock.count_requests("/sum"),
-        onesum_protocol::encode_sum(&get_published_round().sum)
-            .len()
-            .div_ceil(10)
+        get_published_round().encode_result().len().div_ceil(10)
     );
 }
 
@@ -184,7 +184,10 @@ async fn only_an_abort_for_lost_storage_may_omit_a_receipt() {
             get_published_round().previous.digest(),
             &members,
         );
-        outcome.verdict = Verdict::Aborted(reason);
+        outcome.verdict = Verdict::Aborted {
+            reason,
+            released: None,
+        };
         mock.state
             .lock()
             .results
@@ -301,4 +304,39 @@ async fn a_fork_in_the_chain_is_detected() {
             )))
         ));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_exposes_its_model_and_the_set_that_an_abort_released() {
+    let mock = build_mock();
+    let published = check_as_member(&mock, 1).await.unwrap();
+    assert_eq!(
+        (published.model_digest(), published.released_set()),
+        (PUBLISHED_MODEL, None)
+    );
+
+    let (reason, released) = (
+        AbortReason::StorageLost,
+        Some(get_published_round().members.to_set()),
+    );
+    mock.state.lock().results.get_mut(&ROUND).unwrap().0.verdict =
+        Verdict::Aborted { reason, released };
+    let client = mock.build_client(1);
+    let aborted = client.fetch_result(ROUND, None, Wait::NonBlocking).await;
+    assert_eq!(aborted.unwrap().released_set(), released);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_refusals_of_a_whole_cohort_fit_the_reply_limit() {
+    let mock = build_mock();
+    let refusal = RefusedUpload {
+        device_id: mock.fixture.derive_device(0).id(),
+        reason: RefusalReason::Commitment,
+        is_confirmed: false,
+    };
+    let body = serde_json::to_vec(&vec![refusal; 500_000]).unwrap();
+    mock.inject_always("node0 /refusals", Fault::EndlessReply);
+    mock.inject_always("node1 /refusals", Fault::Answer(200, body));
+    let refusals = mock.build_client(2).fetch_refusals(ROUND).await.unwrap();
+    assert_eq!(refusals.len(), 500_000);
 }

@@ -20,7 +20,8 @@ async fn send_request(
     ticket: &UploadTicket,
     upload: Option<(&[u8], usize, usize)>,
 ) -> (u16, Vec<u8>) {
-    let mut request = Request::get(ticket.build_path());
+    let mut request =
+        Request::get(mock.fixture.trust.build_base_path().unwrap() + &ticket.build_path());
     let (mut headers, mut stream) = (ticket.build_headers(0), None);
     if let Some((body, offset, end)) = upload {
         request = request
@@ -42,7 +43,12 @@ async fn an_upload_survives_a_restart_between_any_two_steps() {
     DeviceFile::create(get_path("device"), &mock.fixture.derive_device(0)).unwrap();
     let open_device = || DeviceFile::open(get_path("device")).unwrap();
     let (status, reply) = mock
-        .serve(0, Request::get(CURRENT_ROUND_PATH).body(None).unwrap())
+        .serve(
+            0,
+            Request::get(trust.build_base_path().unwrap() + CURRENT_ROUND_PATH)
+                .body(None)
+                .unwrap(),
+        )
         .await;
     let round = OpenRound::verify_reply(trust, status, &reply)
         .unwrap()
@@ -129,7 +135,9 @@ fn error_replies_are_classified() {
     let excessive_offset = Problem::new(ErrorCode::NoReceipt, "").with_received_bytes(u64::MAX);
     assert_eq!(
         interpret_problem(excessive_offset).unwrap(),
-        UploadStep::Send { offset: 31 }
+        UploadStep::Send {
+            offset: mock.fixture.trust.task.layout().upload_size() as u64 - 1
+        }
     );
     let refusal =
         interpret_problem(Problem::new(ErrorCode::RoundClosed, "\u{1b}[2Jclosed\n")).unwrap_err();

@@ -183,7 +183,7 @@ async fn concurrent_submissions_of_one_update_get_one_receipt() {
         "PUT",
         Fault::ThrottleUpload {
             buffer_chunk_count: 100,
-            bytes_per_second: 32,
+            bytes_per_second: scenario.mock.fixture.trust.task.layout().upload_size() as u32,
         },
     );
     let (first, second) = tokio::join!(scenario.submit(UPDATE), scenario.submit(UPDATE));
@@ -372,4 +372,35 @@ async fn an_unreachable_service_fails_early_and_leaves_the_update_unused() {
         .unwrap()
         .unwrap_err();
     assert_eq!(scenario.count_attempts(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clipping_is_reported_on_the_first_attempt_and_on_a_repeated_one() {
+    let fixture = Fixture::with_parameters(|parameters| {
+        (parameters.dimension, parameters.norm_bound) = (2, Some(5_000));
+    });
+    for (update, expected) in [([300, 400], false), ([3_000, 4_001], true)] {
+        let Scenario {
+            mock,
+            device,
+            options,
+        } = Scenario::with_fixture(fixture.clone());
+        let client = mock.build_client(1);
+        for _ in 0..2 {
+            let report = client.submit_with_report(device.clone(), update, &options);
+            assert_eq!(report.await.unwrap().is_clipped, expected);
+        }
+        assert_eq!(mock.count_requests("PUT"), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_estimate_covers_the_proof_of_a_full_size_update() {
+    let mock = Mock::new(2_000_000);
+    let uplink = SubmitOptions::default().uplink_bytes_per_second;
+    for (remaining_ms, expected) in [(12_300, true), (12_100, false)] {
+        mock.set_remaining_time(Duration::from_millis(remaining_ms));
+        let open = mock.build_client(1).fetch_open_round().await.unwrap();
+        assert_eq!(open.has_time_for_upload(uplink), expected);
+    }
 }

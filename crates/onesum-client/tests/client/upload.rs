@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::mock::{Fault, Mock, NODE_COUNT};
 
 const DIMENSION: u32 = 200_000;
-const UPLOAD_SIZE: usize = 1_280_000;
+const UPLOAD_SIZE: usize = 1_481_056;
 const CHUNK_SIZE: usize = 64 << 10;
 
 struct Scenario {
@@ -34,7 +34,7 @@ impl Scenario {
             .prepare(&round, 0, &vec![1; DIMENSION as usize]);
         Self {
             mock,
-            upload: PreparedUpload::from_submission(round.number(), submission),
+            upload: PreparedUpload::from_submission(&round, submission),
         }
     }
 
@@ -83,7 +83,7 @@ async fn a_failed_aggregator_s_devices_spread_over_all_others() {
         let count_uploads = |node| mock.count_requests(&format!("PUT node{node}"));
         let before: [_; NODE_COUNT] = std::array::from_fn(count_uploads);
         let submission = mock.fixture.prepare(&round, index, &[1]);
-        let upload = PreparedUpload::from_submission(round.number(), submission);
+        let upload = PreparedUpload::from_submission(&round, submission);
         client.upload(&upload).await.unwrap();
         if count_uploads(0) > before[0] {
             for node in 1..NODE_COUNT {
@@ -337,6 +337,8 @@ async fn a_final_refusal_is_not_retried() {
         ErrorCode::RoundClosed,
         ErrorCode::RoundFull,
         ErrorCode::Revoked,
+        ErrorCode::InvalidUpload,
+        ErrorCode::WrongModel,
     ] {
         let scenario = Scenario::new();
         scenario.mock.inject_once("PUT", Fault::Reject(code, None));

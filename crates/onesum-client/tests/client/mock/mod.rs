@@ -11,7 +11,7 @@ use onesum_protocol::testing::Fixture;
 use parking_lot::Mutex;
 
 pub use faults::{Fault, LoggedRequest, Rule};
-pub use rounds::{FinishedRound, PUBLISHED_DIMENSION, get_published_round};
+pub use rounds::{FinishedRound, PUBLISHED_DIMENSION, PUBLISHED_MODEL, get_published_round};
 pub use service::State;
 
 pub const NODE_COUNT: usize = 3;

@@ -5,10 +5,12 @@ use std::sync::LazyLock;
 use onesum_client::ResultFiles;
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Document, Hashable, MIN_MEMBER_COUNT, MemberList, Outcome, Receipt, RoundNumber, encode_sum,
+    Document, Hashable, MIN_MEMBER_COUNT, MemberList, ModelDigest, Outcome, Receipt, RoundNumber,
+    join_result, split_result,
 };
 
 pub const PUBLISHED_DIMENSION: u32 = 40;
+pub const PUBLISHED_MODEL: ModelDigest = ModelDigest([7; 32]);
 
 #[derive(Clone)]
 pub struct FinishedRound {
@@ -16,6 +18,7 @@ pub struct FinishedRound {
     pub outcome: Outcome,
     pub members: MemberList,
     pub sum: Vec<i64>,
+    pub opening: Vec<u8>,
 }
 
 /// Round 2, published with the fewest members, after an empty round 1.
@@ -28,24 +31,29 @@ pub fn get_published_round() -> &'static FinishedRound {
             Default::default(),
             &members,
         );
-        let round = fixture.derive_round(RoundNumber(2));
+        let round = fixture
+            .derive_round(RoundNumber(2))
+            .with_model(PUBLISHED_MODEL);
+        let mut submissions = Vec::new();
         let mut sum = vec![0; PUBLISHED_DIMENSION as usize];
         for device_index in 0..MIN_MEMBER_COUNT as i32 {
             let update: Vec<i32> = (0..PUBLISHED_DIMENSION as i32)
                 .map(|index| (index - 20) * (100_000_000 - device_index))
                 .collect();
-            members
-                .push(fixture.prepare(&round, device_index as u64, &update).entry)
-                .unwrap();
+            let submission = fixture.prepare(&round, device_index as u64, &update);
+            members.push(submission.entry).unwrap();
+            submissions.push(submission);
             sum.iter_mut()
                 .zip(update)
                 .for_each(|(total, value)| *total += i64::from(value));
         }
-        let outcome = fixture.build_published_outcome(&round, previous.digest(), &members, &sum);
+        let (outcome, result) =
+            fixture.publish_sum(&round, previous.digest(), &members, &submissions);
         FinishedRound {
             previous,
             outcome,
             members,
+            opening: split_result(&result, sum.len()).unwrap().1.to_vec(),
             sum,
         }
     });
@@ -53,11 +61,15 @@ pub fn get_published_round() -> &'static FinishedRound {
 }
 
 impl FinishedRound {
+    pub fn encode_result(&self) -> Vec<u8> {
+        join_result(&self.sum, &self.opening)
+    }
+
     pub fn to_files(&self, fixture: &Fixture) -> ResultFiles {
         ResultFiles {
             outcome: fixture.certify(self.outcome).to_bytes().into(),
             previous_outcome: Some(fixture.certify(self.previous).to_bytes().into()),
-            sum: Some(encode_sum(&self.sum).into()),
+            sum: Some(self.encode_result().into()),
             inclusion_proof: None,
             members: Some(self.members.to_bytes().into()),
         }

@@ -8,11 +8,12 @@ use http::header::{CONTENT_LENGTH, RANGE};
 use http::{Method, Request};
 use onesum_client::BodyStream;
 use onesum_protocol::api::{
-    CURRENT_ROUND_PATH, CurrentRound, ENTRY_HEADER, ErrorCode, OFFSET_HEADER, Problem,
-    decode_base64, encode_base64,
+    CURRENT_ROUND_PATH, CurrentRound, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER,
+    Problem, decode_base64, encode_base64,
 };
 use onesum_protocol::{
-    DeviceId, Digest, Document, Entry, MemberList, Outcome, RoundNumber, encode_sum,
+    DeviceId, Digest, Document, Entry, MemberList, ModelAssignment, ModelDigest, Outcome, Round,
+    RoundChallenge, RoundNumber, Signed,
 };
 use tokio::time::Instant;
 
@@ -30,7 +31,8 @@ pub struct State {
     pub members: HashMap<(RoundNumber, DeviceId), Entry>,
     /// The partial body at each node.
     pub prefixes: HashMap<(usize, Digest), Vec<u8>>,
-    pub results: HashMap<RoundNumber, (Outcome, MemberList, Vec<i64>)>,
+    pub models: HashMap<RoundNumber, ModelDigest>,
+    pub results: HashMap<RoundNumber, (Outcome, MemberList, Vec<u8>)>,
 }
 
 impl State {
@@ -40,6 +42,7 @@ impl State {
             skipped_time: Duration::ZERO,
             members: HashMap::new(),
             prefixes: HashMap::new(),
+            models: HashMap::new(),
             results: HashMap::new(),
         }
     }
@@ -70,12 +73,13 @@ impl Mock {
     /// Serves the aborted round 1 and the published round 2.
     pub fn publish_results(&self) {
         let round = get_published_round().clone();
+        let result = round.encode_result();
         self.state.lock().results.extend([
             (
                 RoundNumber(1),
                 (round.previous, MemberList::default(), Vec::new()),
             ),
-            (RoundNumber(2), (round.outcome, round.members, round.sum)),
+            (RoundNumber(2), (round.outcome, round.members, result)),
         ]);
     }
 
@@ -92,17 +96,25 @@ impl Mock {
     ) -> Result<Reply, Problem> {
         let (head, body) = request.into_parts();
         let get_header = |name: &str| head.headers.get(name).map(|value| value.to_str().unwrap());
-        if head.uri.path() == CURRENT_ROUND_PATH {
+        let base_path = self.fixture.trust.build_base_path().unwrap();
+        let path = head.uri.path().strip_prefix(&base_path).unwrap_or_default();
+        if path == CURRENT_ROUND_PATH {
             return Ok((200, self.describe_open_round()));
         }
-        let segments: Vec<&str> = head.uri.path().split('/').collect();
-        let ["", "v1", "rounds", round, resource @ ..] = &segments[..] else {
+        let segments: Vec<&str> = path.split('/').collect();
+        let ["", "rounds", round, resource @ ..] = &segments[..] else {
             return Err(reject(ErrorCode::NotFound));
         };
         let round: RoundNumber = round.parse().unwrap();
         let entry = get_header(ENTRY_HEADER).map(|text| decode_base64::<Entry>(text).unwrap());
         match resource {
+            ["model"] => self.assign_model(&body.unwrap().next().await.unwrap().unwrap()),
             ["updates", _] if head.method == Method::PUT => {
+                let model = get_header(MODEL_HEADER)
+                    .map_or(ModelDigest::NONE, |text| text.parse().unwrap());
+                if model != self.derive_round(round).model_digest() {
+                    return Err(reject(ErrorCode::WrongModel));
+                }
                 let offset: usize =
                     get_header(OFFSET_HEADER).map_or(0, |text| text.parse().unwrap());
                 let length: usize = get_header(CONTENT_LENGTH.as_str())
@@ -124,6 +136,33 @@ impl Mock {
         }
     }
 
+    fn derive_round(&self, round: RoundNumber) -> Round {
+        let model = self.state.lock().models.get(&round).copied();
+        self.fixture
+            .derive_round(round)
+            .with_model(model.unwrap_or_default())
+    }
+
+    fn assign_model(&self, body: &[u8]) -> Result<Reply, Problem> {
+        let signed = Signed::<ModelAssignment>::from_bytes(body).unwrap();
+        let &ModelAssignment {
+            round,
+            model_digest,
+            ..
+        } = signed.verify_assignment(&self.fixture.trust)?;
+        if *self
+            .state
+            .lock()
+            .models
+            .entry(round)
+            .or_insert(model_digest)
+            != model_digest
+        {
+            return Err(reject(ErrorCode::ModelConflict));
+        }
+        Ok((204, Vec::new()))
+    }
+
     fn describe_open_round(&self) -> Vec<u8> {
         let (round, remaining) = self.state.lock().locate_open_round();
         let current = CurrentRound {
@@ -131,6 +170,7 @@ impl Mock {
             duration_ms: ROUND_DURATION.as_millis() as u64,
             remaining_ms: remaining.as_millis() as u64,
             announcement: encode_base64(&self.fixture.announce(&self.fixture.derive_round(round))),
+            model_digest: self.derive_round(round).model_digest(),
         };
         serde_json::to_vec(&current).unwrap()
     }
@@ -143,7 +183,7 @@ impl Mock {
         offset: usize,
         mut body: BodyStream,
     ) -> Result<Reply, Problem> {
-        self.fixture.derive_round(round).validate_entry(&entry)?;
+        let valid_entry = self.derive_round(round).validate_entry(&entry)?;
         if self.find_member(round, entry.device_id())?.is_none() {
             let key = (node, entry.body_digest);
             if self.state.lock().prefixes.entry(key).or_default().len() < offset {
@@ -168,9 +208,10 @@ impl Mock {
             {
                 return Err(self.report_prefix(ErrorCode::IncompleteBody, node, Some(entry)));
             }
-            if Digest::hash_bytes(&self.state.lock().prefixes.remove(&key).unwrap())
-                != entry.body_digest
-            {
+            let challenge = RoundChallenge::new(&self.derive_round(round), &[0; 32]);
+            let mut validator = challenge.create_validator(&valid_entry);
+            validator.update(&self.state.lock().prefixes.remove(&key).unwrap());
+            if validator.finalize().is_err() {
                 return Err(reject(ErrorCode::WrongDigest));
             }
         }
@@ -212,13 +253,13 @@ impl Mock {
         range: Option<&str>,
     ) -> Result<Reply, Problem> {
         let state = self.state.lock();
-        let (outcome, members, sum) = state
+        let (outcome, members, result) = state
             .results
             .get(&round)
             .ok_or_else(|| reject(ErrorCode::OutcomePending))?;
         let file = match resource {
             ["outcome"] => self.fixture.certify(*outcome).to_bytes(),
-            ["sum"] => encode_sum(sum),
+            ["sum"] => result.clone(),
             ["members"] => members.to_bytes(),
             ["members", device_id] => {
                 let proof = members.prove_inclusion(device_id.parse().unwrap());
