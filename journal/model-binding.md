@@ -22,6 +22,9 @@ round announces, so a client that drops the digest by accident works normally ag
 Training settings are opaque bytes. A map of numbers would need one float format in Rust, Python and Kotlin, and the device already
 holds the bytes that the server sent. Each tensor is hashed on its own, so a phone hashes one layer at a time, in any order, without a copy.
 
+The same type marks the weight's and the integers' digits. Clipping to a norm bound first scaled every coordinate and rounded toward zero,
+which turned a weight of 1 into 0 and dropped an integer's high digit. It now scales only the floats.
+
 ## Limits
 
 The comparison with the announced model happens before the attempt is recorded. If the trainer assigns a model between that

@@ -30,6 +30,7 @@ mod open_round;
 mod reply;
 mod result;
 mod ticket;
+mod update;
 mod urls;
 
 pub use bundle::{Bundle, BundleError};

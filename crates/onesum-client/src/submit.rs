@@ -12,7 +12,8 @@ use onesum_runtime::run_blocking;
 use tokio::time::sleep;
 
 use crate::reply::{check_status, parse_receipt};
-use crate::ticket::{CheckedUpdate, check_update, prepare_checked_upload};
+use crate::ticket::prepare_checked_upload;
+use crate::update::{CheckedUpdate, check_update};
 use crate::{
     Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress, SubmitOptions,
 };
@@ -68,10 +69,11 @@ impl Client {
             Ok::<_, ClientError>((update, checked, reader.load_history()?))
         })
         .await?;
+        let is_clipped = checked.is_clipped;
         let submission = self.submit_checked(store, update, checked, history, options);
         Ok(SubmitReport {
             receipt: submission.await?,
-            is_clipped: checked.is_clipped,
+            is_clipped,
         })
     }
 
@@ -109,7 +111,7 @@ impl Client {
                     };
                 }
                 first.check_model(model_digest)?;
-                open.with_model(model_digest)
+                open
             }
         };
 
@@ -129,7 +131,7 @@ impl Client {
         });
         let writer = Arc::clone(&store);
         let upload = run_blocking(move || {
-            prepare_checked_upload(&*writer, &round, update.as_values(), update_hash)
+            prepare_checked_upload(&*writer, &round, update.as_values(), checked)
         })
         .await?;
         let receipt = self.aggregators.upload(&self.trust, &upload).await?;

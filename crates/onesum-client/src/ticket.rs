@@ -7,20 +7,19 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use onesum_crypto::ClippedUpdate;
 use onesum_protocol::api::{
     ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, build_update_path, encode_base64,
 };
 use onesum_protocol::{
     DecodeError, Device, Digest, Document, Entry, Hashable, ModelDigest, Receipt, Round,
-    RoundNumber, Submission, SubmissionError, Task, Trust, Update, prepare_submission,
+    RoundNumber, Submission, SubmissionError, Trust, Update, prepare_submission,
 };
 use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
 
-use crate::device::hash_update;
 use crate::hedged_rng::HedgedRng;
 use crate::reply::{check_status, parse_receipt};
+use crate::update::{CheckedUpdate, check_update};
 use crate::{Attempt, ClientError, DeviceStore, FileError, RequestError, write_file_atomically};
 
 /// Masks `update` for `round`, and ties it to that round for good. Blocks on the CPU and the disk.
@@ -36,8 +35,7 @@ pub fn prepare_upload(
     update: &(impl Update + ?Sized),
 ) -> Result<PreparedUpload, ClientError> {
     let checked = check_update(round.task(), store.device(), update, round.model_digest())?;
-    let round = round.clone().with_model(checked.model_digest);
-    prepare_checked_upload(store, &round, update.as_values(), checked.hash)
+    prepare_checked_upload(store, round, update.as_values(), checked)
 }
 
 /// A masked update that is ready to send. Its ticket and body reveal nothing about the update.
@@ -218,61 +216,32 @@ impl UploadTicket {
     }
 }
 
-/// What is known about an update before it has a round.
-#[derive(Clone, Copy)]
-pub(crate) struct CheckedUpdate {
-    pub(crate) hash: Digest,
-    pub(crate) model_digest: ModelDigest,
-    #[cfg_attr(
-        not(feature = "network"),
-        expect(dead_code, reason = "only `Client` reports it")
-    )]
-    pub(crate) is_clipped: bool,
-}
-
-/// Refuses what every round of `task` would refuse. `given` is the model that the caller named.
-pub(crate) fn check_update(
-    task: &Task,
-    device: &Device,
-    update: &(impl Update + ?Sized),
-    given: ModelDigest,
-) -> Result<CheckedUpdate, ClientError> {
-    let bound = update.bound_model().unwrap_or(given);
-    if given != bound && given != ModelDigest::NONE {
-        return Err(ClientError::InconsistentModel { bound, given });
-    }
-    let is_clipped = ClippedUpdate::new(task.layout(), update.as_values())?.is_clipped();
-    if !device
-        .credential()
-        .is_issued_by(task.parameters().enrolment_key)
-    {
-        return Err(ClientError::ForeignCredential);
-    }
-    Ok(CheckedUpdate {
-        hash: hash_update(device, update.as_values()),
-        model_digest: bound,
-        is_clipped,
-    })
-}
-
 pub(crate) fn prepare_checked_upload(
     store: &dyn DeviceStore,
     round: &Round,
     update: &[i32],
-    update_hash: Digest,
+    checked: CheckedUpdate,
 ) -> Result<PreparedUpload, ClientError> {
+    let round = &round.clone().with_model(checked.model_digest);
+    let values = checked
+        .bounded_values
+        .as_deref()
+        .map_or(update, Vec::as_slice);
     // A thread-local generator would repeat its output in the children of a process that forks.
     let system_rng = &mut UnwrapErr(SysRng);
     let submission =
-        prepare_hedged_submission(round, store.device(), update, update_hash, system_rng)?;
+        prepare_hedged_submission(round, store.device(), values, checked.hash, system_rng)?;
     store.record_attempt(Attempt {
         task_digest: round.task().digest(),
         round: round.number(),
-        update_hash,
+        update_hash: checked.hash,
         entry_digest: submission.entry.digest(),
         model_digest: round.model_digest(),
     })?;
-    Ok(PreparedUpload::from_submission(round, submission))
+    Ok(PreparedUpload {
+        is_clipped: checked.is_clipped,
+        ..PreparedUpload::from_submission(round, submission)
+    })
 }
 
 fn prepare_hedged_submission(
@@ -293,6 +262,7 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
+    use crate::device::hash_update;
 
     #[test]
     fn an_encapsulation_repeats_only_if_the_randomness_and_every_input_do() {

@@ -1,4 +1,6 @@
-//! Scales an update down to the task's norm bound, in constant time and without copying it.
+//! Scales an update down to the task's norm bound, in constant time.
+
+use std::ops::Range;
 
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
@@ -74,6 +76,29 @@ impl<'a> ClippedUpdate<'a> {
         }
         padding.fill(0);
     }
+}
+
+/// Scales down the `values` outside the disjoint `exact_ranges` until the norm of all of them is at
+/// most `norm_bound`, which is a layout's. Returns whether it was larger.
+pub fn clip_outside_ranges(
+    values: &mut [i32],
+    exact_ranges: &[Range<usize>],
+    norm_bound: u64,
+) -> Result<bool, UpdateError> {
+    let exact_indexes = || exact_ranges.iter().cloned().flatten();
+    let mut exact_values = Zeroizing::new(Vec::with_capacity(exact_indexes().count()));
+    exact_values.extend(exact_indexes().map(|index| std::mem::take(&mut values[index])));
+    let remainder = (u128::from(norm_bound).pow(2))
+        .checked_sub(sum_squares(&exact_values))
+        .ok_or(UpdateError::ExactNorm { norm_bound })?;
+    let scale = Zeroizing::new(compute_scale(values, compute_square_root(remainder).into()));
+    for value in values.iter_mut() {
+        *value = scale_value(*value, *scale) as i32;
+    }
+    for (index, value) in exact_indexes().zip(exact_values.iter()) {
+        values[index] = *value;
+    }
+    Ok(*scale >> SCALE_BITS == 0)
 }
 
 #[inline(always)]

@@ -112,7 +112,7 @@ mod validator;
 
 pub use batch::{AcceptedBatch, BatchError, BatchOutcome, StagedUpload, check_batch};
 pub use challenge::Challenge;
-pub use clipping::ClippedUpdate;
+pub use clipping::{ClippedUpdate, clip_outside_ranges};
 pub use device::{Restart, UploadClaim, prepare_upload};
 pub use header::Header;
 pub use key::{KeySum, Seed};

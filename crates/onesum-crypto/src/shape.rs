@@ -52,6 +52,14 @@ pub enum UpdateError {
         /// The length of the update.
         actual: usize,
     },
+    /// The values that clipping must not change exceed the norm bound by themselves.
+    #[error(
+        "the weight and the integer tensors alone exceed the task's norm_bound of {norm_bound}; reduce them"
+    )]
+    ExactNorm {
+        /// The task's bound.
+        norm_bound: u64,
+    },
     /// A value does not fit `value_bits`. The value is secret, so the error omits it.
     #[error(
         "the value at index {index} is outside the task's range {minimum}..={maximum}; clip the update to that range"

@@ -1,9 +1,11 @@
-//! What a device submits: values, and the model that they were trained on if their owner knows it.
+//! What a device submits: values, and what their encoder knows about them.
+
+use std::ops::Range;
 
 use crate::ModelDigest;
 
 /// Any owner of an update's values, such as `Vec<i32>`, `Arc<[i32]>` or encoded tensors. The values
-/// are not copied, and must not change during a submission.
+/// must not change during a submission.
 pub trait Update {
     /// The values.
     fn as_values(&self) -> &[i32];
@@ -11,6 +13,11 @@ pub trait Update {
     /// The only model under which the update may be submitted, or `None` if the caller names it.
     fn bound_model(&self) -> Option<ModelDigest> {
         None
+    }
+
+    /// The disjoint ranges of values that hold exact integers, which clipping must not scale.
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        &[]
     }
 }
 

@@ -1,8 +1,8 @@
 //! Turns one device's tensors and weight into an update.
 
 use std::collections::HashMap;
-use std::ops::Deref;
-use std::{slice, vec};
+use std::ops::{Deref, Range};
+use std::{iter, slice, vec};
 
 use onesum_protocol::{ModelDigest, SigningKey, Update};
 use rand::SeedableRng;
@@ -42,10 +42,11 @@ impl EncodedUpdate {
 pub struct EncodedValues {
     values: Vec<i32>,
     model_digest: ModelDigest,
+    exact_ranges: Vec<Range<usize>>,
 }
 
 impl EncodedValues {
-    /// Takes the values. Whoever submits them must then name the model.
+    /// Takes the values. As a plain vector they name no model, and clipping scales all of them.
     pub fn into_vec(self) -> Vec<i32> {
         self.values
     }
@@ -85,6 +86,10 @@ impl Update for EncodedValues {
     fn bound_model(&self) -> Option<ModelDigest> {
         Some(self.model_digest)
     }
+
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        &self.exact_ranges
+    }
 }
 
 impl Update for EncodedUpdate {
@@ -94,6 +99,10 @@ impl Update for EncodedUpdate {
 
     fn bound_model(&self) -> Option<ModelDigest> {
         self.values.bound_model()
+    }
+
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        self.values.exact_ranges()
     }
 }
 
@@ -158,9 +167,20 @@ impl Schema {
             values: EncodedValues {
                 values,
                 model_digest: model.compute_digest()?,
+                exact_ranges: self.list_exact_ranges(),
             },
             clipped_counts,
         })
+    }
+
+    /// Returns the coordinates of the weight and of each integer tensor.
+    fn list_exact_ranges(&self) -> Vec<Range<usize>> {
+        let integer_ranges = (self.segments.iter())
+            .filter(|segment| matches!(segment.encoding, Encoding::Integer { .. }))
+            .map(|segment| segment.range.clone());
+        iter::once(0..self.weight_digits.count)
+            .chain(integer_ranges)
+            .collect()
     }
 
     /// Returns the tensors in the schema's order, if they are exactly the schema's.

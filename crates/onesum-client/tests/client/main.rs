@@ -1,6 +1,7 @@
 //! The client against a mock service. Most tests run in tokio's virtual time.
 
 mod bundle;
+mod clipping;
 mod device_file;
 mod mock;
 mod model;
