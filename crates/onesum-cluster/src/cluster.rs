@@ -46,6 +46,8 @@ impl Cluster {
     pub fn open(directory: &Path, program: &Path) -> Result<Self, ClusterError> {
         let nodes = manifest::read_manifest(directory)?;
         let trust = files::read_trust(directory)?;
+        let base_path = (trust.build_base_path())
+            .map_err(|_| ClusterError::MigrationRequired(directory.to_owned()))?;
         let _lock = files::try_lock(&directory.join(layout::LOCK_FILE))?
             .ok_or_else(|| ClusterError::AlreadyRunning(directory.to_owned()))?;
         let uses_tls = nodes
@@ -59,7 +61,7 @@ impl Cluster {
             directory: make_absolute(directory)?,
             program: make_absolute(program)?,
             environment: BTreeMap::new(),
-            prober: Prober::new(&trust, uses_tls)?,
+            prober: Prober::new(&trust, &base_path, uses_tls)?,
             nodes,
             trust,
             _lock,

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use onesum_protocol::Trust;
+use onesum_protocol::{SigningKey, Trust};
 use onesum_transport::pki::{Authority, CertificateUsage};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -40,6 +40,11 @@ impl Deployment {
             authority_directory,
             _lock,
         })
+    }
+
+    /// Reads the key that assigns a model to a round.
+    pub fn read_trainer_key(&self) -> Result<SigningKey, ClusterError> {
+        files::read_key(&self.authority_directory.join(layout::TRAINER_KEY_FILE))
     }
 
     /// Adds an aggregator with the settings that `init` gave the others, and returns it with its

@@ -29,6 +29,10 @@ pub enum ClusterError {
     NoAuthority(PathBuf),
     #[error("another `onesum up` is running in {0}; stop it first")]
     AlreadyRunning(PathBuf),
+    #[error(
+        "{0} uses protocol version 1; stop every node, and run `onesum migrate` on the directory that `onesum init` created"
+    )]
+    MigrationRequired(PathBuf),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error("another command is changing {0}; retry when it has finished")]

@@ -11,13 +11,16 @@ use onesum_aggregator::{
     MemoryLimit,
 };
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
-use onesum_protocol::{Digest, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust};
+use onesum_protocol::{
+    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust,
+};
 use onesum_transport::pki::Authority;
 
 use crate::deployment::{AggregatorSettings, DeploymentSpec, StagingLimits};
 use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, measure_spill_share};
 use crate::node_files::NodeWriter;
+use crate::task_keys::TaskKeys;
 use crate::topology::{Role, Topology};
 use crate::{Backend, ClusterError, Host, Link, Node, layout, manifest};
 
@@ -30,6 +33,10 @@ pub struct InitOptions {
     pub value_bits: u32,
     /// The most members in one round.
     pub max_clients: u32,
+    /// The fewest members whose sum is released, from [`MIN_MEMBER_COUNT`] to `max_clients`.
+    pub min_member_count: u32,
+    /// The Euclidean norm to which devices clip their updates, if any.
+    pub norm_bound: Option<u64>,
     /// The fraction of enrolled devices that each round selects, from 0.000001 to 1.
     pub selection_rate: f64,
     /// The digest of the model schema that devices must match.
@@ -68,6 +75,8 @@ impl InitOptions {
         dimension: 2_000_000,
         value_bits: 32,
         max_clients: 65_535,
+        min_member_count: MIN_MEMBER_COUNT,
+        norm_bound: None,
         selection_rate: 1.0,
         schema_digest: None,
         round_seconds: 180,
@@ -121,6 +130,7 @@ struct Plan {
     ceremony: Ceremony,
     enrolment_key: SigningKey,
     receipt_key: SigningKey,
+    task_keys: TaskKeys,
     tls_authority: Authority,
     enclave_binary: PathBuf,
 }
@@ -148,6 +158,9 @@ impl Plan {
             schema_digest: options.schema_digest,
             enrolment_key: enrolment_key.public_key(),
             voting_keys: ceremony.voting_keys(),
+            min_member_count: options.min_member_count,
+            norm_bound: options.norm_bound,
+            first_round: RoundNumber::FIRST,
         })?;
         let aggregator = choose_aggregator_settings(directory, options, &task)?;
         let enclave_binary = options
@@ -155,8 +168,12 @@ impl Plan {
             .clone()
             .map_or_else(find_enclave_binary, Ok)?;
         let (receipt_key, tls_authority) = (SigningKey::generate(), Authority::generate()?);
+        let task_keys = TaskKeys::generate();
         let trust = Trust {
             version: Trust::VERSION,
+            url_key: Some(task_keys.url_key),
+            owner_keys: task_keys.list_owner_public_keys(),
+            trainer_keys: vec![task_keys.trainer_key.public_key()],
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
             receipt_keys: vec![receipt_key.public_key()],
@@ -175,6 +192,7 @@ impl Plan {
             ceremony,
             enrolment_key,
             receipt_key,
+            task_keys,
             tls_authority,
             enclave_binary,
         })
@@ -203,6 +221,7 @@ impl Plan {
             self.tls_authority.certificate_pem(),
             Mode::Public,
         )?;
+        self.task_keys.write_files(&authority)?;
         files::write_toml(&authority.join(layout::DEPLOYMENT_FILE), &self.spec)?;
         files::write_file(
             &directory.join(layout::TRUST_FILE),

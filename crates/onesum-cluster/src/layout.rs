@@ -4,9 +4,10 @@
 //! [`MANIFEST_FILE`], a copy of the trust file, and one directory per node. On one host they are
 //! the same directory; separate hosts have theirs under [`HOSTS_DIRECTORY`].
 
+use onesum_protocol::OWNER_KEY_COUNT;
 use serde::{Deserialize, Serialize};
 
-/// What devices pin. It is public.
+/// What devices pin. Its URL key lets the holder read every sum and member list.
 pub const TRUST_FILE: &str = "trust.toml";
 /// The operator's keys, which no node reads.
 pub const AUTHORITY_DIRECTORY: &str = "authority";
@@ -35,12 +36,17 @@ pub const ENCLAVE_BINARY_FILE: &str = "onesum-enclave";
 
 /// In the authority's directory: the key that signs device credentials.
 pub const ENROLMENT_KEY_FILE: &str = "enrolment.key";
+/// In the authority's directory: the key that assigns a model to a round.
+pub const TRAINER_KEY_FILE: &str = "trainer.key";
+/// In the authority's directory: the keys of the task's owner, in the trust file's order.
+pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
+pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";

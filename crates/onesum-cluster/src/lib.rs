@@ -41,6 +41,7 @@ mod readiness;
 mod rollout;
 mod secrets;
 mod supervisor;
+mod task_keys;
 mod topology;
 
 pub use cluster::Cluster;

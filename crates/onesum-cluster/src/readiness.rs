@@ -14,11 +14,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Prober {
     client: reqwest::Client,
+    /// Contains the URL key, so it must stay out of error messages.
+    current_round_path: String,
 }
 
 impl Prober {
     /// Builds a prober that verifies aggregators' certificates as a device does.
-    pub fn new(trust: &Trust, uses_tls: bool) -> Result<Self, TransportError> {
+    pub fn new(trust: &Trust, base_path: &str, uses_tls: bool) -> Result<Self, TransportError> {
         let build_client = || {
             // Pooled connections would tie the prober to the runtime that opened them.
             let builder = reqwest::Client::builder()
@@ -36,6 +38,7 @@ impl Prober {
         };
         Ok(Self {
             client: build_client().map_err(TransportError::Client)?,
+            current_round_path: [base_path, api::CURRENT_ROUND_PATH].concat(),
         })
     }
 
@@ -50,7 +53,7 @@ impl Prober {
         }
         let url = node
             .url
-            .join(api::CURRENT_ROUND_PATH)
+            .join(&self.current_round_path)
             .map_err(|error| error.to_string())?;
         let response = self
             .client

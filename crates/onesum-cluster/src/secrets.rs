@@ -18,14 +18,18 @@ pub(crate) fn list_host_secrets() -> Result<Vec<PathBuf>, ClusterError> {
         .filter(|parent| parent.ends_with(layout::HOSTS_DIRECTORY))
         .and_then(Path::parent)
         .unwrap_or(&host_directory);
-    let authority_keys = [layout::ENROLMENT_KEY_FILE, layout::TLS_AUTHORITY_KEY_FILE].map(|name| {
-        deployment_directory
-            .join(layout::AUTHORITY_DIRECTORY)
-            .join(name)
-    });
+    let authority_directory = deployment_directory.join(layout::AUTHORITY_DIRECTORY);
+    let authority_keys = [
+        layout::ENROLMENT_KEY_FILE,
+        layout::TLS_AUTHORITY_KEY_FILE,
+        layout::TRAINER_KEY_FILE,
+    ]
+    .into_iter()
+    .chain(layout::OWNER_KEY_FILES)
+    .map(|name| authority_directory.join(name));
     Ok(list_platform_secrets(&host_directory)
         .chain(list_original_secrets(deployment_directory))
-        .chain(authority_keys.into_iter().filter(|path| path.exists()))
+        .chain(authority_keys.filter(|path| path.exists()))
         .collect())
 }
 

@@ -29,6 +29,8 @@ pub struct Arguments {
     /// Most members in one round, 1000 to 500000
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.max_clients)]
     max_clients: u32,
+    #[command(flatten)]
+    policy: PolicyArguments,
     /// Length of a round
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.round_seconds)]
     round_seconds: u32,
@@ -68,12 +70,25 @@ pub struct Arguments {
     staging_spill_mib: Option<u32>,
 }
 
+/// The task parameters that `onesum migrate` also takes.
+#[derive(clap::Args)]
+pub struct PolicyArguments {
+    /// Fewest members whose sum is released, 1000 to the task's max_clients [default: 1000]
+    #[arg(long, value_name = "N")]
+    pub min_member_count: Option<u32>,
+    /// Euclidean norm to which devices clip their updates [default: none]
+    #[arg(long, value_name = "N")]
+    pub norm_bound: Option<u64>,
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let convert_mib = |mib: u32| u64::from(mib) << 20;
     let mut options = InitOptions {
         dimension: arguments.dimension,
         value_bits: arguments.value_bits,
         max_clients: arguments.max_clients,
+        min_member_count: (arguments.policy.min_member_count).unwrap_or(DEFAULTS.min_member_count),
+        norm_bound: arguments.policy.norm_bound,
         selection_rate: arguments.selection_rate,
         enrolment_key: arguments.enrolment_key,
         round_seconds: arguments.round_seconds,
