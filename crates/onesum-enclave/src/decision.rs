@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    AbortReason, Certificate, CertificateError, Digest, Hashable, Outcome, QUORUM_SIZE, Release,
-    RoundNumber, SigningKey, Statement, Task, Verdict, Vote,
+    Certificate, CertificateError, Digest, Hashable, Outcome, QUORUM_SIZE, Release, RoundNumber,
+    SigningKey, Statement, Task, Vote,
 };
 
 use crate::incarnation::IncarnationVector;
@@ -43,14 +43,9 @@ impl Value {
         let Self::Release(release) = *self else {
             return false;
         };
-        match outcome.verdict {
-            Verdict::Published { .. } => release == outcome.to_release(),
-            Verdict::Aborted(AbortReason::CommitmentMismatch) => {
-                release.is_some_and(|release| release.members == outcome.members)
-            }
-            Verdict::Aborted(AbortReason::TooFewMembers) => release.is_none(),
-            Verdict::Aborted(AbortReason::StorageLost) => true,
-        }
+        let same_set = release.filter(|release| release.members == outcome.members);
+        outcome.is_consistent_with(release.as_ref())
+            && same_set.is_none_or(|release| release.model_digest == outcome.model_digest)
     }
 }
 

@@ -9,7 +9,7 @@ use onesum_protocol::{
 };
 
 use crate::message::{Refusal, Reply, Request};
-use crate::{DurableState, Replica, Sealer, Secret};
+use crate::{DurableState, MigrationError, Replica, Sealer, Secret, UnsealError};
 
 /// Everything that the enclave needs from hardware and host. A port implements only this.
 pub trait Platform {
@@ -93,6 +93,9 @@ impl<P: Platform> Enclave<P> {
         let provision = platform.load_provision()?;
         let trust = Trust {
             version: Trust::VERSION,
+            url_key: None,
+            owner_keys: Vec::new(),
+            trainer_keys: Vec::new(),
             platform_keys: provision.platform_keys,
             measurements: provision.measurements,
             receipt_keys: Vec::new(),
@@ -107,6 +110,7 @@ impl<P: Platform> Enclave<P> {
         let unsealed = (provision.sealed_state).map(|bytes| sealer.unseal_state(&bytes));
         let (state, report) = match unsealed {
             None => (None, StartReport::Empty),
+            Some(Err(UnsealError::Migration(error))) => return Err(error.into()),
             Some(Err(error)) => (None, StartReport::Discarded(error.to_string())),
             Some(Ok(state)) => (Some(state), StartReport::Restored),
         };
@@ -161,4 +165,6 @@ pub enum StartError {
     Platform(#[from] io::Error),
     #[error("the task is invalid: {0}")]
     Task(#[from] TaskError),
+    #[error(transparent)]
+    Migration(#[from] MigrationError),
 }

@@ -31,5 +31,5 @@ pub use memory_lock::{MemoryLockError, check_memory_lock};
 pub use process::run;
 pub use replica::Replica;
 pub use sandbox::{SandboxError, SandboxReport, enter_sandbox};
-pub use sealing::{Sealer, UnsealError};
+pub use sealing::{MigrationError, Sealer, UnsealError};
 pub use state::DurableState;

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Certificate, Descriptor, DeviceId, Digest, Document, EnclaveIdentity, Entry, Hashable,
-    MIN_MEMBER_COUNT, MemberSet, Outcome, QUORUM_SIZE, Release, RoundNumber, Signed, Task, Vote,
+    MemberSet, ModelDigest, Outcome, QUORUM_SIZE, Release, ReleasedKey, RoundNumber, Signed, Task,
+    ValidationQuery, ValidationReply, Vote,
 };
 
 pub use crate::acceptor::{Acceptor, AllowedVote};
@@ -59,6 +60,8 @@ pub enum Request {
     AppendEntries {
         /// The next round or the one after.
         round: RoundNumber,
+        /// The model that `entries` signed. The first entries fix it until a reset.
+        model_digest: ModelDigest,
         /// The members before `entries`.
         prefix: MemberSet,
         /// At most [`MAX_APPEND_COUNT`] entries, in ledger order.
@@ -77,6 +80,8 @@ pub enum Request {
         round: RoundNumber,
         /// The closed member list.
         members: MemberSet,
+        /// The digest of their masked sum, which the replica cannot check.
+        masked_sum_digest: Digest,
     },
     /// Asks for a [`Reply::Vote`] on the number that follows this ballot's.
     EndorseBallot(Ballot),
@@ -97,6 +102,8 @@ pub enum Request {
         /// A watermark of a round whose descriptor the replica would give.
         new: Signed<Watermark>,
     },
+    /// Asks for a [`Reply::Validation`], in a round whose descriptor the replica would give.
+    ValidateUpload(ValidationQuery),
 }
 
 impl Document for Request {
@@ -116,7 +123,8 @@ pub struct VoteRequest {
     pub value: Value,
     /// The latest known lock, which must have this value. It replaces an earlier one.
     pub lock: Option<Lock>,
-    /// For an outcome without a lock, the round's release decision. Lost storage needs none.
+    /// For an outcome without a lock, the round's release decision. Only lost storage in a
+    /// version 1 round needs none.
     pub release: Option<Confirmation>,
 }
 
@@ -175,15 +183,12 @@ pub enum Reply {
     Ack(Ack),
     /// A vote for the statement in the request.
     Vote(Vote),
-    /// The secrets that unmask a released set's sum.
-    Key {
-        /// An encoded [`onesum_crypto::v1::KeySum`].
-        key_sum: Vec<u8>,
-        /// An encoded [`onesum_crypto::v1::Blinding`].
-        blinding_sum: [u8; 32],
-    },
+    /// The key that unmasks a released set's sum.
+    Key(ReleasedKey),
     /// The round's watermark, whether or not the request changed it.
     Watermark(Option<Signed<Watermark>>),
+    /// The replica's share of the checks of one upload.
+    Validation(ValidationReply),
 }
 
 impl Document for Reply {
@@ -324,15 +329,21 @@ pub enum Refusal {
     InvalidEntry { index: u32, reason: String },
     #[error("device {0} is already a member")]
     DuplicateDevice(DeviceId),
-    #[error("the set has {count} members; a release needs {MIN_MEMBER_COUNT} to {max_clients}")]
-    MemberCountOutOfRange { count: u32, max_clients: u32 },
+    #[error("the set has {count} members; a release needs {min_member_count} to {max_clients}")]
+    MemberCountOutOfRange {
+        count: u32,
+        min_member_count: u32,
+        max_clients: u32,
+    },
     #[error("the replica has a later ballot, or a vote or lock for a different value")]
     Conflict(Box<Acceptor>),
     #[error("the certificate is invalid: {0}")]
     InvalidCertificate(String),
     #[error("the release does not have the descriptor and sums of its members")]
     ReleaseMismatch,
-    #[error("the outcome does not have the round's descriptor and the previous outcome's digest")]
+    #[error(
+        "the outcome does not have the round's version and descriptor, and the previous outcome's digest"
+    )]
     BrokenChain,
     #[error("the outcome's verdict does not agree with its member count and the round's release")]
     UnjustifiedVerdict,
@@ -353,9 +364,21 @@ pub enum Refusal {
         "another process was started as this replica; stop this one, or restart it to take over"
     )]
     Superseded,
+    #[error("the round's earlier entries signed the model {0}")]
+    OtherModel(ModelDigest),
+    #[error("rounds before {first_round} use protocol version 1, which validates no upload")]
+    Version1Round { first_round: RoundNumber },
 }
 
 impl Refusal {
+    pub(crate) fn from_member_count(count: u32, task: &Task) -> Self {
+        Self::MemberCountOutOfRange {
+            count,
+            min_member_count: task.parameters().min_member_count,
+            max_clients: task.parameters().max_clients,
+        }
+    }
+
     pub(crate) fn from_invalid_certificate(reason: impl ToString) -> Self {
         Self::InvalidCertificate(reason.to_string())
     }

@@ -3,7 +3,7 @@
 //! A link gives its own round's secrets and all later ones, and nothing about earlier rounds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Descriptor, RoundNumber, RoundSecretKey, Task};
+use onesum_protocol::{Descriptor, Round, RoundNumber, RoundSecretKey, Task};
 
 use crate::Secret;
 
@@ -28,8 +28,9 @@ impl Ratchet {
     }
 
     /// Derives the descriptor and private key of `round`, which must not be erased.
-    pub fn derive_round(&self, task: &Task, round: RoundNumber) -> (Descriptor, RoundSecretKey) {
+    pub fn derive_round(&self, task: &Task, round: RoundNumber) -> (Round, RoundSecretKey) {
         assert!(round >= self.round, "the link of round {round} is erased");
+        let task = task.for_round(round);
         let mut link = self.clone();
         link.advance_to(round);
         let derive_seed = |context| link.secret.derive_secret(context, &task.digest().0);
@@ -40,6 +41,9 @@ impl Ratchet {
             round_public_key: round_key.public_key(),
             selection_seed: *derive_seed(SELECTION_SEED_CONTEXT).as_bytes(),
         };
-        (descriptor, round_key)
+        (
+            Round::from_trusted_descriptor(task.clone(), descriptor),
+            round_key,
+        )
     }
 }

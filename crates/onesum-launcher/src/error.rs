@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
 use onesum_enclave::MemoryLockError;
-use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, REPLICA_COUNT};
+use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, MigrationRequired, REPLICA_COUNT};
 use onesum_transport::TransportError;
 
 /// Why a launcher or a key ceremony failed.
@@ -52,6 +52,8 @@ pub enum LauncherError {
     EnclaveExited(ExitStatus),
     #[error(transparent)]
     MemoryLock(#[from] MemoryLockError),
+    #[error(transparent)]
+    MigrationRequired(#[from] MigrationRequired),
     #[error(transparent)]
     Transport(#[from] TransportError),
 }

@@ -12,7 +12,7 @@ use onesum_enclave::host::{
 };
 use onesum_enclave::{Provision, SandboxReport, StartReport};
 use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Signed, Trust};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::platform::PlatformSecretFile;
 use crate::process::{Pipes, read_peak_memory_bytes};
@@ -20,6 +20,8 @@ use crate::state_file::StateFile;
 
 /// An aggregator's request, waiting for the enclave.
 pub(crate) struct Call {
+    /// Held by a validation query until the enclave has answered it.
+    pub query_slot: Option<OwnedSemaphorePermit>,
     pub request: Bytes,
     pub reply_sender: oneshot::Sender<CallReply>,
 }
@@ -99,7 +101,11 @@ impl Host {
             }
             let reply = CallReply {
                 reply: self.relay_request(call.request.into())?,
-                peak_memory_bytes: read_peak_memory_bytes(self.process_id),
+                // Queries are too frequent to read procfs for each.
+                peak_memory_bytes: match call.query_slot {
+                    Some(_) => None,
+                    None => read_peak_memory_bytes(self.process_id),
+                },
             };
             // The caller may have disconnected meanwhile; every request can be repeated.
             let _ = call.reply_sender.send(reply);

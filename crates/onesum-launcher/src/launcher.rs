@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use onesum_protocol::Trust;
+use onesum_protocol::{MigrationRequired, Trust, Version};
 use onesum_transport::{Server, ServerConfig, deserialize_file_path};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,9 @@ impl Launch {
         let trust = fs::read_to_string(&config.trust)
             .and_then(|text| Trust::from_toml(&text).map_err(io::Error::other))
             .map_err(map_file_error("read the trust file", &config.trust))?;
+        if trust.task.version() == Version::V1 {
+            return Err(MigrationRequired.into());
+        }
         let secret_file =
             PlatformSecretFile::acquire(&config.platform_secret, &trust, config.replica_index)?;
         let binary_path = (config.binary.clone()).map_or_else(find_enclave_binary, Ok)?;

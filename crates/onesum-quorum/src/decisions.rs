@@ -1,29 +1,20 @@
 //! Obtains a round's announcement, release, key and outcome.
 
-use onesum_crypto::{Blinding, KeySum};
 use onesum_enclave::message::{Confirmation, Reply, Request, Subject, Value};
 use onesum_protocol::{
-    AbortReason, Announcement, Certificate, Digest, Outcome, Release, RoundNumber, Statement,
-    Verdict, hash_blinding_sum,
+    AbortReason, Announcement, Certificate, Digest, Outcome, Release, ReleasedKey, Round,
+    RoundNumber, Statement, Verdict, Version,
 };
 
+use crate::feed::RoundMembers;
 use crate::gather::{gather_matching, gather_quorum};
 use crate::proposer::{Evidence, Proposer};
 use crate::quorum::list_replicas;
 use crate::{Quorum, QuorumError, ReplicaError, SharedMembers};
 
-/// Nothing else authenticates a described release or a key sum, and a wrong one would stall or abort
-/// the round, so one faulty replica must not be its only source.
+/// Nothing else authenticates a described release, and a wrong one would stall the round, so one
+/// faulty replica must not be its only source.
 const MATCHING_REPLY_COUNT: usize = 2;
-
-/// The secrets that unmask and open a released set's sum.
-#[derive(Clone)]
-pub struct ReleasedKey {
-    /// The sum of the members' mask keys.
-    pub key_sum: KeySum,
-    /// The sum of the members' blindings.
-    pub blinding_sum: Blinding,
-}
 
 impl Quorum {
     /// Fetches the certified descriptor of `round`, with its voters' identities.
@@ -56,15 +47,18 @@ impl Quorum {
     /// its key. It can be repeated until the round has an outcome. Replicas are first sent the
     /// entries that they lack, however long that takes while it progresses.
     ///
-    /// Fails with [`QuorumError::OtherRelease`] if the round releases another set, or none.
+    /// Fails with [`QuorumError::OtherRelease`] if the round releases another set, the same set for
+    /// another `masked_sum_digest`, or none.
     pub async fn release_key(
         &self,
-        round: RoundNumber,
+        round: &Round,
         members: &SharedMembers,
+        masked_sum_digest: Digest,
     ) -> Result<(Release, ReleasedKey), QuorumError> {
-        let release = self.describe_release(round, members).await?;
+        let members = &RoundMembers::new(round.number(), round.model_digest(), members);
+        let release = self.describe_release(members, masked_sum_digest).await?;
         let value = Value::Release(Some(release));
-        let proposer = Proposer::new(self, round, Subject::Release);
+        let proposer = Proposer::new(self, round.number(), Subject::Release);
         let confirmation = self.decide_release(proposer, value, Some(members)).await?;
         if confirmation.proposal.value != value {
             return Err(QuorumError::OtherRelease);
@@ -76,7 +70,8 @@ impl Quorum {
     }
 
     /// Proposes `outcome` and returns the round's one outcome, which differs from the proposal if
-    /// another was locked first.
+    /// another was locked first. An abort's `released` is replaced by the round's release decision;
+    /// if there is none yet, the round is decided to release nothing.
     ///
     /// Fails with [`QuorumError::OtherRelease`] if the verdict contradicts the round's release
     /// decision. [`AbortReason::StorageLost`] never does.
@@ -86,12 +81,13 @@ impl Quorum {
     ) -> Result<Certificate<Outcome>, QuorumError> {
         let mut proposer = Proposer::new(self, outcome.round(), Subject::Outcome);
         let result = async {
-            let release = self.justify_outcome(outcome).await?;
-            let result = self.certify_outcome(&mut proposer, outcome, release).await;
+            let (outcome, release) = self.justify_outcome(*outcome).await?;
+            let result = self.certify_outcome(&mut proposer, &outcome, release).await;
             match proposer.find_required_value() {
                 // Replicas that voted for it in version 1 need no justification.
-                Some(Value::Outcome(pinned)) if proposer.is_excluded(Value::Outcome(*outcome)) => {
-                    let release = self.justify_outcome(&pinned).await.unwrap_or_default();
+                Some(Value::Outcome(pinned)) if proposer.is_excluded(Value::Outcome(outcome)) => {
+                    let justified = self.justify_outcome(pinned).await;
+                    let release = justified.ok().and_then(|(_, release)| release);
                     self.certify_outcome(&mut proposer, &pinned, release).await
                 }
                 _ => result,
@@ -128,16 +124,17 @@ impl Quorum {
 
     async fn describe_release(
         &self,
-        round: RoundNumber,
-        members: &SharedMembers,
+        members: &RoundMembers,
+        masked_sum_digest: Digest,
     ) -> Result<Release, QuorumError> {
-        let member_set = members.read().to_set();
+        let member_set = members.list.read().to_set();
         let request = &Request::DescribeRelease {
-            round,
+            round: members.round,
             members: member_set,
+            masked_sum_digest,
         };
         let describe_release = |index| async move {
-            match (self.call_with_entries(index, request, round, members, member_set)).await? {
+            match (self.call_with_entries(index, request, members, member_set)).await? {
                 Reply::Release(release) => Ok((release, ())),
                 _ => Err(ReplicaError::from_unexpected_reply()),
             }
@@ -151,7 +148,7 @@ impl Quorum {
         &self,
         mut proposer: Proposer<'_>,
         value: Value,
-        members: Option<&SharedMembers>,
+        members: Option<&RoundMembers>,
     ) -> Result<Confirmation, QuorumError> {
         let evidence = Evidence {
             members,
@@ -168,48 +165,56 @@ impl Quorum {
         &self,
         confirmation: Confirmation,
         release: &Release,
-        members: &SharedMembers,
+        members: &RoundMembers,
     ) -> Result<ReleasedKey, QuorumError> {
         let request = &Request::ReleaseKey(Box::new(confirmation));
-        let round = release.descriptor.round;
         let release_key = |index| async move {
-            let reply = self.call_with_entries(index, request, round, members, release.members);
-            let Reply::Key {
-                key_sum,
-                blinding_sum,
-            } = reply.await?
-            else {
-                return Err(ReplicaError::from_unexpected_reply());
-            };
-            let key = decode_key(&key_sum, &blinding_sum, release)
-                .ok_or_else(|| ReplicaError::from_invalid("its key is not the release's"))?;
-            Ok((Digest::hash_bytes(&key_sum), key))
+            let reply = self.call_with_entries(index, request, members, release.members);
+            match reply.await? {
+                Reply::Key(key) if key.matches_release(release) => Ok(((), key)),
+                Reply::Key(_) => Err(ReplicaError::from_invalid("its key is not the release's")),
+                _ => Err(ReplicaError::from_unexpected_reply()),
+            }
         };
-        let (_, mut keys) = gather_matching(MATCHING_REPLY_COUNT, release_key).await?;
+        // The decided release has the key's digest, so one reply suffices.
+        let (_, mut keys) = gather_matching(1, release_key).await?;
         Ok(keys.swap_remove(0).1)
     }
 
-    /// Returns the release decision that replicas need to vote for `outcome`, if they need one.
+    /// Completes an abort from the round's release decision. Also returns that decision, if replicas
+    /// need it to vote for `outcome`.
     async fn justify_outcome(
         &self,
-        outcome: &Outcome,
-    ) -> Result<Option<Confirmation>, QuorumError> {
+        mut outcome: Outcome,
+    ) -> Result<(Outcome, Option<Confirmation>), QuorumError> {
         let round = outcome.round();
         let last_release = self.0.last_release.lock().clone();
-        let confirmation = match (outcome.verdict, last_release) {
-            (Verdict::Aborted(AbortReason::StorageLost), _) => return Ok(None),
+        let confirmation = match (outcome.verdict.abort_reason(), last_release) {
+            (Some(AbortReason::StorageLost), _) if outcome.version == Version::V1 => {
+                return Ok((outcome, None));
+            }
             (_, Some(confirmation)) if confirmation.proposal.round == round => confirmation,
-            (Verdict::Aborted(AbortReason::TooFewMembers), _) => {
+            (Some(AbortReason::TooFewMembers | AbortReason::StorageLost), _) => {
                 let proposer = Proposer::new(self, round, Subject::Release);
                 self.decide_release(proposer, Value::Release(None), None)
                     .await?
             }
             _ => self.recover_release(round).await?,
         };
-        if !confirmation.proposal.value.permits_outcome(outcome) {
+        if let Value::Release(release) = confirmation.proposal.value
+            && let (Version::V2, Verdict::Aborted { released, .. }) =
+                (outcome.version, &mut outcome.verdict)
+        {
+            *released = release.map(|release| release.members);
+            // An aggregator that lost its ledger may know the members, but not their model.
+            if let Some(release) = release.filter(|release| release.members == outcome.members) {
+                outcome.model_digest = release.model_digest;
+            }
+        }
+        if !confirmation.proposal.value.permits_outcome(&outcome) {
             return Err(QuorumError::OtherRelease);
         }
-        Ok(Some(confirmation))
+        Ok((outcome, Some(confirmation)))
     }
 
     /// Confirms again the release decision that another client obtained. It needs no entries.
@@ -263,12 +268,4 @@ impl Quorum {
         };
         Ok(self.gather_certificate(request_vote).await?.0)
     }
-}
-
-fn decode_key(key_sum: &[u8], blinding_sum: &[u8; 32], release: &Release) -> Option<ReleasedKey> {
-    let key = ReleasedKey {
-        key_sum: KeySum::from_bytes(key_sum)?,
-        blinding_sum: Blinding::from_bytes(blinding_sum)?,
-    };
-    (hash_blinding_sum(blinding_sum) == release.blinding_digest).then_some(key)
 }

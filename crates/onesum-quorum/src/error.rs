@@ -1,5 +1,7 @@
 //! Why one replica, or the quorum as a whole, gave no result.
 
+use std::time::Duration;
+
 use onesum_enclave::message::Refusal;
 use onesum_protocol::RoundNumber;
 use onesum_transport::TransportError;
@@ -19,6 +21,8 @@ pub enum QuorumError {
     RoundFinished { next_round: RoundNumber },
     #[error("the enclave's release decision for the round differs from the requested one")]
     OtherRelease,
+    #[error("the validation query waited {0:?} behind others; the enclave replicas are too slow")]
+    QueryQueueTimeout(Duration),
     #[error("the enclave URL {0} is not an https:// URL")]
     InvalidUrl(url::Url),
     #[error(transparent)]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request};
-use onesum_protocol::{MemberList, MemberSet, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{MemberList, MemberSet, ModelDigest, REPLICA_COUNT, RoundNumber};
 use parking_lot::RwLock;
 
 use crate::quorum::list_replicas;
@@ -24,11 +24,29 @@ const MAX_REPLIES_WITHOUT_PROGRESS: u32 = 3;
 /// entry, and this leaves room in one request for the commit that crosses the threshold.
 const MIN_FEED_COUNT: u32 = MAX_APPEND_COUNT as u32 * 3 / 4;
 
+/// A member list, with the round and the model that its entries signed.
+#[derive(Clone)]
+pub(crate) struct RoundMembers {
+    pub round: RoundNumber,
+    model_digest: ModelDigest,
+    pub list: SharedMembers,
+}
+
+impl RoundMembers {
+    pub fn new(round: RoundNumber, model_digest: ModelDigest, list: &SharedMembers) -> Self {
+        Self {
+            round,
+            model_digest,
+            list: Arc::clone(list),
+        }
+    }
+}
+
 /// The background feeders' work.
 #[derive(Default)]
 pub(crate) struct Feeds {
     /// Every list that the aggregator still holds, for replicas that restart.
-    lists: BTreeMap<RoundNumber, Weak<RwLock<MemberList>>>,
+    lists: BTreeMap<RoundNumber, (ModelDigest, Weak<RwLock<MemberList>>)>,
     /// The round that was last enqueued for every replica, and its member count at that time.
     last_fed: Option<(RoundNumber, u32)>,
     /// By replica index: the rounds to feed, or `None` while the replica has no feeder task.
@@ -38,26 +56,39 @@ pub(crate) struct Feeds {
 impl Quorum {
     /// Returns at once. One background task per replica brings it up to the length of `members`,
     /// earlier rounds first. After a failure it stops until the next call or probe.
-    pub fn feed_entries(&self, round: RoundNumber, members: &SharedMembers) {
+    pub fn feed_entries(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+        members: &SharedMembers,
+    ) {
         let member_count = members.read().count();
         let mut feeds = self.0.feeds.lock();
         feeds.last_fed = Some((round, member_count));
-        feeds.lists.retain(|_, list| list.strong_count() > 0);
-        feeds.lists.insert(round, Arc::downgrade(members));
+        feeds.lists.retain(|_, (_, list)| list.strong_count() > 0);
+        feeds
+            .lists
+            .insert(round, (model_digest, Arc::downgrade(members)));
+        let members = RoundMembers::new(round, model_digest, members);
         for replica_index in list_replicas() {
-            self.enqueue_feed(&mut feeds, replica_index, Feed::new(round, members));
+            self.enqueue_feed(&mut feeds, replica_index, Feed::new(members.clone()));
         }
     }
 
     /// Calls [`Self::feed_entries`] if `round` is new or has grown by most of a request. Call it as
     /// often as `members` grows. The next probe, or the request for a vote, sends the remainder.
-    pub fn feed_new_entries(&self, round: RoundNumber, members: &SharedMembers) {
+    pub fn feed_new_entries(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+        members: &SharedMembers,
+    ) {
         let last_fed = self.0.feeds.lock().last_fed;
         let is_due = last_fed.is_none_or(|(last_round, last_count)| {
             last_round != round || members.read().count().abs_diff(last_count) >= MIN_FEED_COUNT
         });
         if is_due {
-            self.feed_entries(round, members);
+            self.feed_entries(round, model_digest, members);
         }
     }
 
@@ -66,9 +97,10 @@ impl Quorum {
         let last_round = (self.0.last_outcome.lock().as_ref()).map(|last| last.statement.round());
         let mut feeds = self.0.feeds.lock();
         feeds.lists.retain(|round, _| Some(*round) > last_round);
-        for (round, list) in feeds.lists.clone() {
-            if let Some(members) = list.upgrade() {
-                self.enqueue_feed(&mut feeds, replica_index, Feed::new(round, &members));
+        for (round, (model_digest, list)) in feeds.lists.clone() {
+            if let Some(list) = list.upgrade() {
+                let members = RoundMembers::new(round, model_digest, &list);
+                self.enqueue_feed(&mut feeds, replica_index, Feed::new(members));
             }
         }
     }
@@ -78,21 +110,20 @@ impl Quorum {
         &self,
         replica_index: u8,
         request: &Request,
-        round: RoundNumber,
-        members: &SharedMembers,
+        members: &RoundMembers,
         target: MemberSet,
     ) -> Result<Reply, ReplicaError> {
         let progress = match self.call_caught_up(replica_index, request).await {
             Err(ReplicaError::Refused(Refusal::NeedEntries(progress))) => progress,
             result => return result,
         };
-        if members.read().to_prefix_set(target.count) != Some(target) {
+        if members.list.read().to_prefix_set(target.count) != Some(target) {
             return Err(ReplicaError::MembersUnavailable);
         }
         let mut feed = Feed {
             final_count: Some(target.count),
             progress: Some(progress),
-            ..Feed::new(round, members)
+            ..Feed::new(members.clone())
         };
         while self.advance_feed(replica_index, &mut feed).await? {}
         self.call_caught_up(replica_index, request).await
@@ -103,7 +134,7 @@ impl Quorum {
             tokio::spawn(self.clone().run_feeder(replica_index));
             BTreeMap::new()
         });
-        queue.insert(feed.round, feed);
+        queue.insert(feed.members.round, feed);
     }
 
     async fn run_feeder(self, replica_index: u8) {
@@ -112,7 +143,7 @@ impl Quorum {
             match self.advance_feed(replica_index, &mut feed).await {
                 Ok(has_sent) => unfinished_feed = has_sent.then_some(feed),
                 Err(error) => {
-                    tracing::debug!(replica_index, round = %feed.round, %error, "feeding stopped")
+                    tracing::debug!(replica_index, round = %feed.members.round, %error, "feeding stopped")
                 }
             }
         }
@@ -124,7 +155,7 @@ impl Quorum {
         let slot = &mut feeds.queues[usize::from(replica_index)];
         let mut queue = slot.take()?;
         if let Some(feed) = unfinished_feed {
-            queue.entry(feed.round).or_insert(feed);
+            queue.entry(feed.members.round).or_insert(feed);
         }
         let (_, feed) = queue.pop_first()?;
         *slot = Some(queue);
@@ -146,8 +177,7 @@ impl Quorum {
 
 /// One list on its way to one replica.
 struct Feed {
-    round: RoundNumber,
-    members: SharedMembers,
+    members: RoundMembers,
     /// The exact count to reach, once the round is closed.
     final_count: Option<u32>,
     /// What the replica last reported.
@@ -156,10 +186,9 @@ struct Feed {
 }
 
 impl Feed {
-    fn new(round: RoundNumber, members: &SharedMembers) -> Self {
+    fn new(members: RoundMembers) -> Self {
         Self {
-            round,
-            members: Arc::clone(members),
+            members,
             final_count: None,
             progress: None,
             replies_without_progress: 0,
@@ -167,9 +196,10 @@ impl Feed {
     }
 
     fn build_request(&self) -> Option<Request> {
-        let round = self.round;
+        let round = self.members.round;
         let build_append = |prefix, entries| Request::AppendEntries {
             round,
+            model_digest: self.members.model_digest,
             prefix,
             entries,
         };
@@ -177,7 +207,7 @@ impl Feed {
         let Some(progress) = self.progress else {
             return Some(build_append(MemberSet::default(), Vec::new()));
         };
-        let members = self.members.read();
+        let members = self.members.list.read();
         let target_count = self.final_count.unwrap_or(members.count());
         if progress.count > target_count && self.final_count.is_none() {
             // Another aggregator has read further in the ledger.

@@ -2,7 +2,8 @@
 //!
 //! Each method of [`Quorum`] makes one bounded attempt, which the caller may repeat or cancel. It
 //! asks all four replicas at once, catches up those that need it, verifies each reply, and returns
-//! as soon as enough have answered: one slow or dead replica adds no delay.
+//! as soon as enough have answered: one slow or dead replica adds no delay. A validation query
+//! needs only one replica.
 
 mod catch_up;
 mod decisions;
@@ -15,9 +16,9 @@ mod quorum;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod validation;
 mod watermark;
 
-pub use decisions::ReleasedKey;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};

@@ -13,7 +13,8 @@ use onesum_protocol::{Digest, QUORUM_SIZE, REPLICA_COUNT, RoundNumber};
 use tokio::time::sleep;
 
 use crate::error::Failures;
-use crate::{Quorum, QuorumError, ReplicaError, SharedMembers};
+use crate::feed::RoundMembers;
+use crate::{Quorum, QuorumError, ReplicaError};
 
 /// Bounds one call. An attempt fails only if it meets another proposer's votes.
 const MAX_ATTEMPT_COUNT: u32 = 12;
@@ -37,7 +38,7 @@ pub(crate) struct Proposer<'a> {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Evidence<'a> {
     /// The entries of a release.
-    pub members: Option<&'a SharedMembers>,
+    pub members: Option<&'a RoundMembers>,
     /// The release decision that an outcome follows.
     pub release: Option<&'a Confirmation>,
 }
@@ -132,8 +133,7 @@ impl<'a> Proposer<'a> {
         let cast_vote = |index| async move {
             match (proposal.value, evidence.members) {
                 (Value::Release(Some(release)), Some(members)) => {
-                    (quorum.call_with_entries(index, request, round, members, release.members))
-                        .await
+                    (quorum.call_with_entries(index, request, members, release.members)).await
                 }
                 _ => quorum.call_caught_up(index, request).await,
             }

@@ -12,12 +12,14 @@ use tokio::time::timeout;
 use url::Url;
 
 use crate::feed::Feeds;
+use crate::validation::QueryBalancer;
 use crate::{HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
 
 /// Bounds one request. The slowest takes a sync of the replica's disk, or tens of milliseconds.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Bounds the connections and tasks that an unresponsive replica can hold.
+/// Bounds the connections and tasks that an unresponsive replica can hold, for validation
+/// queries and for other requests each.
 const MAX_CALLS_IN_FLIGHT: usize = 32;
 
 /// A client of the four replicas. Clones share their connections and feeders.
@@ -34,11 +36,14 @@ pub(crate) struct Shared {
     /// The release decision that this client obtained last, which justifies that round's outcome.
     pub last_release: Mutex<Option<Confirmation>>,
     pub feeds: Mutex<Feeds>,
+    pub query_balancer: QueryBalancer,
 }
 
 pub(crate) struct Connection {
     link: Arc<dyn ReplicaLink>,
     call_slots: Arc<Semaphore>,
+    /// Separate from `call_slots`, so that no vote waits for a validation query.
+    pub query_slots: Arc<Semaphore>,
     pub peak_memory_bytes: Mutex<Option<u64>>,
     /// The count in the replica's last status.
     pub ratchet_export_count: Mutex<u64>,
@@ -63,6 +68,7 @@ impl Quorum {
         let connections = links.map(|link| Connection {
             link,
             call_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
+            query_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
             peak_memory_bytes: Mutex::default(),
             ratchet_export_count: Mutex::default(),
         });
@@ -72,6 +78,7 @@ impl Quorum {
             last_outcome: Mutex::default(),
             last_release: Mutex::default(),
             feeds: Mutex::default(),
+            query_balancer: QueryBalancer::default(),
         }))
     }
 
@@ -90,10 +97,11 @@ impl Quorum {
     ) -> Result<Reply, ReplicaError> {
         let connection = &self.0.connections[usize::from(replica_index)];
         let timeout_error = |_| LinkError(format!("no reply within {CALL_TIMEOUT:?}"));
-        let slot = timeout(
-            CALL_TIMEOUT,
-            Arc::clone(&connection.call_slots).acquire_owned(),
-        );
+        let slots = match request {
+            Request::ValidateUpload(_) => &connection.query_slots,
+            _ => &connection.call_slots,
+        };
+        let slot = timeout(CALL_TIMEOUT, Arc::clone(slots).acquire_owned());
         let slot = slot.await.map_err(timeout_error)?;
         let (link, frame) = (Arc::clone(&connection.link), request.to_bytes().into());
         let call = tokio::spawn(async move {
@@ -102,7 +110,9 @@ impl Quorum {
         });
         let reply = call.await.map_err(|error| LinkError(error.to_string()))?;
         let reply = reply.map_err(timeout_error)??;
-        *connection.peak_memory_bytes.lock() = reply.peak_memory_bytes;
+        if reply.peak_memory_bytes.is_some() {
+            *connection.peak_memory_bytes.lock() = reply.peak_memory_bytes;
+        }
         match Reply::from_bytes(&reply.frame).map_err(ReplicaError::from_invalid)? {
             Reply::Refused(refusal) => Err(refusal.into()),
             reply => Ok(reply),

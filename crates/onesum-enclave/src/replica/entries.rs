@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{Entry, MemberSet, Round, RoundNumber};
+use onesum_protocol::{Entry, MemberSet, ModelDigest, RoundNumber};
 
 use super::Replica;
 use crate::accumulator::Accumulator;
@@ -18,6 +18,7 @@ impl Replica {
     pub(super) fn append_entries(
         &mut self,
         round: RoundNumber,
+        model_digest: ModelDigest,
         prefix: MemberSet,
         entries: &[Entry],
     ) -> Result<Reply, Refusal> {
@@ -27,14 +28,13 @@ impl Replica {
             return Ok(Reply::Progress(progress));
         }
         if progress.count == 0 {
-            let task = self.boot.task();
-            let (descriptor, round_key) = state.ratchet.derive_round(task, round);
-            let described_round = Round::from_trusted_descriptor(task.clone(), descriptor);
-            let mut accumulator = Accumulator::new(described_round, round_key);
-            accumulator.append_entries(entries)?;
+            let (derived_round, round_key) = state.ratchet.derive_round(self.boot.task(), round);
+            let mut accumulator =
+                Accumulator::new(derived_round.with_model(model_digest), round_key);
+            accumulator.append_entries(model_digest, entries)?;
             self.accumulators.insert(round, Arc::new(accumulator));
         } else if let Some(accumulator) = self.accumulators.get_mut(&round) {
-            Arc::make_mut(accumulator).append_entries(entries)?;
+            Arc::make_mut(accumulator).append_entries(model_digest, entries)?;
         }
         Ok(Reply::Progress(self.get_progress(round)))
     }

@@ -8,6 +8,7 @@ mod entries;
 mod outcome;
 mod registration;
 mod release;
+mod validation;
 mod voting;
 mod watermark;
 
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use onesum_crypto::Responder;
 use onesum_protocol::{
     DESCRIPTOR_LOOKAHEAD, Digest, EnclaveIdentity, RoundNumber, Signed, SigningKey, Statement,
     Task, Trust, Vote,
@@ -57,6 +59,7 @@ impl Replica {
                 voting_key,
                 secret: boot_secret,
                 host_id,
+                responder: Responder::new(validation::CACHED_CHALLENGE_COUNT),
             }),
             state,
             role: Role::Starting,
@@ -81,11 +84,16 @@ impl Replica {
             Request::DescribeRound(round) => self.describe_round(*round),
             Request::AppendEntries {
                 round,
+                model_digest,
                 prefix,
                 entries,
-            } => self.append_entries(*round, *prefix, entries),
+            } => self.append_entries(*round, *model_digest, *prefix, entries),
             Request::ResetEntries { round, expected } => self.reset_entries(*round, *expected),
-            Request::DescribeRelease { round, members } => self.describe_release(*round, *members),
+            Request::DescribeRelease {
+                round,
+                members,
+                masked_sum_digest,
+            } => self.describe_release(*round, *members, *masked_sum_digest),
             Request::EndorseBallot(previous) => self.endorse_ballot(previous),
             Request::CastVote(request) => self.cast_vote(request),
             Request::HoldLock(lock) => self.hold_lock(lock),
@@ -93,6 +101,7 @@ impl Replica {
             Request::SignOutcome(confirmation) => self.sign_outcome(confirmation),
             Request::AdoptOutcome(outcome) => self.adopt_outcome(outcome),
             Request::SwapWatermark { expected, new } => self.swap_watermark(*expected, new),
+            Request::ValidateUpload(query) => self.validate_upload(query),
         };
         reply.unwrap_or_else(Reply::Refused)
     }
@@ -104,7 +113,8 @@ impl Replica {
 
     fn describe_round(&self, round: RoundNumber) -> Result<Reply, Refusal> {
         let state = self.require_round_within(round, DESCRIPTOR_LOOKAHEAD)?;
-        let (descriptor, _) = state.ratchet.derive_round(self.boot.task(), round);
+        let (round, _) = state.ratchet.derive_round(self.boot.task(), round);
+        let descriptor = *round.descriptor();
         Ok(Reply::Descriptor {
             descriptor,
             vote: self.boot.sign_vote(&descriptor),
@@ -187,6 +197,8 @@ struct Boot {
     voting_key: SigningKey,
     secret: Secret,
     host_id: Digest,
+    /// Its cache affects no reply.
+    responder: Responder,
 }
 
 impl Boot {

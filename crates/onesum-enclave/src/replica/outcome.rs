@@ -3,9 +3,7 @@
 //! Validation needs the decided release but not the entries, so a replica can vote straight after
 //! a restart, and after the ledger is lost.
 
-use onesum_protocol::{
-    AbortReason, Certificate, Hashable, MIN_MEMBER_COUNT, Outcome, Task, Verdict,
-};
+use onesum_protocol::{AbortReason, Certificate, Hashable, Outcome, Statement, Task, Version};
 
 use super::Replica;
 use crate::DurableState;
@@ -19,9 +17,10 @@ impl Replica {
         release: Option<&Confirmation>,
     ) -> Result<(), Refusal> {
         let (task, round) = (self.boot.task(), state.next_round());
-        let (descriptor, _) = state.ratchet.derive_round(task, round);
+        let (derived_round, _) = state.ratchet.derive_round(task, round);
         let previous_digest = (state.last_outcome.as_ref()).map(|last| last.statement.digest());
-        if outcome.descriptor != descriptor
+        if outcome.descriptor != *derived_round.descriptor()
+            || !outcome.belongs_to(task)
             || outcome.previous_digest != previous_digest.unwrap_or_default()
         {
             return Err(Refusal::BrokenChain);
@@ -30,7 +29,11 @@ impl Replica {
             .map(|release| self.boot.verify_proof(release))
             .transpose()?;
         let decided = decided.filter(|decided| decided.round == round);
-        if !is_justified(outcome, decided.map(|decided| decided.value), task) {
+        if !is_justified(
+            outcome,
+            decided.map(|decided| decided.value),
+            task.for_round(round),
+        ) {
             return Err(Refusal::UnjustifiedVerdict);
         }
         Ok(())
@@ -63,10 +66,12 @@ impl Replica {
 
 /// Whether the verdict agrees with the member count and with the round's `decided_release`.
 fn is_justified(outcome: &Outcome, decided_release: Option<Value>, task: &Task) -> bool {
-    let member_count = outcome.members.count;
-    match outcome.verdict {
-        Verdict::Aborted(AbortReason::StorageLost) => member_count <= task.parameters().max_clients,
-        Verdict::Aborted(AbortReason::TooFewMembers) if member_count >= MIN_MEMBER_COUNT => false,
+    let (member_count, parameters) = (outcome.members.count, task.parameters());
+    match outcome.verdict.abort_reason() {
+        _ if member_count > parameters.max_clients => false,
+        Some(AbortReason::TooFewMembers) if member_count >= parameters.min_member_count => false,
+        // It names no release, and split version 1 votes may leave the release undecidable.
+        Some(AbortReason::StorageLost) if task.version() == Version::V1 => true,
         _ => decided_release.is_some_and(|release| release.permits_outcome(outcome)),
     }
 }

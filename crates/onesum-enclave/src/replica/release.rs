@@ -1,9 +1,8 @@
 //! Which releases are valid, and the key of the one that was decided.
 
-use onesum_protocol::{MemberSet, Release, RoundNumber};
+use onesum_protocol::{Digest, MemberAccumulator, MemberSet, Release, RoundNumber};
 
 use super::Replica;
-use crate::accumulator::Accumulator;
 use crate::message::{Confirmation, Refusal, Reply, Value};
 
 impl Replica {
@@ -11,10 +10,10 @@ impl Replica {
         &self,
         round: RoundNumber,
         members: MemberSet,
+        masked_sum_digest: Digest,
     ) -> Result<Reply, Refusal> {
-        Ok(Reply::Release(
-            self.require_releasable(round, members)?.to_release(),
-        ))
+        let sums = self.require_releasable(round, members)?;
+        Ok(Reply::Release(sums.to_release(masked_sum_digest)))
     }
 
     pub(super) fn release_key(&self, confirmation: &Confirmation) -> Result<Reply, Refusal> {
@@ -22,33 +21,33 @@ impl Replica {
         let Value::Release(Some(release)) = &decided.value else {
             return Err(Refusal::from_invalid_certificate("it confirms no release"));
         };
-        Ok(self.require_release(decided.round, release)?.export_key())
+        let sums = self.require_release(decided.round, release)?;
+        Ok(Reply::Key(sums.export_key()))
     }
 
-    /// Returns the accumulator of `round` if `release` is exactly its release.
+    /// Returns the sums of `round` if `release` is exactly its release.
     pub(super) fn require_release(
         &self,
         round: RoundNumber,
         release: &Release,
-    ) -> Result<&Accumulator, Refusal> {
-        let accumulator = self.require_releasable(round, release.members)?;
-        if accumulator.to_release() != *release {
+    ) -> Result<&MemberAccumulator, Refusal> {
+        let sums = self.require_releasable(round, release.members)?;
+        if sums.to_release(release.masked_sum_digest) != *release {
             return Err(Refusal::ReleaseMismatch);
         }
-        Ok(accumulator)
+        Ok(sums)
     }
 
     fn require_releasable(
         &self,
         round: RoundNumber,
         members: MemberSet,
-    ) -> Result<&Accumulator, Refusal> {
+    ) -> Result<&MemberAccumulator, Refusal> {
         self.require_next_round(round)?;
-        let (task, count) = (self.boot.task(), members.count);
+        let (task, count) = (self.boot.task().for_round(round), members.count);
         if !task.is_releasable(count) {
-            let max_clients = task.parameters().max_clients;
-            return Err(Refusal::MemberCountOutOfRange { count, max_clients });
+            return Err(Refusal::from_member_count(count, task));
         }
-        self.require_members(round, members)
+        Ok(self.require_members(round, members)?.sums())
     }
 }

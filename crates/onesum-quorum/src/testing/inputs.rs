@@ -3,26 +3,43 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use onesum_crypto::Commitment;
-use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Entry, MemberList, MemberSecrets, Outcome, Release, Round, Verdict};
+use onesum_crypto::{Commitment, Header};
+use onesum_protocol::testing::{Fixture, derive_seed, prepare_dropout};
+use onesum_protocol::{
+    Digest, Encapsulation, Entry, MemberList, Outcome, Release, ReleasedKey, Round, RoundChallenge,
+    RoundSecretKey, SumBinding, ValidationQuery, Verdict, Version,
+};
 use parking_lot::RwLock;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 
-use crate::{ReleasedKey, SharedMembers};
+use crate::SharedMembers;
 
-/// Builds a valid entry for each of the fixture's `devices`, without masking or committing.
+/// Builds a valid entry of either version for each of the fixture's `devices`, without a body.
 pub fn build_entries(fixture: &Fixture, round: &Round, devices: Range<u64>) -> Vec<Entry> {
     let commitment = Commitment::default().to_bytes();
     let build_entry = |device_index| {
         let device = fixture.derive_device(device_index);
-        let mut rng = StdRng::seed_from_u64(device_index);
-        let (encapsulation, _) = MemberSecrets::encapsulate(round, device.id(), &mut rng)
-            .expect("the round's key is strong");
+        let ephemeral_key = RoundSecretKey::derive(&derive_seed("encapsulation", device_index));
+        let encapsulation = Encapsulation(ephemeral_key.public_key());
         Entry::sign(round, &device, encapsulation, commitment, Digest::default())
     };
     devices.map(build_entry).collect()
+}
+
+/// Builds a query with a valid tag for one of the fixture's devices, without preparing its body.
+pub fn build_query(
+    fixture: &Fixture,
+    round: &Round,
+    challenge: &RoundChallenge,
+    device_index: u64,
+) -> ValidationQuery {
+    let (device, randomness) = (
+        fixture.derive_device(device_index),
+        derive_seed("randomness", device_index),
+    );
+    let (entry, header) =
+        prepare_dropout(round, &device, &randomness).expect("the round's key is strong");
+    let entry = round.validate_entry(&entry).expect("the entry is valid");
+    challenge.build_query(&entry, &Header::from_bytes(&header))
 }
 
 /// Puts the entries of distinct devices into a list.
@@ -36,14 +53,28 @@ pub fn share_members(entries: &[Entry]) -> SharedMembers {
 
 /// Builds the outcome that publishes `release`, with zero for the digests of its list and sum.
 pub fn build_outcome(release: &Release, key: &ReleasedKey, previous_digest: Digest) -> Outcome {
+    let binding = match release.version {
+        Version::V1 => SumBinding::V1 {
+            blinding_sum: *key
+                .0
+                .last_chunk()
+                .expect("the key ends with the blinding sum"),
+        },
+        Version::V2 => SumBinding::V2 {
+            key_digest: release.key_digest,
+            masked_sum_digest: release.masked_sum_digest,
+        },
+    };
     Outcome {
+        version: release.version,
         descriptor: release.descriptor,
         previous_digest,
         members: release.members,
         list_digest: Digest::default(),
+        model_digest: release.model_digest,
         verdict: Verdict::Published {
             commitment_sum: release.commitment_sum,
-            blinding_sum: key.blinding_sum.to_bytes(),
+            binding,
             sum_digest: Digest::default(),
         },
     }

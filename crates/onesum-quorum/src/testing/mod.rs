@@ -3,5 +3,5 @@
 mod inputs;
 mod replicas;
 
-pub use inputs::{build_entries, build_outcome, share_members};
+pub use inputs::{build_entries, build_outcome, build_query, share_members};
 pub use replicas::{DiskSnapshot, TestReplica, TestReplicas};

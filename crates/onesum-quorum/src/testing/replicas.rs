@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use onesum_enclave::{DurableState, Enclave, Platform, Provision, Sealer, Secret}
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT, Signed,
-    SigningKey, TaskParameters, Trust,
+    SigningKey, TaskParameters, Trust, ValidationReply,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -78,6 +79,7 @@ pub struct TestReplica {
     /// `None` while it is stopped.
     enclave: Mutex<Option<Enclave<MemoryPlatform>>>,
     is_paused: watch::Sender<bool>,
+    corrupts_validation: AtomicBool,
 }
 
 /// A copy of a replica's disk.
@@ -140,6 +142,12 @@ impl TestReplica {
         self.platform.disk.lock().is_full = is_full;
     }
 
+    /// While this is set, each validation share has a flipped bit, which differs between replicas.
+    pub fn set_validation_corrupted(&self, is_corrupted: bool) {
+        self.corrupts_validation
+            .store(is_corrupted, Ordering::Relaxed);
+    }
+
     /// Sends one request directly, as a hostile aggregator would.
     ///
     /// # Panics
@@ -151,7 +159,15 @@ impl TestReplica {
 
     /// Sends any bytes directly. Returns `None` if the replica is stopped.
     pub fn handle_frame(&self, request: &[u8]) -> Option<Vec<u8>> {
-        Some(self.enclave.lock().as_mut()?.handle_frame(request))
+        let frame = self.enclave.lock().as_mut()?.handle_frame(request);
+        if self.corrupts_validation.load(Ordering::Relaxed)
+            && let Ok(mut reply) = Reply::from_bytes(&frame)
+            && let Reply::Validation(ValidationReply::Share(share)) = &mut reply
+        {
+            share[0] ^= 1 << self.platform.replica_index;
+            return Some(reply.to_bytes());
+        }
+        Some(frame)
     }
 
     fn start(platform: MemoryPlatform) -> Arc<Self> {
@@ -159,6 +175,7 @@ impl TestReplica {
             platform,
             enclave: Mutex::default(),
             is_paused: watch::Sender::new(false),
+            corrupts_validation: AtomicBool::default(),
         };
         replica.restart();
         Arc::new(replica)
