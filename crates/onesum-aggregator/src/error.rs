@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use onesum_crypto::v1::UnmaskError;
-use onesum_protocol::{AnnouncementError, DecodeError, Digest, RoundNumber, VerificationError};
+use onesum_crypto::{BatchError, SumError};
+use onesum_protocol::{
+    AnnouncementError, DecodeError, Digest, MigrationRequired, RoundNumber, VerificationError,
+};
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError};
 use onesum_transport::TransportError;
@@ -66,7 +68,11 @@ pub enum AggregatorError {
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error(transparent)]
-    Unmask(#[from] UnmaskError),
+    Sum(#[from] SumError),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error(transparent)]
+    MigrationRequired(#[from] MigrationRequired),
     #[error(transparent)]
     Verification(#[from] VerificationError),
     /// One failure that several waiting requests received.

@@ -13,13 +13,14 @@
 //! | `status` | The status and the metrics. |
 //! | `memory` | Divides the memory budget. |
 //! | `submission` | A device's calls: the open round, its upload and its receipt. |
+//! | `models` | The trainer's call. |
 //! | `round` | The lease, the intake time and the deadline. |
 //! | `readiness` | Whether an upload can expect a receipt. |
 //! | `finalize` | From a closed round to its certified outcome. |
 //! | `recovery` | Brings a restored ledger up to what the replicas hold. |
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
-//! | `ingest` | Admission, and staging within a fixed budget. |
+//! | `ingest` | Admission, staging within a fixed budget, and the check of each proof. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
 //!
 //! I/O and randomness come from [`Dependencies`], and time from Tokio's clock, so a simulation can
@@ -40,6 +41,7 @@ mod lifecycle;
 mod maintenance;
 mod memory;
 mod metrics;
+mod models;
 mod parts;
 mod probes;
 mod readiness;

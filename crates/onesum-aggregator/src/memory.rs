@@ -3,7 +3,8 @@
 //! The shares are fixed at start-up, so no kind of traffic can take another's memory. What the task
 //! bounds is reserved at its greatest size. The rest limits the connections and the staged bodies.
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Entry, Task};
+use onesum_crypto::RunningSum;
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
 use crate::commit::SPARE_SUM_COUNT;
@@ -103,17 +104,18 @@ impl MemoryBudget {
 /// Assumes that every round has `max_clients` members and the widest sum.
 fn compute_reserved_bytes(task: &Task) -> u64 {
     let member_count = u64::from(task.parameters().max_clients);
-    let masked_sum = task.layout().upload_size() as u64;
-    let plain_sum = (task.layout().dimension() * size_of::<i64>()) as u64;
+    let masked_sum = RunningSum::get_checkpoint_size(task.layout()) as u64;
+    let plain_sum = compute_max_result_size(task) as u64;
     let encoded_list = member_count * Entry::SIZE as u64;
     let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
-    // The committed sum and its candidate successor, beside the spares.
-    let running_sums = (2 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+    // Beside the spares: two checkpoints, the working sum, and the sums of a batch and of its part.
+    let running_sums = (5 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
     let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
     // The checkpoints are freed before the sum is unmasked and encoded.
-    let finalization =
-        masked_sum + encoded_list + (CONCURRENT_READ_COUNT as u64 * masked_sum).max(2 * plain_sum);
+    let finalization = masked_sum
+        + encoded_list
+        + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
     let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
         + MAX_LOADED_OLD_FILES as u64 * plain_sum.max(encoded_list)
         + MAX_DECODED_LIST_COUNT * decoded_list;

@@ -1,6 +1,7 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::REPLICA_COUNT;
+use onesum_protocol::api::{ErrorCode, RefusalReason};
 use prometheus::core::Collector;
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
@@ -12,7 +13,7 @@ const LATENCY_BUCKETS_SECONDS: [f64; 12] = [
 ];
 
 /// The background steps that are retried after a failure.
-const STEPS: [&str; 11] = [
+const STEPS: [&str; 12] = [
     "add",
     "announce",
     "append",
@@ -24,6 +25,7 @@ const STEPS: [&str; 11] = [
     "revocations",
     "schedule",
     "scrub",
+    "validate",
 ];
 
 /// Counters and histograms. Gauges are read from the node's state when they are scraped.
@@ -34,6 +36,8 @@ pub(crate) struct Metrics {
     pub append_conflicts: IntCounter,
     pub repaired_blobs: IntCounter,
     pub error_replies: IntCounterVec,
+    pub refused_uploads: IntCounterVec,
+    pub faulty_validation_replies: IntCounterVec,
     pub step_failures: IntCounterVec,
     pub commit_seconds: Histogram,
     pub receipt_seconds: Histogram,
@@ -70,6 +74,8 @@ impl Metrics {
             )
         };
         let error_codes: Vec<&str> = ErrorCode::VARIANTS.iter().map(Into::into).collect();
+        let refusal_reasons: Vec<&str> = RefusalReason::VARIANTS.iter().map(Into::into).collect();
+        let replica_indexes: [&str; REPLICA_COUNT] = ["0", "1", "2", "3"];
         Self {
             committed_updates: add_counter(
                 "onesum_committed_updates_total",
@@ -88,6 +94,18 @@ impl Metrics {
                 "Error replies.",
                 "code",
                 &error_codes,
+            ),
+            refused_uploads: add_counters(
+                "onesum_refused_uploads_total",
+                "Uploads that failed validation at this node.",
+                "reason",
+                &refusal_reasons,
+            ),
+            faulty_validation_replies: add_counters(
+                "onesum_faulty_validation_replies_total",
+                "Validation replies that another replica's showed to be wrong.",
+                "replica",
+                &replica_indexes,
             ),
             step_failures: add_counters(
                 "onesum_step_failures_total",

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use onesum_protocol::{MigrationRequired, UrlKey};
 use onesum_quorum::Quorum;
 use onesum_storage::{BlobStore, Ledger};
 
@@ -14,17 +15,18 @@ use crate::config::{Dependencies, Settings};
 use crate::error::Result;
 use crate::finalize::{Finalizer, FinalizerElection, OutcomeBuilder};
 use crate::http::{ErrorReplies, build_router};
-use crate::ingest::{Admission, Staging, UploadLosses, estimate_member_rate};
+use crate::ingest::{Admission, Staging, UploadLosses, Validation, estimate_member_rate};
 use crate::jitter::Jitter;
 use crate::ledger::{LedgerView, ProcessId, Revocations};
 use crate::lifecycle::Lifecycle;
 use crate::maintenance::Maintenance;
 use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
+use crate::models::Models;
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::readiness::Readiness;
 use crate::recovery::Reconciler;
-use crate::results::{Archive, Downloads};
+use crate::results::{Archive, Downloads, RefusalReader};
 use crate::retry::FailureLog;
 use crate::round::{RoundTimer, Scheduler};
 use crate::status::{MemberHistory, StatusReporter};
@@ -33,6 +35,7 @@ use crate::submission::Submissions;
 /// No part has a reference to this.
 pub(crate) struct Parts {
     process: ProcessId,
+    url_key: UrlKey,
     settings: Settings,
     memory_budget: MemoryBudget,
     ledger: Arc<dyn Ledger>,
@@ -44,11 +47,12 @@ pub(crate) struct Parts {
     pub lifecycle: Arc<Lifecycle>,
     pub view: Arc<LedgerView>,
     revocations: Arc<Revocations>,
-    announcements: Arc<Announcements>,
+    pub announcements: Arc<Announcements>,
     store_probe: Arc<StoreProbe>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub admission: Arc<Admission>,
     pub staging: Arc<Staging>,
+    pub validation: Arc<Validation>,
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
     pub commit_progress: Arc<CommitProgress>,
@@ -74,6 +78,7 @@ impl Parts {
         let view = Arc::new(LedgerView::new(ledger.clone(), &trust.task, round_duration));
         Ok(Arc::new(Self {
             process: ProcessId(jitter.draw_value(0..=u128::MAX)),
+            url_key: trust.url_key.ok_or(MigrationRequired)?,
             lifecycle: Arc::default(),
             revocations: Revocations::new(ledger.clone()).into(),
             announcements: Announcements::new(trust.clone(), ledger.clone(), quorum.clone()).into(),
@@ -83,10 +88,16 @@ impl Parts {
             staging: Staging::new(
                 &settings.staging,
                 memory_budget.staging_bytes,
-                upload_size,
+                trust.task.layout(),
                 round_duration,
             )?
             .into(),
+            validation: Arc::new(Validation::new(
+                quorum.clone(),
+                settings.receipt_key.clone(),
+                metrics.faulty_validation_replies.clone(),
+                failures.clone(),
+            )),
             losses: Arc::default(),
             commit_queue: Arc::default(),
             commit_progress: Arc::default(),
@@ -122,6 +133,7 @@ impl Parts {
             revocations: self.revocations.clone(),
             admission: self.admission.clone(),
             staging: self.staging.clone(),
+            validation: self.validation.clone(),
             losses: self.losses.clone(),
             commit_queue: self.commit_queue.clone(),
             receipts: Receipts {
@@ -162,7 +174,21 @@ impl Parts {
             jitter: self.jitter.clone(),
             failures: self.failures.clone(),
         };
-        build_router(submissions, downloads, reporter, error_replies)
+        let models = Models {
+            trust: self.settings.trust.clone(),
+            view: self.view.clone(),
+            readiness: self.build_readiness(),
+        };
+        let refusals = RefusalReader::new(self.ledger.clone());
+        build_router(
+            self.url_key,
+            submissions,
+            models,
+            refusals,
+            downloads,
+            reporter,
+            error_replies,
+        )
     }
 
     /// Each task runs until a fatal error.
@@ -260,6 +286,7 @@ impl Parts {
             ledger: self.ledger.clone(),
             blobs: self.blobs.clone(),
             view: self.view.clone(),
+            announcements: self.announcements.clone(),
             queue: self.commit_queue.clone(),
             progress: self.commit_progress.clone(),
             watermarks: self.watermarks.clone(),

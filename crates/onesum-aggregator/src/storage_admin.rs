@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, Document, RoundNumber, Task};
 use onesum_storage::{BackendConfig, BlobError, BlobName, BlobStore, RepairReport};
 
 use crate::admin::Admin;
@@ -27,7 +27,7 @@ const BLOB_DIRECTORY: &str = "blobs";
 pub struct StorageAdmin {
     admin: Admin,
     blobs: BlobStore,
-    task_digest: Digest,
+    task: Task,
     retained_rounds: u64,
 }
 
@@ -74,7 +74,7 @@ impl StorageAdmin {
         Ok(Self {
             admin: Admin::new(dependencies.ledger, trust.task.digest()),
             blobs: dependencies.blobs,
-            task_digest: trust.task.digest(),
+            task: trust.task,
             retained_rounds: config.retained_rounds,
         })
     }
@@ -109,7 +109,7 @@ impl StorageAdmin {
         let head = self.admin.read_head().await?;
         let head = head.ok_or(AggregatorError::EmptyLedger)?;
         let manifest = BackupManifest {
-            task_digest: self.task_digest,
+            task_digest: self.task.digest(),
             pending_round: head.pending_round(),
             revoked_devices: self.admin.list_revoked_devices().await?,
         };
@@ -153,10 +153,13 @@ impl StorageAdmin {
         let bytes = std::fs::read(&path).map_err(|error| describe_backup_error(&path, error))?;
         let manifest = BackupManifest::from_bytes(&bytes)
             .map_err(|error| describe_backup_error(&path, error))?;
-        if manifest.task_digest != self.task_digest {
+        // A backup from before a migration names the task of the first round.
+        let tasks = [&self.task, self.task.for_round(RoundNumber::FIRST)];
+        if !tasks.map(Task::digest).contains(&manifest.task_digest) {
             let reason = format!(
                 "it belongs to task {}, but the trust file describes task {}",
-                manifest.task_digest, self.task_digest
+                manifest.task_digest,
+                self.task.digest()
             );
             return Err(describe_backup_error(directory, reason));
         }

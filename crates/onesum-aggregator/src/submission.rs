@@ -5,14 +5,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use onesum_protocol::api::{CurrentRound, ErrorCode, Problem};
-use onesum_protocol::{DeviceId, Entry, Hashable, Receipt, RoundNumber, ValidEntry};
+use onesum_protocol::{
+    DeviceId, Entry, Hashable, ModelDigest, Receipt, Round, RoundNumber, ValidEntry,
+};
 use prometheus::Histogram;
 use tokio::time::Instant;
 
 use crate::announcements::Announcements;
-use crate::commit::{CommitQueue, Membership, Receipts};
+use crate::commit::{CommitQueue, Membership, ProvenBody, Receipts};
 use crate::error::AggregatorError;
-use crate::ingest::{Admission, StagedBody, Staging, StagingError, UploadLosses};
+use crate::ingest::{
+    Admission, CompleteUpload, ProofCheck, Staging, StagingError, UploadLosses, Validation,
+};
 use crate::ledger::{LedgerView, Revocations};
 use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
@@ -27,6 +31,7 @@ pub(crate) struct Submissions {
     pub revocations: Arc<Revocations>,
     pub admission: Arc<Admission>,
     pub staging: Arc<Staging>,
+    pub validation: Arc<Validation>,
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
     pub receipts: Receipts,
@@ -44,6 +49,7 @@ impl Submissions {
             round: head.open_round(),
             duration_ms: get_deadline_ms(&head),
             remaining_ms: self.timer.estimate_remaining_ms(&head),
+            model_digest: head.get_model(head.open_round()),
             announcement: announced.encoded.clone(),
         })
     }
@@ -71,6 +77,7 @@ impl Submissions {
         &self,
         round: RoundNumber,
         entry: &Entry,
+        model: ModelDigest,
         offset: usize,
         frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> RequestResult<Receipt> {
@@ -78,9 +85,9 @@ impl Submissions {
         if self
             .view
             .head()
-            .is_none_or(|head| round > head.open_round())
+            .is_none_or(|head| round > head.open_round() || head.get_model(round) != model)
         {
-            // The device may have learned of the round from a node that read the ledger more recently.
+            // The device may have learned of the round or its model from a node with a later view.
             apply_storage_timeout(self.view.refresh()).await??;
         }
         // No upload starts after the deadline. Its refusal waits for the close, since until then the
@@ -93,7 +100,9 @@ impl Submissions {
         if let Some(receipt) = self.find_receipt(round, entry).await? {
             return Ok(receipt);
         }
-        let valid_entry = self.validate_entry(round, entry)?;
+        self.check_model(round, model)?;
+        let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
+        let valid_entry = self.validate_entry(&announced.round.clone().with_model(model), entry)?;
         self.readiness.check_readiness()?;
         if is_overdue {
             let detail =
@@ -107,8 +116,12 @@ impl Submissions {
             return Err(RequestError::new(ErrorCode::Overloaded, detail));
         }
 
-        let body = match self.stage_body(round, entry, offset, frames).await {
-            Ok(body) => body,
+        let mut check = self.validation.start_check(&announced.round, valid_entry);
+        let upload = match self
+            .stage_body(round, entry, offset, frames, &mut check)
+            .await
+        {
+            Ok(upload) => upload,
             Err(error @ StagingError::Evicted(_)) => {
                 return self
                     .find_receipt(round, entry)
@@ -122,22 +135,51 @@ impl Submissions {
             Err(error) => return Err(error.into()),
         };
         let received_at = Instant::now();
-        apply_storage_timeout(self.commit_queue.push(round, valid_entry, body)).await?;
-        let receipt = self
-            .find_receipt(round, entry)
-            .await?
-            .ok_or(Unready::StorageFailing)?;
+        apply_storage_timeout(self.validate_and_commit(round, &valid_entry, upload, check)).await?;
+        let Some(receipt) = self.find_receipt(round, entry).await? else {
+            self.check_model(round, model)?;
+            return Err(Unready::StorageFailing.into());
+        };
         self.receipt_seconds
             .observe(received_at.elapsed().as_secs_f64());
         Ok(receipt)
     }
 
-    fn validate_entry(&self, round: RoundNumber, entry: &Entry) -> RequestResult<ValidEntry> {
-        let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
-        let valid_entry = announced
-            .round
-            .validate_entry(entry)
-            .map_err(Problem::from)?;
+    /// The future resolves when the upload has a verdict or can get none. Dropping it cancels nothing.
+    fn validate_and_commit(
+        &self,
+        round: RoundNumber,
+        entry: &ValidEntry,
+        upload: CompleteUpload,
+        check: ProofCheck,
+    ) -> impl Future<Output = ()> + use<> {
+        let (pending, done) = self.commit_queue.register_upload(round, entry);
+        let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
+        let CompleteUpload { body, received } = upload;
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                verdict = check.finish(received) => {
+                    queue.push(pending, verdict.map(|proof| ProvenBody { proof, body }));
+                }
+                _ = view.wait_for(|head| head.open_round() > round) => {}
+            }
+        });
+        done
+    }
+
+    fn check_model(&self, round: RoundNumber, model: ModelDigest) -> RequestResult<()> {
+        let expected = self.view.head().ok_or(Unready::Starting)?.get_model(round);
+        if model != expected {
+            let detail =
+                format!("the upload names model {model}, but round {round} has model {expected}");
+            return Err(RequestError::new(ErrorCode::WrongModel, detail));
+        }
+        Ok(())
+    }
+
+    fn validate_entry(&self, round: &Round, entry: &Entry) -> RequestResult<ValidEntry> {
+        let valid_entry = round.validate_entry(entry).map_err(Problem::from)?;
         if self.revocations.is_revoked(entry.device_id()) {
             let detail = "the operator has revoked this device";
             return Err(RequestError::new(ErrorCode::Revoked, detail));
@@ -151,10 +193,16 @@ impl Submissions {
         entry: &Entry,
         offset: usize,
         frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
-    ) -> Result<StagedBody, StagingError> {
-        let writer = self.staging.open_writer(round, entry, offset).await?;
+        check: &mut ProofCheck,
+    ) -> Result<CompleteUpload, StagingError> {
+        let writer = self
+            .staging
+            .open_writer(round, entry, offset, check.create_validator())
+            .await?;
         let frames = frames.inspect_ok(|frame| self.admission.record_received(frame.len()));
-        writer.receive(frames).await
+        writer
+            .receive(frames, |header| check.start_query(header))
+            .await
     }
 
     /// Returns the receipt of `entry`, `None` if it may still get one, or the reason it cannot.
@@ -184,6 +232,10 @@ fn resolve_membership(
         Membership::Member(receipt) => return Ok(Some(*receipt)),
         Membership::Undecided => return Ok(None),
         Membership::Expired => return Err(RequestError::from_expired_round(round)),
+        Membership::Refused(reason) => {
+            let detail = format!("round {round} refused this device's upload: {reason}");
+            return Err(RequestError::new(ErrorCode::InvalidUpload, detail));
+        }
         Membership::Closed => (ErrorCode::RoundClosed, "closed without this device"),
         Membership::Full => (
             ErrorCode::RoundFull,

@@ -183,6 +183,8 @@ impl Checker<'_> {
         } else if let [member] = remaining[..] {
             self.errors[member.index] = Some(self.diagnose_upload(member.upload)?);
         } else {
+            // Otherwise each level of the recursion would hold a model-sized sum.
+            drop(sum);
             let (left, right) = remaining.split_at(remaining.len() / 2);
             self.check_members(left)?;
             self.check_members(right)?;

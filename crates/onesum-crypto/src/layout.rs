@@ -164,7 +164,8 @@ impl Layout {
     }
 
     /// The size of `w`, `p` and `h`.
-    pub(crate) fn proof_size(&self) -> usize {
+    /// The bytes of an upload that follow the masked values.
+    pub fn proof_size(&self) -> usize {
         self.shares_size() + self.products_size() + DEGREE * size_of::<u32>()
     }
 

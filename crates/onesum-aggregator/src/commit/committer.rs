@@ -1,27 +1,32 @@
 //! Group commit: makes a batch of uploads durable without storing any of them.
 //!
-//! The committer adds the batch to this process's running sum, stores that sum as a checkpoint,
-//! and then appends one record with the entries and the checkpoint's name to the round's log. The
-//! append is the commit point. The previous checkpoint stays until a watermark covers the batch, so
-//! a restored ledger either names checkpoints that exist or is known to be behind.
+//! The committer checks the batch's commitments, adds what passes to this process's running sum,
+//! and stores that sum as a checkpoint. It then appends one record with the entries and the
+//! checkpoint's name to the round's log, which is the commit point. The previous checkpoint stays
+//! until a watermark covers the batch, so a restored ledger either names checkpoints that exist or
+//! is known to be behind.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DeviceId, Entry, RoundNumber, Task};
-use onesum_storage::{BlobBuffer, BlobStore, Ledger, Transaction};
+use onesum_crypto::UploadError;
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{DeviceId, Entry, ModelDigest, Round, RoundNumber, Task};
+use onesum_storage::{BlobBuffer, BlobStore, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::appender::{AppendResult, Appender};
 use super::claims::claim_devices;
 use super::peer_interval::PeerIntervalEstimator;
 use super::progress::CommitProgress;
-use super::queue::{CommitQueue, QueuedUpload};
+use super::queue::{CommitQueue, ProvenBody, QueuedUpload};
 use super::running_sum::{RunningSum, StoredSum};
 use super::watermarks::Watermarks;
-use crate::error::{AggregatorError, Result};
-use crate::ingest::{Admission, UploadLosses};
-use crate::ledger::{Batch, BatchStatus, Head, LedgerView, ProcessId, RoundLog};
+use crate::announcements::Announcements;
+use crate::error::Result;
+use crate::ingest::{Admission, UploadLosses, build_refusal};
+use crate::ledger::{Batch, Head, LedgerView, ProcessId, Refusals, RoundLog};
 use crate::metrics::Metrics;
 use crate::retry::FailureLog;
 
@@ -49,6 +54,7 @@ pub(crate) struct Committer {
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
     pub view: Arc<LedgerView>,
+    pub announcements: Arc<Announcements>,
     pub queue: Arc<CommitQueue>,
     pub progress: Arc<CommitProgress>,
     pub watermarks: Arc<Watermarks>,
@@ -68,19 +74,10 @@ struct CommitState {
     peer_estimator: PeerIntervalEstimator,
 }
 
-/// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
-enum AppendResult {
-    Accepted,
-    /// Another node committed one of the devices first, or the batch did not fit in the round.
-    Void,
-    /// The round closed. The batch may have been appended first, so its checkpoint must stay.
-    Closed,
-}
-
 impl Committer {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        let sum_size = self.task.layout().upload_size();
+        let sum_size = onesum_crypto::RunningSum::get_checkpoint_size(self.task.layout());
         let mut state = CommitState {
             running_sum: RunningSum::new(self.blobs.clone(), self.process, sum_size),
             started_at: Instant::now(),
@@ -115,10 +112,12 @@ impl Committer {
         state: &mut CommitState,
         mut uploads: Vec<QueuedUpload>,
     ) -> Result<()> {
-        let Some(round) = uploads.first().map(|upload| upload.round) else {
+        let Some(round) = uploads.first().map(|upload| upload.pending.round) else {
             return Ok(());
         };
-        while let Some((head, log)) = self.find_open_log(round) {
+        while let Some((head, log)) = self.find_open_log(round)
+            && let Some(announced) = self.announcements.get(round)
+        {
             let mut batch = self.take_admissible(&log, &mut uploads);
             if batch.is_empty() {
                 break;
@@ -132,27 +131,103 @@ impl Committer {
                     continue;
                 }
             }
-            let batch = Arc::new(batch);
-            state.running_sum.enter_round(round);
-            let sum = match state.running_sum.add_uploads(&batch).await {
-                Ok(sum) => sum,
+            let retried = self
+                .commit_batch(state, &announced.round, &log, batch)
+                .await;
+            self.progress.finish_batch();
+            match retried {
+                Ok(retried) => uploads.extend(retried),
                 // A body is lost with the spill file. The devices upload again.
                 Err(error) => {
                     self.losses.record_loss();
                     return self.failures.back_off("add", error).await;
                 }
-            };
-            self.progress.start_batch();
-            if let Some(stored) = self.save_batch(state, &log, &batch, sum).await? {
-                // Whatever the answer is, the log now names this checkpoint.
-                let _ = self
-                    .watermarks
-                    .persist_member_prefix(&log, log.count_members())
-                    .await;
-                state.running_sum.commit_checkpoint(stored);
             }
-            self.progress.finish_batch();
-            uploads.extend(Arc::into_inner(batch).expect("the addition has finished"));
+        }
+        Ok(())
+    }
+
+    /// Puts the verdicts on `batch` in the log. Returns the uploads of a void batch, which must be
+    /// checked again.
+    async fn commit_batch(
+        &self,
+        state: &mut CommitState,
+        round: &Round,
+        log: &RoundLog,
+        batch: Vec<QueuedUpload>,
+    ) -> Result<Vec<QueuedUpload>> {
+        let (mut proven, mut refused, mut retried) = (Vec::new(), Vec::new(), Vec::new());
+        for QueuedUpload { pending, content } in batch {
+            match content {
+                Ok(content) => proven.push(QueuedUpload { pending, content }),
+                Err(content) => refused.push(QueuedUpload { pending, content }),
+            }
+        }
+        if !proven.is_empty() {
+            // The trainer may have set the model since these uploads began.
+            let model = self.settle_model(log.round()).await?;
+            proven.retain(|upload| Some(upload.pending.model) == model);
+            let checked = state.running_sum.add_uploads(round, proven).await?;
+            for (upload, error) in checked.refused {
+                let device_id = upload.pending.entry.device_id();
+                match error {
+                    UploadError::Invalid(error) => {
+                        refused.push(upload.map_content(|_| build_refusal(device_id, error)))
+                    }
+                    UploadError::Damaged => self.losses.record_loss(),
+                }
+            }
+            if !checked.accepted.is_empty() {
+                self.progress.start_batch();
+                match self
+                    .save_batch(state, log, &checked.accepted, checked.checkpoint)
+                    .await?
+                {
+                    Some(stored) => {
+                        // Whatever the answer is, the log now names this checkpoint.
+                        let _ = self
+                            .watermarks
+                            .persist_member_prefix(log, log.count_members())
+                            .await;
+                        state.running_sum.commit_checkpoint(stored);
+                    }
+                    None => retried.extend(
+                        checked
+                            .accepted
+                            .into_iter()
+                            .map(|upload| upload.map_content(Ok)),
+                    ),
+                }
+            }
+        }
+        if !refused.is_empty() {
+            self.save_refusals(log, &refused).await?;
+        }
+        Ok(retried)
+    }
+
+    /// Returns the model of `round`, which from now on has none unless the trainer has set one.
+    async fn settle_model(&self, round: RoundNumber) -> Result<Option<ModelDigest>> {
+        let get_model = || self.view.get_or_set_model(round, ModelDigest::NONE);
+        self.failures.retry_step("append", get_model).await
+    }
+
+    async fn save_refusals(
+        &self,
+        log: &RoundLog,
+        refused: &[QueuedUpload<RefusedUpload>],
+    ) -> Result<()> {
+        let refusals = Refusals {
+            process: self.process,
+            uploads: refused.iter().map(|upload| upload.content).collect(),
+        };
+        self.progress.start_batch();
+        self.build_appender(log).append_refusals(&refusals).await?;
+        for upload in refusals.uploads {
+            self.metrics
+                .refused_uploads
+                .with_label_values(&[<&str>::from(upload.reason)])
+                .inc();
         }
         Ok(())
     }
@@ -164,13 +239,14 @@ impl Committer {
         last_device_ids: &[DeviceId],
         batch: &mut Vec<QueuedUpload>,
     ) {
-        let device_ids = (batch.iter().map(|upload| upload.entry.device_id()))
+        let device_ids = (batch.iter().map(|upload| upload.pending.entry.device_id()))
             .chain(last_device_ids.iter().copied());
         let claimed_ids =
             claim_devices(&*self.ledger, head, self.process, device_ids.collect()).await;
         let should_defer = |upload: &mut QueuedUpload| {
-            claimed_ids.contains(&upload.entry.device_id())
+            claimed_ids.contains(&upload.pending.entry.device_id())
                 && upload
+                    .pending
                     .deferred_at
                     .get_or_insert_with(Instant::now)
                     .elapsed()
@@ -186,7 +262,7 @@ impl Committer {
         &self,
         state: &mut CommitState,
         log: &RoundLog,
-        uploads: &[QueuedUpload],
+        uploads: &[QueuedUpload<ProvenBody>],
         sum: Arc<BlobBuffer>,
     ) -> Result<Option<StoredSum>> {
         self.admission.start_commit();
@@ -213,7 +289,10 @@ impl Committer {
         while self.find_open_log(round).is_some() {
             match running_sum.store_checkpoint(sum.clone()).await {
                 Ok(stored) => return Ok(Some(stored)),
-                Err(error) => self.back_off("checkpoint", error).await?,
+                Err(error) => {
+                    self.progress.record_failure();
+                    self.failures.back_off("checkpoint", error).await?;
+                }
             }
         }
         Ok(None)
@@ -223,15 +302,15 @@ impl Committer {
         &self,
         state: &mut CommitState,
         log: &RoundLog,
-        uploads: &[QueuedUpload],
+        uploads: &[QueuedUpload<ProvenBody>],
         sum: StoredSum,
     ) -> Result<Option<StoredSum>> {
         let batch = Batch {
             checkpoint: sum.checkpoint,
-            entries: uploads.iter().map(|upload| upload.entry).collect(),
+            entries: uploads.iter().map(|upload| upload.pending.entry).collect(),
         };
         let append_started_at = Instant::now();
-        let result = self.append_batch(log, &batch).await?;
+        let result = self.build_appender(log).append_batch(&batch).await?;
         state.append_duration = append_started_at.elapsed();
         Ok(match result {
             AppendResult::Accepted => {
@@ -249,62 +328,37 @@ impl Committer {
         })
     }
 
-    /// Appends `batch`, and reads the log up to it.
-    ///
-    /// A failed transaction may still apply, but only at the key that it named. So the same
-    /// transaction is repeated until the log holds the batch or the round has closed.
-    async fn append_batch(&self, log: &RoundLog, batch: &Batch) -> Result<AppendResult> {
-        let Some((head, _)) = self.find_open_log(log.round()) else {
-            return Ok(AppendResult::Closed);
-        };
-        let transaction = log.build_append(head.require_open_round(), batch);
-        loop {
-            match self.try_append(log, batch, transaction.clone()).await {
-                Ok(result) => return Ok(result),
-                Err(error) => self.back_off("append", error).await?,
-            }
-        }
-    }
-
-    async fn try_append(
-        &self,
-        log: &RoundLog,
-        batch: &Batch,
-        transaction: Transaction,
-    ) -> Result<AppendResult> {
-        let ledger = &*self.ledger;
-        // A conflict may be with an earlier attempt that applied, so only the log gives the result.
-        let _ = ledger.commit(transaction).await?;
-        log.catch_up(ledger).await?;
-        match log.get_batch_status(batch.checkpoint) {
-            BatchStatus::Accepted => Ok(AppendResult::Accepted),
-            BatchStatus::Void => Ok(AppendResult::Void),
-            BatchStatus::Absent if self.view.refresh().await?.open_round() > log.round() => {
-                Ok(AppendResult::Closed)
-            }
-            BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
-        }
-    }
-
-    /// Drops the uploads of members, and takes one upload per device up to `max_clients`. The others
-    /// stay, since the log does not settle them until this batch is in it.
+    /// Drops the uploads of devices with a verdict, and takes one upload per device up to
+    /// `max_clients`. The others stay, since the log does not settle them until this batch is in it.
     fn take_admissible(
         &self,
         log: &RoundLog,
         uploads: &mut Vec<QueuedUpload>,
     ) -> Vec<QueuedUpload> {
-        let members = log.members().read();
-        uploads.retain(|upload| members.find_entry(upload.entry.device_id()).is_none());
-        let free_count = self
-            .task
-            .parameters()
-            .max_clients
-            .saturating_sub(members.count());
+        uploads.retain(|upload| {
+            let device_id = upload.pending.entry.device_id();
+            log.find_refusal(device_id).is_none()
+                && log.members().read().find_entry(device_id).is_none()
+        });
+        let free_count = (self.task.parameters().max_clients).saturating_sub(log.count_members());
         let mut device_ids = HashSet::with_capacity(uploads.len());
         uploads
-            .extract_if(.., |upload| device_ids.insert(upload.entry.device_id()))
+            .extract_if(.., |upload| {
+                device_ids.insert(upload.pending.entry.device_id())
+            })
             .take(free_count as usize)
             .collect()
+    }
+
+    fn build_appender<'a>(&'a self, log: &'a RoundLog) -> Appender<'a> {
+        Appender {
+            process: self.process,
+            ledger: &*self.ledger,
+            view: &self.view,
+            log,
+            progress: &self.progress,
+            failures: &self.failures,
+        }
     }
 
     fn find_open_log(&self, round: RoundNumber) -> Option<(Arc<Head>, Arc<RoundLog>)> {
@@ -312,10 +366,5 @@ impl Committer {
             .head()
             .filter(|head| head.open_round() == round)
             .zip(self.view.get_log(round).ok())
-    }
-
-    async fn back_off(&self, step: &'static str, error: AggregatorError) -> Result<()> {
-        self.progress.record_failure();
-        self.failures.back_off(step, error).await
     }
 }

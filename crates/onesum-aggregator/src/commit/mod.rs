@@ -1,5 +1,6 @@
 //! From a staged upload to its receipt: running sum, checkpoint, log, watermark.
 
+mod appender;
 mod claims;
 mod committer;
 mod peer_interval;
@@ -11,7 +12,7 @@ mod watermarks;
 
 pub(crate) use committer::Committer;
 pub(crate) use progress::CommitProgress;
-pub(crate) use queue::CommitQueue;
+pub(crate) use queue::{CommitQueue, ProvenBody};
 pub(crate) use receipts::{Membership, Receipts};
 pub(crate) use running_sum::SPARE_SUM_COUNT;
 pub(crate) use watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks, is_authentic};

@@ -1,28 +1,67 @@
 //! Complete uploads that wait for the committer. Each holds its staging slot, which bounds the queue.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{Entry, RoundNumber, ValidEntry};
+use onesum_crypto::{ProvenUpload, StagedUpload};
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{Entry, ModelDigest, RoundNumber, ValidEntry};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::ingest::StagedBody;
 
-/// A validated entry with its digest-checked body. Dropping it wakes the request.
-pub(super) struct QueuedUpload {
+/// A body whose proof holds.
+pub(crate) struct ProvenBody {
+    pub proof: ProvenUpload,
+    pub body: StagedBody,
+}
+
+/// A complete upload with the result of its validation.
+pub(super) struct QueuedUpload<T = Result<ProvenBody, RefusedUpload>> {
+    pub pending: PendingUpload,
+    pub content: T,
+}
+
+impl StagedUpload for QueuedUpload<ProvenBody> {
+    fn proven_upload(&self) -> &ProvenUpload {
+        &self.content.proof
+    }
+
+    fn read_range<'a>(
+        &'a self,
+        range: Range<usize>,
+        scratch: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
+        self.content.body.read_range(range, scratch)
+    }
+}
+
+impl<T> QueuedUpload<T> {
+    pub fn map_content<U>(self, map: impl FnOnce(T) -> U) -> QueuedUpload<U> {
+        QueuedUpload {
+            pending: self.pending,
+            content: map(self.content),
+        }
+    }
+}
+
+/// A complete upload that has no verdict in the log. Dropping it wakes the request.
+pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
-    pub body: StagedBody,
+    pub model: ModelDigest,
     /// When the committer first left it to another node that claimed the device.
     pub deferred_at: Option<Instant>,
     _on_drop: oneshot::Sender<()>,
     _registration: Registration,
 }
 
-/// When each upload that the committer is not done with was queued, by ascending ticket.
+/// When each upload that the committer is not done with became complete, by ascending ticket.
 type QueueTimes = Arc<Mutex<BTreeMap<u64, Instant>>>;
 
 /// One upload's entry in [`QueueTimes`], which is removed on drop.
@@ -58,25 +97,30 @@ pub(crate) struct CommitQueue {
 }
 
 impl CommitQueue {
-    /// Queues an upload. The future resolves when the committer is done with it, whether or not it
-    /// became a member: only the round's log says which. Dropping the future cancels nothing.
-    pub fn push(
+    /// Counts a complete upload in the backlog. The future resolves when the committer is done with
+    /// it, whether or not it became a member: only the round's log says which.
+    pub fn register_upload(
         &self,
         round: RoundNumber,
-        entry: ValidEntry,
-        body: StagedBody,
-    ) -> impl Future<Output = ()> + use<> {
+        entry: &ValidEntry,
+    ) -> (PendingUpload, impl Future<Output = ()> + use<>) {
         let (sender, receiver) = oneshot::channel();
-        self.uploads.lock().push_back(QueuedUpload {
+        let pending = PendingUpload {
             round,
             entry: *entry.entry(),
-            body,
+            model: entry.model_digest(),
             deferred_at: None,
             _on_drop: sender,
             _registration: Registration::new(&self.queue_times),
-        });
+        };
+        (pending, async { drop(receiver.await) })
+    }
+
+    pub fn push(&self, pending: PendingUpload, content: Result<ProvenBody, RefusedUpload>) {
+        self.uploads
+            .lock()
+            .push_back(QueuedUpload { pending, content });
         self.pushed.notify_one();
-        async { drop(receiver.await) }
     }
 
     /// Returns an upload to the front of the queue.
@@ -110,7 +154,7 @@ impl CommitQueue {
         let count = uploads
             .iter()
             .take(max_count)
-            .take_while(|upload| upload.round == uploads[0].round)
+            .take_while(|upload| upload.pending.round == uploads[0].pending.round)
             .count();
         uploads.drain(..count).collect()
     }

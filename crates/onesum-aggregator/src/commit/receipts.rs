@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
+use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{
-    DeviceId, Entry, Hashable, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
+    DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
 
 use super::watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks};
@@ -28,6 +29,8 @@ pub(crate) enum Membership {
     Member(Box<Receipt>),
     /// Not a member in this node's view, but the round may still take it.
     Undecided,
+    /// Final: an upload of the device failed validation.
+    Refused(RefusalReason),
     /// Final: the round is closed without the device.
     Closed,
     /// Final: the round reached `max_clients` without the device.
@@ -98,6 +101,9 @@ impl Receipts {
 
     /// Returns `None` if the round got its outcome meanwhile.
     async fn search_log(&self, log: &RoundLog, device_id: DeviceId) -> Result<Option<Membership>> {
+        if let Some(reason) = log.find_refusal(device_id) {
+            return Ok(Some(Membership::Refused(reason)));
+        }
         let was_complete = log.is_complete();
         let (member, member_count) = {
             let members = log.members().read();
@@ -132,13 +138,7 @@ impl Receipts {
     }
 
     fn sign_receipt(&self, round: RoundNumber, entry: &Entry) -> Membership {
-        let task_digest = self.task.digest();
-        let statement = ReceiptStatement {
-            task_digest,
-            round,
-            device_id: entry.device_id(),
-            entry_digest: entry.digest(),
-        };
+        let statement = ReceiptStatement::new(&self.task, round, entry);
         Membership::Member(Box::new(Signed::sign(statement, &self.receipt_key)))
     }
 }

@@ -1,28 +1,34 @@
 //! One process's running sum of one round, and the checkpoints that make it durable.
 //!
 //! Invariant: `committed` is the sum of exactly the bodies in this process's batches in the log.
-//! A candidate is computed beside it, so a batch that fails leaves nothing to undo.
+//! A batch is added to a working copy, which is rebuilt from `committed` if the batch is void.
 
 use std::sync::Arc;
 
-use onesum_crypto::v1::{add_masked, add_masked_batch};
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_crypto::parallel::check_batch;
+use onesum_crypto::{RoundParameters, UploadError};
+use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobBuffer, BlobStore};
-use rayon::prelude::*;
 
-use super::queue::QueuedUpload;
+use super::queue::{ProvenBody, QueuedUpload};
 use crate::blobs::{build_checkpoint_directory, build_checkpoint_name, delete_in_background};
 use crate::error::{AggregatorError, Result};
-use crate::ingest::CHUNK_SIZE;
 use crate::ledger::{Checkpoint, ProcessId};
+
+type Sum = onesum_crypto::RunningSum;
 
 /// Retired sums kept for reuse, since fresh memory costs a page fault per 4 KiB.
 pub(crate) const SPARE_SUM_COUNT: usize = 2;
 
-/// The fewest chunks that one thread reads in an addition, about 2 ms of work. Waking a thread for
-/// less costs more CPU time than it saves in latency.
-const MIN_TASK_CHUNK_COUNT: usize = 256;
+/// The result of checking a batch and adding what passed.
+pub(super) struct CheckedBatch {
+    /// These enter the log together or not at all: a subset of them has not passed the check.
+    pub accepted: Vec<QueuedUpload<ProvenBody>>,
+    pub refused: Vec<(QueuedUpload<ProvenBody>, UploadError)>,
+    /// The committed sum plus `accepted`.
+    pub checkpoint: Arc<BlobBuffer>,
+}
 
 /// A running sum that is durable in the blob stores.
 pub(super) struct StoredSum {
@@ -36,6 +42,8 @@ pub(super) struct RunningSum {
     sum_size: usize,
     round: RoundNumber,
     committed: Option<StoredSum>,
+    /// The committed sum, decoded, plus the batch that is being saved.
+    working: Option<Sum>,
     attempt_count: u64,
     spare_sums: Vec<Arc<BlobBuffer>>,
 }
@@ -48,53 +56,50 @@ impl RunningSum {
             sum_size,
             round: RoundNumber::FIRST,
             committed: None,
+            working: None,
             attempt_count: 0,
             spare_sums: Vec::new(),
         }
     }
 
     /// Starts an empty sum if `round` is a new one. The old round's checkpoint stays for the finalizer.
-    pub fn enter_round(&mut self, round: RoundNumber) {
-        if std::mem::replace(&mut self.round, round) != round
-            && let Some(sum) = self.committed.take()
-        {
-            self.keep_spare(sum.buffer);
+    fn enter_round(&mut self, round: RoundNumber) {
+        if std::mem::replace(&mut self.round, round) != round {
+            self.working = None;
+            if let Some(sum) = self.committed.take() {
+                self.keep_spare(sum.buffer);
+            }
         }
     }
 
-    /// Computes the committed sum plus the bodies of `uploads`.
+    /// Checks the commitments of `uploads`, and adds those that pass to the committed sum.
     pub async fn add_uploads(
         &mut self,
-        uploads: &Arc<Vec<QueuedUpload>>,
-    ) -> Result<Arc<BlobBuffer>> {
-        let mut sum = self.take_buffer().map_err(AggregatorError::Staging)?;
-        let base = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
-        let uploads = Arc::clone(uploads);
+        round: &Round,
+        uploads: Vec<QueuedUpload<ProvenBody>>,
+    ) -> Result<CheckedBatch> {
+        self.enter_round(round.number());
+        let mut checkpoint = self.take_buffer().map_err(AggregatorError::Staging)?;
+        let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
+        let (working, parameters) = (self.working.take(), round.to_parameters());
         let addition = run_blocking(move || {
-            // Each chunk of the sum stays in cache while every body is added to it.
-            sum.par_chunks_mut(CHUNK_SIZE)
-                .with_min_len(MIN_TASK_CHUNK_COUNT / (uploads.len() + 1))
-                .enumerate()
-                .try_for_each_init(Vec::new, |scratch, (chunk_index, chunk)| {
-                    match &base {
-                        Some(base) => {
-                            chunk.copy_from_slice(&base[chunk_index * CHUNK_SIZE..][..chunk.len()])
-                        }
-                        None => chunk.fill(0),
-                    }
-                    let mut resident_chunks = Vec::with_capacity(uploads.len());
-                    for body in uploads.iter().map(|upload| &upload.body) {
-                        match body.get_resident_chunk(chunk_index) {
-                            Some(addend) => resident_chunks.push(addend),
-                            None => add_masked(chunk, body.read_chunk(chunk_index, scratch)?),
-                        }
-                    }
-                    add_masked_batch(chunk, &resident_chunks);
-                    std::io::Result::Ok(())
-                })?;
-            Ok(Arc::new(sum))
+            let mut sum = match working {
+                Some(sum) => sum,
+                None => decode_sum(&parameters, committed.as_deref())?,
+            };
+            let outcome = check_batch(&parameters, uploads)?;
+            let accepted = sum.add_batch(outcome.accepted)?;
+            sum.write_checkpoint(&mut checkpoint);
+            let batch = CheckedBatch {
+                accepted,
+                refused: outcome.refused,
+                checkpoint: Arc::new(checkpoint),
+            };
+            Result::<_>::Ok((sum, batch))
         });
-        addition.await.map_err(AggregatorError::Staging)
+        let (sum, batch) = addition.await?;
+        self.working = Some(sum);
+        Ok(batch)
     }
 
     /// Writes a sum to the blob stores under a name that has never been deleted.
@@ -119,12 +124,17 @@ impl RunningSum {
     /// Makes `sum`, which the log now names, the committed sum.
     pub fn commit_checkpoint(&mut self, sum: StoredSum) {
         if let Some(superseded) = self.committed.replace(sum) {
-            self.discard_checkpoint(superseded);
+            self.delete_checkpoint(superseded);
         }
     }
 
     /// Deletes a sum that the log does not name, and that no transaction in flight can make it name.
     pub fn discard_checkpoint(&mut self, sum: StoredSum) {
+        self.working = None;
+        self.delete_checkpoint(sum);
+    }
+
+    fn delete_checkpoint(&mut self, sum: StoredSum) {
         delete_in_background(
             &self.blobs,
             build_checkpoint_name(self.round, sum.checkpoint),
@@ -147,4 +157,11 @@ impl RunningSum {
             .and_then(Arc::into_inner)
             .map_or_else(|| BlobBuffer::new(self.sum_size), Ok)
     }
+}
+
+fn decode_sum(parameters: &RoundParameters, checkpoint: Option<&BlobBuffer>) -> Result<Sum> {
+    Ok(match checkpoint {
+        Some(checkpoint) => Sum::from_checkpoint(parameters, checkpoint)?,
+        None => Sum::new(parameters),
+    })
 }

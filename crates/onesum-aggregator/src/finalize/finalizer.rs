@@ -13,9 +13,9 @@ use prometheus::Histogram;
 use tokio::time::Instant;
 
 use super::lease::FinalizerElection;
-use super::verdict::OutcomeBuilder;
+use super::verdict::{OutcomeBuilder, build_abort};
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView};
+use crate::ledger::{Head, LedgerView, keys};
 use crate::results::Archive;
 use crate::retry::FailureLog;
 
@@ -82,7 +82,10 @@ impl Finalizer {
         let certificate = self.decide_outcome(outcome).await?;
         // Any two replicas then show the outcome, even if a restore removes it from the ledger.
         self.quorum.relay_outcome(&certificate).await?;
-        let transaction = head.record_outcome(Transaction::new(), &certificate);
+        let mut transaction = head.record_outcome(Transaction::new(), &certificate);
+        if let Some(round) = self.archive.find_expiring_round(head.pending_round()) {
+            transaction = transaction.delete_prefix(keys::build_refusals_prefix(round));
+        }
         if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
             log_outcome(&certificate.statement);
         }
@@ -93,7 +96,7 @@ impl Finalizer {
         Ok(match self.quorum.decide_outcome(&outcome).await {
             // The enclave has released members that the ledger does not hold.
             Err(QuorumError::OtherRelease) => {
-                let verdict = Verdict::Aborted(AbortReason::StorageLost);
+                let verdict = build_abort(AbortReason::StorageLost);
                 self.quorum
                     .decide_outcome(&Outcome { verdict, ..outcome })
                     .await?
@@ -121,6 +124,8 @@ fn log_outcome(outcome: &Outcome) {
     let (round, member_count) = (outcome.round(), outcome.members.count);
     match outcome.verdict {
         Verdict::Published { .. } => tracing::info!(%round, member_count, "round published"),
-        Verdict::Aborted(reason) => tracing::warn!(%round, member_count, %reason, "round aborted"),
+        Verdict::Aborted { reason, .. } => {
+            tracing::warn!(%round, member_count, %reason, "round aborted")
+        }
     }
 }

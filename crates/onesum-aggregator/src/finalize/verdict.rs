@@ -5,35 +5,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use onesum_crypto::parallel::{unmask_sum, verify_opening};
-use onesum_crypto::{Commitment, add_masked};
-use onesum_protocol::{
-    AbortReason, Digest, Document, MIN_MEMBER_COUNT, Outcome, QUORUM_SIZE, Release, Round, Verdict,
-    encode_sum,
-};
-use onesum_quorum::{Quorum, QuorumError, ReleasedKey};
+use onesum_protocol::{AbortReason, Digest, Document, Outcome, QUORUM_SIZE, Round, Verdict};
+use onesum_quorum::{Quorum, QuorumError};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobStore, Ledger};
-use rayon::prelude::*;
 use tokio::time::timeout;
 
+use super::checkpoints::add_checkpoints;
 use crate::announcements::Announcements;
-use crate::blobs::build_checkpoint_name;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
-use crate::ingest::CHUNK_SIZE;
 use crate::ledger::{Head, LedgerView, RoundLog, keys};
 use crate::results::Archive;
-
-/// Checkpoints read at once, which bounds the finalizer's memory.
-pub(crate) const CONCURRENT_READ_COUNT: usize = 8;
 
 /// After this time without a quorum for the final watermark, an attempt fails.
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);
 
-const STORAGE_LOST: Verdict = Verdict::Aborted(AbortReason::StorageLost);
+const STORAGE_LOST: Verdict = build_abort(AbortReason::StorageLost);
 
 pub(crate) struct OutcomeBuilder {
     pub ledger: Arc<dyn Ledger>,
@@ -54,17 +42,19 @@ impl OutcomeBuilder {
             return Err(AggregatorError::RoundNotLoaded(number));
         }
         let announced = self.announcements.load_announcement(head, number).await?;
+        let round = announced.round.clone().with_model(head.get_model(number));
         let (verdict, list_digest) = tokio::try_join!(
-            self.choose_verdict(head, &announced.round, &log),
+            self.choose_verdict(head, &round, &log),
             self.store_members(&log)
         )?;
-        Ok(Outcome {
-            descriptor: *announced.round.descriptor(),
-            previous_digest: head.compute_chain_digest(),
-            members: log.members().read().to_set(),
+        let members = log.members().read().to_set();
+        Ok(Outcome::new(
+            &round,
+            head.compute_chain_digest(),
+            members,
             list_digest,
             verdict,
-        })
+        ))
     }
 
     async fn store_members(&self, log: &RoundLog) -> Result<Digest> {
@@ -79,8 +69,8 @@ impl OutcomeBuilder {
         if head.lost_rounds.contains(&log.round()) || !self.seal_members(log).await? {
             return Ok(STORAGE_LOST);
         }
-        if log.count_members() < MIN_MEMBER_COUNT {
-            return Ok(Verdict::Aborted(AbortReason::TooFewMembers));
+        if log.count_members() < round.task().parameters().min_member_count {
+            return Ok(build_abort(AbortReason::TooFewMembers));
         }
         match self.release_and_unmask(round, log).await {
             Err(AggregatorError::Quorum(QuorumError::OtherRelease)) => Ok(STORAGE_LOST),
@@ -90,7 +80,7 @@ impl OutcomeBuilder {
                 request.map(|_| STORAGE_LOST).ok_or(error)
             }
             // A second computation from the stores rules out a transient fault of this machine.
-            Ok(Verdict::Aborted(_)) => self.release_and_unmask(round, log).await,
+            Ok(Verdict::Aborted { .. }) => self.release_and_unmask(round, log).await,
             result => result,
         }
     }
@@ -109,77 +99,33 @@ impl OutcomeBuilder {
 
     /// Returns the verdict that publishes the sum, unless that contradicts the commitments.
     async fn release_and_unmask(&self, round: &Round, log: &RoundLog) -> Result<Verdict> {
-        let release_key = async { Ok(self.quorum.release_key(log.round(), log.members()).await?) };
-        let (masked_sum, (release, key)) =
-            tokio::try_join!(self.add_checkpoints(round, log), release_key)?;
-        let (round, blinding_sum) = (round.clone(), key.blinding_sum.to_bytes());
-        let opening = run_blocking(move || open_sum(&round, &release, &key, &masked_sum));
-        let Some(encoded_sum) = opening.await? else {
-            tracing::warn!(round = %log.round(), "the unmasked sum contradicts the commitments");
-            return Ok(Verdict::Aborted(AbortReason::CommitmentMismatch));
-        };
-        Ok(Verdict::Published {
-            commitment_sum: release.commitment_sum,
-            blinding_sum,
-            sum_digest: self
-                .archive
-                .store_result_file(log.round(), encoded_sum)
-                .await?,
-        })
-    }
-
-    async fn add_checkpoints(&self, round: &Round, log: &RoundLog) -> Result<Vec<u8>> {
-        let (round, sum_size) = (round.number(), round.task().layout().upload_size());
-        let read_checkpoint = async |name| match self.blobs.get(&name).await {
-            Ok(bytes) if bytes.len() == sum_size => Ok(bytes),
-            Ok(bytes) => Err(format!(
-                "{name} has {} bytes; expected {sum_size}",
-                bytes.len()
-            )),
-            Err(error) => Err(error.to_string()),
-        };
-        let reads: Vec<_> = log
-            .list_checkpoints()
-            .into_iter()
-            .map(|checkpoint| read_checkpoint(build_checkpoint_name(round, checkpoint)))
-            .collect();
-        futures::stream::iter(reads)
-            .buffer_unordered(CONCURRENT_READ_COUNT)
-            .map_err(|reason| AggregatorError::CheckpointUnreadable { round, reason })
-            .try_fold(vec![0; sum_size], |mut sum, checkpoint| {
-                // Unlike a group commit, this runs once per round and delays the result, so it sets
-                // no minimum task size and uses every thread.
-                run_blocking(move || {
-                    sum.par_chunks_mut(CHUNK_SIZE)
-                        .zip(checkpoint.par_chunks(CHUNK_SIZE))
-                        .for_each(|(sum, addend)| add_masked(sum, addend));
-                    Ok(sum)
-                })
-            })
-            .await
+        // The release names the masked sum, so that nothing can be changed once the key is known.
+        let masked_sum = add_checkpoints(&self.blobs, round, log).await?;
+        let (digest, masked_sum) = run_blocking(|| (masked_sum.compute_digest(), masked_sum)).await;
+        let (release, key) = self
+            .quorum
+            .release_key(round, log.members(), digest)
+            .await?;
+        let round = round.clone();
+        match run_blocking(move || masked_sum.open_sum(&round, &release, &key)).await {
+            Ok(opened) => {
+                self.archive
+                    .store_result_file(log.round(), opened.result.into())
+                    .await?;
+                Ok(opened.verdict)
+            }
+            Err(error) => {
+                tracing::warn!(round = %log.round(), %error, "the unmasked sum does not verify");
+                Ok(build_abort(AbortReason::CommitmentMismatch))
+            }
+        }
     }
 }
 
-/// Unmasks the sum, and encodes it if it opens the released commitments.
-fn open_sum(
-    round: &Round,
-    release: &Release,
-    key: &ReleasedKey,
-    masked_sum: &[u8],
-) -> Result<Option<Bytes>> {
-    let (layout, member_count) = (round.task().layout(), release.members.count);
-    let sum = unmask_sum(
-        layout,
-        &round.descriptor_digest().0,
-        &key.key_sum,
-        member_count,
-        masked_sum,
-    )?;
-    let opens_commitments = || {
-        Commitment::from_bytes(&release.commitment_sum).is_some_and(|commitment| {
-            verify_opening(layout, member_count, &sum, &key.blinding_sum, &commitment).is_ok()
-        })
-    };
-    let (is_valid, encoded_sum) = rayon::join(opens_commitments, || encode_sum(&sum));
-    Ok(is_valid.then(|| encoded_sum.into()))
+/// The quorum's client adds the released set, if the replicas hold one.
+pub(super) const fn build_abort(reason: AbortReason) -> Verdict {
+    Verdict::Aborted {
+        reason,
+        released: None,
+    }
 }

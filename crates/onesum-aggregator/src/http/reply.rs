@@ -1,12 +1,12 @@
 //! Turns documents and errors into replies, and malformed paths into errors.
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{FromRequestParts, Path, RawPathParams, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_protocol::{DeviceId, RoundNumber, UrlKey};
 use prometheus::IntCounterVec;
 
 use crate::jitter::Jitter;
@@ -77,6 +77,23 @@ pub(super) async fn finish_error_reply(
     response
 }
 
+/// Shows that the first parameter of a path is the task's URL key.
+pub(super) struct TaskPath;
+
+impl FromRequestParts<UrlKey> for TaskPath {
+    type Rejection = RequestError;
+
+    async fn from_request_parts(parts: &mut Parts, url_key: &UrlKey) -> RequestResult<Self> {
+        let parameters = RawPathParams::from_request_parts(parts, url_key)
+            .await
+            .map_err(reject_request)?;
+        match parameters.iter().next() {
+            Some((_, segment)) if url_key.matches_segment(segment) => Ok(Self),
+            _ => Err(reject_route()),
+        }
+    }
+}
+
 /// The `{round}` of a path.
 pub(super) struct RoundPath(pub RoundNumber);
 
@@ -87,7 +104,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
-        let Path(round) = Path::<String>::from_request_parts(parts, state)
+        let Path((_, round)) = Path::<(String, String)>::from_request_parts(parts, state)
             .await
             .map_err(reject_request)?;
         parse_round(&round).map(Self)
@@ -98,14 +115,21 @@ impl<S: Send + Sync> FromRequestParts<S> for DevicePath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
-        let Path((round, device_id)) = Path::<(String, String)>::from_request_parts(parts, state)
-            .await
-            .map_err(reject_request)?;
+        let Path((_, round, device_id)) =
+            Path::<(String, String, String)>::from_request_parts(parts, state)
+                .await
+                .map_err(reject_request)?;
         let device_id = device_id.parse().map_err(|_| {
             reject_request("the device id in the path is not 32 hexadecimal digits")
         })?;
         Ok(Self(parse_round(&round)?, device_id))
     }
+}
+
+pub(super) fn reject_route() -> RequestError {
+    let detail =
+        "no such route; a task's API is under /v2/tasks/ and the url_key of its current trust file";
+    RequestError::new(ErrorCode::NotFound, detail)
 }
 
 pub(super) fn reject_request(detail: impl ToString) -> RequestError {

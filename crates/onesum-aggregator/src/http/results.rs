@@ -32,11 +32,11 @@ struct OutcomeQuery {
 
 pub(super) fn build_routes(downloads: Downloads) -> Router {
     Router::new()
-        .route("/v1/rounds/{round}/outcome", get(get_outcome))
-        .route("/v1/rounds/{round}/sum", get(get_sum))
-        .route("/v1/rounds/{round}/members", get(get_members))
+        .route("/rounds/{round}/outcome", get(get_outcome))
+        .route("/rounds/{round}/sum", get(get_sum))
+        .route("/rounds/{round}/members", get(get_members))
         .route(
-            "/v1/rounds/{round}/members/{device_id}",
+            "/rounds/{round}/members/{device_id}",
             get(get_inclusion_proof),
         )
         .with_state(Arc::new(downloads))

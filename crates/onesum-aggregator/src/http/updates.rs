@@ -9,9 +9,9 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use onesum_protocol::api::{
-    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, OFFSET_HEADER, decode_base64,
+    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, decode_base64,
 };
-use onesum_protocol::{DeviceId, Document, Entry};
+use onesum_protocol::{DeviceId, Document, Entry, ModelDigest};
 
 use super::reply::{DevicePath, NO_STORE, reject_request};
 use crate::request_error::{RequestError, RequestResult};
@@ -21,7 +21,7 @@ pub(super) fn build_routes(submissions: Submissions) -> Router {
     Router::new()
         .route(CURRENT_ROUND_PATH, get(get_current_round))
         .route(
-            "/v1/rounds/{round}/updates/{device_id}",
+            "/rounds/{round}/updates/{device_id}",
             get(get_receipt).put(put_update),
         )
         .with_state(Arc::new(submissions))
@@ -52,7 +52,13 @@ async fn put_update(
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
     let offset = parse_offset(&headers, submissions.staging.upload_size())?;
-    let receipt = submissions.submit_update(round, &entry, offset, body.into_data_stream());
+    let receipt = submissions.submit_update(
+        round,
+        &entry,
+        parse_model(&headers)?,
+        offset,
+        body.into_data_stream(),
+    );
     Ok(receipt.await?.to_bytes())
 }
 
@@ -68,6 +74,18 @@ fn parse_entry(headers: &HeaderMap, device_id: DeviceId) -> RequestResult<Option
         ))),
         entry => Ok(entry),
     }
+}
+
+fn parse_model(headers: &HeaderMap) -> RequestResult<ModelDigest> {
+    let Some(value) = headers.get(MODEL_HEADER) else {
+        return Ok(ModelDigest::NONE);
+    };
+    let model = value.to_str().ok().and_then(|text| text.parse().ok());
+    model.ok_or_else(|| {
+        reject_request(format!(
+            "the {MODEL_HEADER} header is not 64 hexadecimal digits"
+        ))
+    })
 }
 
 /// Returns the upload's offset, if `Content-Length` is exactly the rest of the body.

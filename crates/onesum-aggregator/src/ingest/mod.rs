@@ -1,13 +1,17 @@
-//! Takes uploads in: admission, staging, and the record of those that this node could not take.
+//! Takes uploads in: admission, staging and validation.
 
 mod admission;
 mod earlier_load;
 mod losses;
 mod staging;
+mod validation;
 
 pub(crate) use admission::Admission;
 #[cfg(test)]
 pub(crate) use admission::RATE_WINDOW;
 pub(crate) use earlier_load::estimate_member_rate;
 pub(crate) use losses::UploadLosses;
-pub(crate) use staging::{CHUNK_SIZE, StagedBody, Staging, StagingError};
+#[cfg(test)]
+pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
+pub(crate) use staging::{CompleteUpload, StagedBody, Staging, StagingError};
+pub(crate) use validation::{ProofCheck, Validation, build_refusal};

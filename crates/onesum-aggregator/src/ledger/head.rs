@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onesum_protocol::{
-    Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, Outcome, RoundNumber,
+    Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
+    RoundNumber, Task,
 };
 use onesum_storage::{Ledger, Record, Transaction, Version};
 use tokio::time::Instant;
 
 use super::keys;
 use super::migration::{ClockV1, NodeRecordV1, ScheduleV1, decode_migrated};
-use super::records::{Clock, FinalizerLease, NodeRecord, ProcessId, Schedule, Versioned};
+use super::records::{
+    Clock, FinalizerLease, NodeRecord, ProcessId, RoundModel, Schedule, Versioned,
+};
 use crate::error::{AggregatorError, Result};
 
 #[derive(Clone, Debug)]
@@ -22,6 +25,8 @@ pub(crate) struct Head {
     pub finalizer: Option<Versioned<FinalizerLease>>,
     /// The rounds whose log a restore has left without members that a watermark covers.
     pub lost_rounds: BTreeSet<RoundNumber>,
+    /// The models of unfinished rounds. A round with a member has one, and it never changes.
+    pub models: BTreeMap<RoundNumber, ModelDigest>,
     pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
     pub revocations_version: Option<Version>,
     /// When the read began. The snapshot holds every write that had finished by then.
@@ -57,6 +62,9 @@ impl Head {
                 decode_migrated::<NodeRecordV1, _>(record)?.value,
             ))
         });
+        let models = list_under(keys::MODEL_PREFIX)
+            .filter_map(|(round, record)| Some((round.parse().ok()?, record)))
+            .map(|(round, record)| Ok((round, Versioned::<RoundModel>::decode(record)?.value.0)));
         Ok(Some(Self {
             schedule,
             clock: decode_migrated::<ClockV1, _>(clock)?,
@@ -65,6 +73,7 @@ impl Head {
             lost_rounds: list_under(keys::LOST_PREFIX)
                 .filter_map(|(round, _)| round.parse().ok())
                 .collect(),
+            models: models.collect::<Result<_>>()?,
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
             read_at,
@@ -73,16 +82,23 @@ impl Head {
     }
 
     /// Builds the transaction that opens the first round in an empty ledger.
-    pub fn build_initialization(task_digest: Digest, clock: Clock) -> Transaction {
-        let schedule = Schedule {
-            task_digest,
-            open_round: RoundNumber::FIRST,
-        };
+    pub fn build_initialization(task: &Task, clock: Clock) -> Transaction {
+        let schedule = build_first_schedule(task);
         put_schedule(
             Transaction::new().require_absent(keys::SCHEDULE),
             schedule,
             clock,
         )
+    }
+
+    /// Builds the transaction that closes the rounds of version 1, and opens the first one of `task`.
+    pub fn build_migration(&self, task: &Task, clock: Clock) -> Transaction {
+        put_schedule(self.require_open_round(), build_first_schedule(task), clock)
+    }
+
+    /// Returns the model that an upload to `round` must name.
+    pub fn get_model(&self, round: RoundNumber) -> ModelDigest {
+        self.models.get(&round).copied().unwrap_or_default()
     }
 
     pub fn is_led_by(&self, process: ProcessId) -> bool {
@@ -180,6 +196,11 @@ impl Head {
         }
         (self.lost_rounds.range(..=last_round))
             .map(|&round| keys::build_lost_key(round))
+            .chain(
+                self.models
+                    .range(..=last_round)
+                    .map(|(&round, _)| keys::build_model_key(round)),
+            )
             .fold(transaction, Transaction::delete)
     }
 }
@@ -192,6 +213,13 @@ fn require_unchanged<T>(
     match record {
         Some(record) => transaction.require_version(key, record.version),
         None => transaction.require_absent(key),
+    }
+}
+
+fn build_first_schedule(task: &Task) -> Schedule {
+    Schedule {
+        task_digest: task.digest(),
+        open_round: task.parameters().first_round,
     }
 }
 

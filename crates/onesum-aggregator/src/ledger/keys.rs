@@ -7,17 +7,20 @@
 //! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
 //! | `head/finalizer` | `FinalizerLease` | once a second by a finalizer that takes longer than that |
 //! | `head/lost/N` | empty | by recovery, if the log of round N lacks members |
+//! | `head/models/N` | `RoundModel` | once, for the trainer or else before the round's first batch |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
 //! | `head/revocations` | empty | with every change under `revoked/` |
+//! | `refusals/N/PROCESS/K` | `Refusals` | with the same record in the log; kept for `retained_rounds` |
 //! | `revocations/XX` | empty | with every change of a device whose id begins with the byte XX |
 //! | `revoked/DEVICE` | empty | by the operator |
 //! | `rounds/N/announcement` | the round's announcement | ahead of the round |
-//! | `rounds/N/log/PROCESS/K` | `Batch` | once, by group commit |
+//! | `rounds/N/log/PROCESS/K` | `Batch` or `Refusals` | once, by group commit |
 //! | `rounds/N/tips/PROCESS` | `LogTip` | with each of that process's batches |
 //! | `rounds/N/claims/PROCESS` | `Claim` | before each of its batches, once one of the round's was void |
 //! | `rounds/N/abort` | empty | by the operator |
 //!
-//! The transaction that records a round's outcome deletes `rounds/N/`, `head/lost/N` and `head/finalizer`.
+//! The transaction that records a round's outcome deletes `rounds/N/`, `head/lost/N`,
+//! `head/models/N` and `head/finalizer`.
 
 use onesum_protocol::{DeviceId, RoundNumber};
 
@@ -30,6 +33,7 @@ pub const OUTCOME: &str = "head/outcome";
 pub const REVOCATIONS: &str = "head/revocations";
 pub const FINALIZER: &str = "head/finalizer";
 pub const NODE_PREFIX: &str = "head/nodes/";
+pub const MODEL_PREFIX: &str = "head/models/";
 pub const LOST_PREFIX: &str = "head/lost/";
 pub const REVOCATION_SHARD_PREFIX: &str = "revocations/";
 pub const REVOKED_PREFIX: &str = "revoked/";
@@ -40,6 +44,18 @@ pub fn build_node_key(node_name: &str) -> String {
 
 pub fn build_lost_key(round: RoundNumber) -> String {
     format!("{LOST_PREFIX}{round}")
+}
+
+pub fn build_model_key(round: RoundNumber) -> String {
+    format!("{MODEL_PREFIX}{round}")
+}
+
+pub fn build_refusals_prefix(round: RoundNumber) -> String {
+    format!("refusals/{round}/")
+}
+
+pub fn build_refusals_key(round: RoundNumber, process: ProcessId, batch_index: u32) -> String {
+    format!("{}{process}/{batch_index}", build_refusals_prefix(round))
 }
 
 pub fn build_round_prefix(round: RoundNumber) -> String {

@@ -11,7 +11,9 @@ mod view;
 pub(crate) use head::Head;
 #[cfg(test)]
 pub(crate) use records::FinalizerLease;
-pub(crate) use records::{Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId, Versioned};
+pub(crate) use records::{
+    Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId, Refusals, Versioned,
+};
 pub(crate) use revocations::{Revocations, read_revoked_devices};
 pub(crate) use round_log::{BatchStatus, RoundLog, matches_watermark};
 pub(crate) use view::LedgerView;

@@ -4,7 +4,8 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DeviceId, Digest, Document, Entry, RoundNumber};
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{DeviceId, Digest, Document, Entry, ModelDigest, RoundNumber};
 use onesum_storage::{Record, Version};
 
 use crate::error::{AggregatorError, Result};
@@ -137,7 +138,28 @@ impl Document for Batch {
     const MAGIC: [u8; 4] = *b"1SLB";
 }
 
-/// How many batches one process has appended in one round.
+/// Devices whose uploads failed validation. None of them can become a member of the round afterwards.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Refusals {
+    pub process: ProcessId,
+    pub uploads: Vec<RefusedUpload>,
+}
+
+impl Document for Refusals {
+    const NAME: &'static str = "refusals record";
+    const MAGIC: [u8; 4] = *b"1SLR";
+}
+
+/// The model that every member of a round has signed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RoundModel(pub ModelDigest);
+
+impl Document for RoundModel {
+    const NAME: &'static str = "model record";
+    const MAGIC: [u8; 4] = *b"1SLM";
+}
+
+/// How many records one process has appended in one round.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogTip {
     pub process: ProcessId,

@@ -1,8 +1,9 @@
 //! This process's copy of one round's log of batches.
 //!
 //! Each process appends under its own keys, so appends never contend. The log is all of those
-//! records in the order of their ledger versions. A batch that repeats an earlier member, or that
-//! would exceed `max_clients`, is void: every reader skips it, with its checkpoint.
+//! records in the order of their ledger versions. A device's first verdict stands: a batch with an
+//! earlier member or a refused device is void, and so is one that would exceed `max_clients`. Every
+//! reader skips it, with its checkpoint.
 //!
 //! Invariant: the copy is a prefix of the ledger's log, so all copies agree on which batches are void.
 
@@ -10,13 +11,14 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join_all;
-use onesum_protocol::{Document, MemberList, RoundNumber};
+use onesum_protocol::api::RefusalReason;
+use onesum_protocol::{DeviceId, Document, MemberList, RoundNumber};
 use onesum_quorum::{SharedMembers, Watermark};
 use onesum_storage::{Ledger, Record, Transaction, Version};
 use parking_lot::Mutex;
 
 use super::keys;
-use super::records::{Batch, Checkpoint, LogTip, ProcessId, Versioned};
+use super::records::{Batch, Checkpoint, LogTip, ProcessId, Refusals, Versioned};
 use crate::error::{AggregatorError, Result};
 
 pub(crate) struct RoundLog {
@@ -41,15 +43,16 @@ pub(crate) enum BatchStatus {
 struct LogState {
     last_record: Option<(String, Version)>,
     writers: BTreeMap<ProcessId, WriterState>,
+    refusals: BTreeMap<DeviceId, RefusalReason>,
     has_void_batch: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct WriterState {
-    /// Void batches count too.
+    /// Void batches and refusals count too.
     batch_count: u32,
     last_version: Option<Version>,
-    last_checkpoint: Option<Checkpoint>,
+    is_last_batch_void: bool,
     last_accepted_checkpoint: Option<Checkpoint>,
 }
 
@@ -113,23 +116,34 @@ impl RoundLog {
             .collect()
     }
 
-    /// Returns the status of the batch with `checkpoint`, which must be its process's latest.
-    pub fn get_batch_status(&self, checkpoint: Checkpoint) -> BatchStatus {
-        let writer = self.get_writer(checkpoint.process);
-        if writer.last_accepted_checkpoint == Some(checkpoint) {
-            BatchStatus::Accepted
-        } else if writer.last_checkpoint == Some(checkpoint) {
-            BatchStatus::Void
-        } else {
-            BatchStatus::Absent
+    /// Returns why the device's upload was refused, if that was its first verdict.
+    pub fn find_refusal(&self, device_id: DeviceId) -> Option<RefusalReason> {
+        self.state.lock().refusals.get(&device_id).copied()
+    }
+
+    /// Counts the records of `process`, which gives the index of its next one.
+    pub fn count_batches(&self, process: ProcessId) -> u32 {
+        self.get_writer(process).batch_count
+    }
+
+    /// Returns the status of a record of `process`, which must have appended no later one.
+    pub fn get_batch_status(&self, process: ProcessId, batch_index: u32) -> BatchStatus {
+        match self.get_writer(process) {
+            writer if writer.batch_count <= batch_index => BatchStatus::Absent,
+            writer if writer.is_last_batch_void => BatchStatus::Void,
+            _ => BatchStatus::Accepted,
         }
     }
 
-    /// Extends `transaction` to append `batch` after those of its process that this copy holds.
+    /// Extends `transaction` to append `record` after those of `process` that this copy holds.
     /// However often the result is committed, it applies at most once.
-    pub fn build_append(&self, transaction: Transaction, batch: &Batch) -> Transaction {
-        let process = batch.checkpoint.process;
-        let batch_index = self.get_writer(process).batch_count;
+    pub fn build_append(
+        &self,
+        transaction: Transaction,
+        process: ProcessId,
+        record: &impl Document,
+    ) -> Transaction {
+        let batch_index = self.count_batches(process);
         let key = keys::build_batch_key(self.round, process, batch_index);
         let tip = LogTip {
             process,
@@ -137,7 +151,7 @@ impl RoundLog {
         };
         let transaction = transaction
             .require_absent(&key)
-            .put(key, batch.to_bytes())
+            .put(key, record.to_bytes())
             .put(keys::build_tip_key(self.round, process), tip.to_bytes());
         match &self.state.lock().last_record {
             // Without this, a process that outlived a restore of the ledger could leave a gap.
@@ -213,33 +227,59 @@ impl RoundLog {
         if matches!(state.last_record, Some((_, version)) if record.version <= version) {
             return Ok(());
         }
-        let Batch {
-            checkpoint,
-            entries,
-        } = Versioned::decode(&record)?.value;
-        let mut members = self.members.write();
-        let is_accepted = members.count() as usize + entries.len() <= self.max_clients as usize
-            && entries
-                .iter()
-                .all(|entry| members.find_entry(entry.device_id()).is_none());
-        let writer = state.writers.entry(checkpoint.process).or_default();
-        if is_accepted {
-            for entry in entries {
-                members
-                    .push(entry)
-                    .map_err(|error| AggregatorError::CorruptRecord {
-                        key: record.key.clone(),
-                        reason: error.to_string(),
-                    })?;
+        let (process, is_void) = if record.value.starts_with(&Refusals::MAGIC) {
+            let Refusals { process, uploads } = Versioned::decode(&record)?.value;
+            let members = self.members.read();
+            for upload in uploads {
+                if members.find_entry(upload.device_id).is_none() {
+                    state
+                        .refusals
+                        .entry(upload.device_id)
+                        .or_insert(upload.reason);
+                }
             }
-            writer.last_accepted_checkpoint = Some(checkpoint);
-        }
-        writer.last_checkpoint = Some(checkpoint);
+            (process, false)
+        } else {
+            let batch: Batch = Versioned::decode(&record)?.value;
+            (
+                batch.checkpoint.process,
+                !self.try_add_members(&mut state, batch, &record.key)?,
+            )
+        };
+        let writer = state.writers.entry(process).or_default();
         writer.batch_count += 1;
         writer.last_version = Some(record.version);
-        state.has_void_batch |= !is_accepted;
+        writer.is_last_batch_void = is_void;
+        state.has_void_batch |= is_void;
         state.last_record = Some((record.key, record.version));
         Ok(())
+    }
+
+    /// Returns `false`, and changes nothing, if the batch at `key` is void.
+    fn try_add_members(&self, state: &mut LogState, batch: Batch, key: &str) -> Result<bool> {
+        let mut members = self.members.write();
+        let has_verdict = |device_id| {
+            members.find_entry(device_id).is_some() || state.refusals.contains_key(&device_id)
+        };
+        if members.count() as usize + batch.entries.len() > self.max_clients as usize
+            || batch
+                .entries
+                .iter()
+                .any(|entry| has_verdict(entry.device_id()))
+        {
+            return Ok(false);
+        }
+        for entry in batch.entries {
+            members
+                .push(entry)
+                .map_err(|error| AggregatorError::CorruptRecord {
+                    key: key.into(),
+                    reason: error.to_string(),
+                })?;
+        }
+        let writer = state.writers.entry(batch.checkpoint.process).or_default();
+        writer.last_accepted_checkpoint = Some(batch.checkpoint);
+        Ok(true)
     }
 
     fn get_writer(&self, process: ProcessId) -> WriterState {

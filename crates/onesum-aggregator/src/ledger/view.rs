@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, RoundNumber, Task};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Document, ModelDigest, RoundNumber, Task};
 use onesum_storage::Ledger;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::head::Head;
-use super::records::Clock;
+use super::keys;
+use super::records::{Clock, RoundModel};
 use super::round_log::RoundLog;
 use crate::error::{AggregatorError, Result};
 
@@ -24,8 +25,7 @@ pub(crate) const MIN_RESTORE_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct LedgerView {
     ledger: Arc<dyn Ledger>,
-    task_digest: Digest,
-    max_clients: u32,
+    task: Task,
     round_duration: Duration,
     /// Serializes refreshes, so that each reads a later snapshot than the one before.
     refresh_lock: tokio::sync::Mutex<()>,
@@ -42,8 +42,7 @@ impl LedgerView {
     pub fn new(ledger: Arc<dyn Ledger>, task: &Task, round_duration: Duration) -> Self {
         Self {
             ledger,
-            task_digest: task.digest(),
-            max_clients: task.parameters().max_clients,
+            task: task.clone(),
             round_duration,
             refresh_lock: Default::default(),
             head: Default::default(),
@@ -115,6 +114,24 @@ impl LedgerView {
         Ok(head)
     }
 
+    /// Returns the model of `round`, which becomes `model` if it has none. Returns `None` if the
+    /// round closed without one.
+    pub async fn get_or_set_model(
+        &self,
+        round: RoundNumber,
+        model: ModelDigest,
+    ) -> Result<Option<ModelDigest>> {
+        let mut head = self.wait_for(|_| true).await;
+        while round >= head.open_round() && !head.models.contains_key(&round) {
+            let key = keys::build_model_key(round);
+            let put = (head.require_open_round().require_absent(&key))
+                .put(key, RoundModel(model).to_bytes());
+            let _read_back = self.ledger.commit(put).await?;
+            head = self.refresh().await?;
+        }
+        Ok(head.models.get(&round).copied())
+    }
+
     /// Notes that the latest head shows all that the replicas held at `probed_at`.
     pub fn mark_reconciled(&self, probed_at: Instant) {
         self.reconciled_at.send_replace(Some(probed_at));
@@ -134,7 +151,7 @@ impl LedgerView {
 
     async fn read_head(&self, previous: Option<&Head>) -> Result<Head> {
         loop {
-            match (Head::read(&*self.ledger, self.task_digest).await?, previous) {
+            match (self.read_migrated_head().await?, previous) {
                 (Some(head), Some(previous)) if head.is_behind(previous) => {
                     return Err(AggregatorError::LedgerRewound);
                 }
@@ -150,11 +167,30 @@ impl LedgerView {
                     let clock = Clock::start(self.round_duration);
                     let _ = self
                         .ledger
-                        .commit(Head::build_initialization(self.task_digest, clock))
+                        .commit(Head::build_initialization(&self.task, clock))
                         .await?;
                 }
             }
         }
+    }
+
+    /// Reads the head, after moving a ledger of protocol version 1 to the migrated task.
+    async fn read_migrated_head(&self) -> Result<Option<Head>> {
+        let old_digest = self.task.for_round(RoundNumber::FIRST).digest();
+        let head = Head::read(&*self.ledger, self.task.digest()).await;
+        if !matches!(head, Err(AggregatorError::WrongTask { ledger, .. }) if ledger == old_digest) {
+            return head;
+        }
+        match Head::read(&*self.ledger, old_digest).await {
+            Ok(Some(old)) if old.open_round() < self.task.parameters().first_round => {
+                let migration = old.build_migration(&self.task, Clock::start(self.round_duration));
+                let _read_back = self.ledger.commit(migration).await?;
+            }
+            // Another node has migrated it, or else the next read reports the mismatch.
+            Ok(_) | Err(AggregatorError::WrongTask { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        Head::read(&*self.ledger, self.task.digest()).await
     }
 
     /// Reads the logs that `head` names, and returns a head under which all closed ones are complete.
@@ -200,10 +236,9 @@ impl LedgerView {
         let mut logs = self.logs.lock();
         rounds
             .map(|round| {
-                Arc::clone(
-                    logs.entry(round)
-                        .or_insert_with(|| Arc::new(RoundLog::new(round, self.max_clients))),
-                )
+                Arc::clone(logs.entry(round).or_insert_with(|| {
+                    Arc::new(RoundLog::new(round, self.task.parameters().max_clients))
+                }))
             })
             .filter(|log| !log.is_complete())
             .collect()

@@ -82,6 +82,11 @@ impl Archive {
         round.advance_by(self.retained_rounds) < head.pending_round()
     }
 
+    /// Returns the round whose retention ends with the outcome of `round`.
+    pub fn find_expiring_round(&self, round: RoundNumber) -> Option<RoundNumber> {
+        round.0.checked_sub(self.retained_rounds).map(RoundNumber)
+    }
+
     /// Durably stores an encoded sum or member list, and returns its digest.
     pub async fn store_result_file(&self, round: RoundNumber, bytes: Bytes) -> Result<Digest> {
         let digest = Digest(

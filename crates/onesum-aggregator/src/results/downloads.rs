@@ -68,7 +68,7 @@ impl Downloads {
                 digest: sum_digest,
                 finished,
             }),
-            Verdict::Aborted(reason) => Err(RequestError::new(
+            Verdict::Aborted { reason, .. } => Err(RequestError::new(
                 ErrorCode::RoundAborted,
                 format!("round {round} was aborted: {reason}"),
             )),

@@ -69,8 +69,12 @@ impl Scheduler {
         let log = self.view.get_log(head.open_round())?;
         let member_count = log.count_members();
         let can_feed = member_count > 0 && log.round() <= head.pending_round().next();
-        if can_feed && head.is_led_by(self.process) {
-            self.quorum.feed_new_entries(log.round(), log.members());
+        if can_feed
+            && head.is_led_by(self.process)
+            && let Some(&model) = head.models.get(&log.round())
+        {
+            self.quorum
+                .feed_new_entries(log.round(), model, log.members());
         }
 
         let writes = machine.handle_observation(&Observation {

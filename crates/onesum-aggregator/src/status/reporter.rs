@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
-use onesum_protocol::{RoundNumber, Task, Verdict};
+use onesum_protocol::{RoundNumber, Task};
 use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
@@ -110,14 +110,10 @@ impl StatusReporter {
         let load_status = async |round: RoundNumber| {
             let verified = timeout(OUTCOME_TIMEOUT, self.archive.load_outcome(head, round));
             let verified = verified.await.ok()?.ok()?;
-            let abort_reason = match verified.outcome().verdict {
-                Verdict::Published { .. } => None,
-                Verdict::Aborted(reason) => Some(reason),
-            };
             Some(OutcomeStatus {
                 round,
                 member_count: verified.outcome().members.count,
-                abort_reason,
+                abort_reason: verified.outcome().verdict.abort_reason(),
             })
         };
         let rounds =

@@ -12,6 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
+use crate::commit::ProvenBody;
+use crate::ingest::CompleteUpload;
 use crate::parts::Parts;
 
 struct TestCommitter {
@@ -26,13 +28,18 @@ impl TestCommitter {
         let faults = FaultInjector::new();
         let dependencies = cluster.open_dependencies(&faults);
         let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
-        node.view.refresh().await.unwrap();
+        let head = node.view.refresh().await.unwrap();
+        let announced = node
+            .announcements
+            .load_announcement(&head, RoundNumber::FIRST)
+            .await
+            .unwrap();
         let (committer, watermarks) = (node.build_committer(), node.watermarks.clone());
         let run =
             async move { tokio::try_join!(committer.run(), watermarks.run_writers()).map(drop) };
         Self {
             _task: AbortOnDropHandle::new(tokio::spawn(run)),
-            round: cluster.enclave.fixture.derive_round(RoundNumber::FIRST),
+            round: announced.round.clone(),
             node,
             faults,
         }
@@ -40,15 +47,37 @@ impl TestCommitter {
 
     /// Queues `phones` as one batch. The future resolves when the committer is done with them all.
     async fn queue_uploads(&self, phones: &[Phone]) -> impl Future<Output = Vec<()>> + use<> {
-        let mut bodies = Vec::new();
+        let mut uploads = Vec::new();
         for phone in phones {
-            let writer = self.node.staging.open_writer(phone.round, &phone.entry, 0);
-            let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
-            bodies.push(writer.await.unwrap().receive(frames).await.unwrap());
-        }
-        join_all(phones.iter().zip(bodies).map(|(phone, body)| {
             let entry = self.round.validate_entry(&phone.entry).unwrap();
-            self.node.commit_queue.push(phone.round, entry, body)
+            let mut check = self.node.validation.start_check(&self.round, entry);
+            let writer = self.node.staging.open_writer(
+                phone.round,
+                &phone.entry,
+                0,
+                check.create_validator(),
+            );
+            let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
+            let staged = writer
+                .await
+                .unwrap()
+                .receive(frames, |header| check.start_query(header));
+            let CompleteUpload { body, received } = staged.await.unwrap();
+            uploads.push((
+                entry,
+                ProvenBody {
+                    proof: check.finish(received).await.unwrap(),
+                    body,
+                },
+            ));
+        }
+        join_all(uploads.into_iter().map(|(entry, body)| {
+            let (pending, done) = self
+                .node
+                .commit_queue
+                .register_upload(self.round.number(), &entry);
+            self.node.commit_queue.push(pending, Ok(body));
+            done
         }))
     }
 
@@ -67,6 +96,13 @@ async fn start_after_void_batch(cluster: &Cluster) -> [TestCommitter; 2] {
     let loser = TestCommitter::start(cluster).await;
     let winner = TestCommitter::start(cluster).await;
     let phones = cluster.prepare_phones(&loser.round, 1);
+    // Storing the model later would refresh the view, and show the loser the winner's batch.
+    loser
+        .node
+        .view
+        .get_or_set_model(RoundNumber::FIRST, Default::default())
+        .await
+        .unwrap();
     winner.queue_uploads(&phones).await.await;
     loser.queue_uploads(&phones).await.await;
     winner.node.view.refresh().await.unwrap();

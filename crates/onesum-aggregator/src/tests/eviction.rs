@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, stream};
-use onesum_protocol::{Round, RoundNumber};
+use onesum_crypto::Validator;
+use onesum_protocol::{Round, RoundChallenge, RoundNumber};
 use tokio::task::JoinHandle;
 use tokio::time::advance;
 
 use super::harness::{Cluster, Phone};
 use crate::StagingConfig;
-use crate::ingest::{CHUNK_SIZE, StagedBody, Staging, StagingError};
+use crate::ingest::{CHUNK_SIZE, CompleteUpload, Staging, StagingError, compute_slot_overhead};
 
 const ROUND_DURATION: Duration = Duration::from_secs(100);
 
@@ -22,12 +23,13 @@ const ROUND_DURATION: Duration = Duration::from_secs(100);
 struct Fixture {
     staging: Staging,
     round: Round,
+    challenge: RoundChallenge,
     phones: [Phone; 3],
 }
 
 impl Fixture {
     fn new() -> Self {
-        Self::with_budget(1_000, 24 << 10, 0)
+        Self::with_budget(1_000, 200 << 10, 0)
     }
 
     fn with_budget(dimension: u32, memory_bytes: usize, spill_bytes: usize) -> Self {
@@ -40,14 +42,15 @@ impl Fixture {
         };
         let staging = Staging::new(
             &config,
-            memory_bytes as u64,
-            phones[0].body.len(),
+            memory_bytes as u64 + 2 * compute_slot_overhead(round.task().layout()),
+            round.task().layout(),
             ROUND_DURATION,
         )
         .unwrap();
         assert_eq!(staging.slot_count(), 2);
         Self {
             staging,
+            challenge: RoundChallenge::new(&round, &[1; 32]),
             round,
             phones,
         }
@@ -58,16 +61,26 @@ impl Fixture {
         Phone::prepare(&self.round, phone.device.clone())
     }
 
+    fn create_validator(&self, phone: &Phone) -> Validator {
+        self.challenge
+            .create_validator(&self.round.validate_entry(&phone.entry).unwrap())
+    }
+
     fn count_bytes(&self, phone: &Phone) -> usize {
         (self.staging).count_received_bytes(phone.round, phone.device.id(), Some(&phone.entry))
     }
 
     /// Sends the next `size` bytes in a request of their own.
-    async fn send_bytes(&self, phone: &Phone, size: usize) -> Result<StagedBody, StagingError> {
+    async fn send_bytes(&self, phone: &Phone, size: usize) -> Result<CompleteUpload, StagingError> {
         let offset = self.count_bytes(phone);
-        let writer = self.staging.open_writer(phone.round, &phone.entry, offset);
+        let writer = self.staging.open_writer(
+            phone.round,
+            &phone.entry,
+            offset,
+            self.create_validator(phone),
+        );
         let frames = stream::iter([Ok::<_, ()>(phone.body.slice(offset..offset + size))]);
-        writer.await?.receive(frames).await
+        writer.await?.receive(frames, |_| {}).await
     }
 
     /// Like [`Self::send_bytes`], for bytes that do not complete the body.
@@ -82,10 +95,15 @@ impl Fixture {
     /// Starts a request that sends nothing, and stays open until the staging area ends it.
     async fn open_request(&self, phone: &Phone) -> Result<JoinHandle<StagingError>, StagingError> {
         let offset = self.count_bytes(phone);
-        let writer = self.staging.open_writer(phone.round, &phone.entry, offset);
+        let writer = self.staging.open_writer(
+            phone.round,
+            &phone.entry,
+            offset,
+            self.create_validator(phone),
+        );
         let receiving = writer
             .await?
-            .receive(stream::pending::<Result<Bytes, ()>>());
+            .receive(stream::pending::<Result<Bytes, ()>>(), |_| {});
         Ok(tokio::spawn(async { receiving.await.err().unwrap() }))
     }
 
@@ -197,7 +215,7 @@ async fn a_new_entry_takes_over_the_slot_and_the_age_of_an_open_request() {
 
 #[tokio::test]
 async fn a_new_entry_frees_the_chunks_of_the_replaced_one_and_is_staged_intact() {
-    let fixture = Fixture::with_budget(130_001, 4 * CHUNK_SIZE, 6 * CHUNK_SIZE);
+    let fixture = Fixture::with_budget(130_001, 3 * CHUNK_SIZE, 6 * CHUNK_SIZE);
     let replaced = &fixture.phones[0];
     let upload_size = replaced.body.len();
     assert!(fixture.try_send_bytes(replaced, upload_size - 1).await);
@@ -212,9 +230,14 @@ async fn a_new_entry_frees_the_chunks_of_the_replaced_one_and_is_staged_intact()
     assert_eq!(get_usage(), (CHUNK_SIZE, 0));
     assert_eq!(fixture.count_bytes(replaced), 0);
     let body = fixture.send_bytes(&restarted, upload_size - 1).await;
-    let (body, mut scratch) = (body.unwrap(), Vec::new());
-    for (index, expected) in restarted.body.chunks(CHUNK_SIZE).enumerate() {
-        assert!(body.read_chunk(index, &mut scratch).unwrap() == expected);
+    let (body, mut scratch) = (body.unwrap().body, Vec::new());
+    for (index, expected) in restarted.body.chunks(60_000).enumerate() {
+        let start = index * 60_000;
+        assert!(
+            body.read_range(start..start + expected.len(), &mut scratch)
+                .unwrap()
+                == expected
+        );
     }
 }
 
@@ -222,13 +245,19 @@ async fn a_new_entry_frees_the_chunks_of_the_replaced_one_and_is_staged_intact()
 fn a_request_that_starts_during_a_sweep_does_not_outlive_its_round() {
     let fixture = Fixture::new();
     let (staging, phone) = (&fixture.staging, &fixture.phones[0]);
+    let entry = fixture.round.validate_entry(&phone.entry).unwrap();
     let is_evicted_after_close = |_| {
-        let opening = staging.open_writer(phone.round, &phone.entry, 0);
+        let opening = staging.open_writer(
+            phone.round,
+            &phone.entry,
+            0,
+            fixture.challenge.create_validator(&entry),
+        );
         let receiving = async {
             let frames = stream::pending::<Result<Bytes, ()>>();
             let writer = opening.await?;
             staging.sweep(phone.round.next());
-            writer.receive(frames).await
+            writer.receive(frames, |_| {}).await
         };
         matches!(
             receiving.now_or_never(),
@@ -255,15 +284,25 @@ async fn a_new_entry_gets_a_slot_of_its_own_if_the_replaced_one_completes_first(
     let (staging, replaced) = (&fixture.staging, &fixture.phones[0]);
     let restarted = fixture.prepare_again(replaced);
     let writer = staging
-        .open_writer(replaced.round, &replaced.entry, 0)
+        .open_writer(
+            replaced.round,
+            &replaced.entry,
+            0,
+            fixture.create_validator(replaced),
+        )
         .await;
-    let mut opening = pin!(staging.open_writer(restarted.round, &restarted.entry, 0));
+    let mut opening = pin!(staging.open_writer(
+        restarted.round,
+        &restarted.entry,
+        0,
+        fixture.create_validator(&restarted)
+    ));
     // The new entry arrives after the writer has checked for an interruption, with its last frame.
     let frames = stream::poll_fn(|context| {
         assert!(opening.poll_unpin(context).is_pending());
         Poll::Ready(Some(Ok::<_, ()>(replaced.body.clone())))
     });
-    let _replaced_body = writer.unwrap().receive(frames).await.unwrap();
+    let _replaced_body = writer.unwrap().receive(frames, |_| {}).await.unwrap();
     assert!(matches!(opening.await, Err(StagingError::Superseded)));
 
     let retry = fixture.send_bytes(&restarted, restarted.body.len());

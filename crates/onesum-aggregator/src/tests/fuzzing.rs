@@ -6,8 +6,9 @@ use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
+use crate::ingest::build_refusal;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, RoundLog, keys,
+    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, Refusals, RoundLog, keys,
 };
 use crate::storage_admin::BackupManifest;
 
@@ -44,6 +45,11 @@ fn mutated_documents_are_refused_or_round_trip() {
     fuzz_document(&FinalizerLease {
         holder: ProcessId(1),
     });
+    let refusal = build_refusal(DeviceId([1; 16]), onesum_crypto::InvalidUpload::Proof);
+    fuzz_document(&Refusals {
+        process: ProcessId(1),
+        uploads: vec![refusal; 2],
+    });
     fuzz_document(&BackupManifest {
         task_digest: fixture.trust.task.digest(),
         pending_round: ROUND,
@@ -57,10 +63,10 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let (task_digest, round) = (fixture.trust.task.digest(), fixture.derive_round(ROUND));
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
     let original = MemoryLedger::new();
-    let records = Head::build_initialization(task_digest, Clock::default())
+    let records = Head::build_initialization(&fixture.trust.task, Clock::default())
         .put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
     let create_log = || RoundLog::new(ROUND, fixture.trust.task.parameters().max_clients);
-    let records = create_log().build_append(records, &build_batch(&fixture));
+    let records = create_log().build_append(records, ProcessId(1), &build_batch(&fixture));
     let _applied = original.commit(records).await.unwrap();
 
     for record in original.scan("", "").await.unwrap() {

@@ -1,14 +1,17 @@
 //! A cluster whose rounds end when the test says so, and phones that speak raw HTTP to it.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use onesum_protocol::api::{self, CurrentRound, ErrorCode, Problem};
+use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{
-    AbortReason, Announcement, Certificate, Device, Document, Entry, Hashable, MemberList, Receipt,
-    Round, RoundNumber, Trust, Verdict, VerifiedOutcome, prepare_submission,
+    AbortReason, Announcement, Certificate, Device, Document, Entry, Hashable, MemberList,
+    ModelDigest, Receipt, Round, RoundNumber, Submission, Trust, VerifiedOutcome,
+    prepare_submission,
 };
 use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{Call, CallKind, FaultInjector, MemoryBackend, MemoryLedger};
@@ -33,6 +36,10 @@ pub struct Cluster {
 
 /// A running aggregator. Dropping it is a crash.
 pub struct TestNode {
+    pub address: SocketAddr,
+    /// The prefix of the task's paths.
+    pub base_path: String,
+    /// The URL of `base_path`.
     pub url: String,
     /// Weak, so that a crash frees it.
     pub state: Weak<Parts>,
@@ -46,6 +53,7 @@ pub struct TestNode {
 pub struct Phone {
     pub device: Device,
     pub round: RoundNumber,
+    pub model: ModelDigest,
     pub update: Vec<i32>,
     pub entry: Entry,
     pub body: Bytes,
@@ -117,15 +125,15 @@ impl Cluster {
             max_connections: self.settings.max_connections,
         };
         let server = Server::bind(&config).await.unwrap();
-        let (url, shutdown) = (
-            format!("http://{}", server.local_address()),
-            CancellationToken::new(),
-        );
+        let (address, shutdown) = (server.local_address(), CancellationToken::new());
+        let base_path = self.trust().build_base_path().unwrap();
         let node = Parts::new(self.settings.clone(), dependencies).unwrap();
         let state = Arc::downgrade(&node);
         let task = tokio::spawn(Aggregator::from_parts(&node).serve(server, shutdown.clone()));
         TestNode {
-            url,
+            url: format!("http://{address}{base_path}"),
+            address,
+            base_path,
             state,
             faults,
             shutdown,
@@ -314,7 +322,7 @@ impl Cluster {
 
     pub async fn assert_aborted(&self, node: &TestNode, round: u64, reason: AbortReason) {
         let outcome = self.fetch_outcome(node, RoundNumber(round)).await;
-        assert_eq!(outcome.outcome().verdict, Verdict::Aborted(reason));
+        assert_eq!(outcome.outcome().verdict.abort_reason(), Some(reason));
     }
 
     pub async fn assert_next_round_publishes(&self, node: &TestNode) {
@@ -326,13 +334,30 @@ impl Cluster {
 
 impl Phone {
     pub fn prepare(round: &Round, device: Device) -> Self {
+        Self::prepare_with(round, device, |device, update| {
+            prepare_submission(round, device, update, &mut rand::rng()).unwrap()
+        })
+    }
+
+    pub fn prepare_faulty(round: &Round, device: Device, fault: Fault) -> Self {
+        Self::prepare_with(round, device, |device, update| {
+            prepare_faulty_submission(round, device, update, &rand::random(), fault).unwrap()
+        })
+    }
+
+    fn prepare_with(
+        round: &Round,
+        device: Device,
+        prepare: impl FnOnce(&Device, &[i32]) -> Submission,
+    ) -> Self {
         let update: Vec<i32> = rand::random_iter()
             .take(round.task().layout().dimension())
             .collect();
-        let submission = prepare_submission(round, &device, &update, &mut rand::rng()).unwrap();
+        let submission = prepare(&device, &update);
         Self {
             device,
             round: round.number(),
+            model: round.model_digest(),
             update,
             entry: submission.entry,
             body: submission.body.into(),
@@ -346,13 +371,23 @@ impl Phone {
 
 impl TestNode {
     pub async fn get(&self, path: &str) -> Result<Bytes, Problem> {
-        send(self.http.get(format!("{}{path}", self.url))).await
+        let base_path = if path.starts_with("/rounds/") {
+            &self.base_path
+        } else {
+            ""
+        };
+        send(
+            self.http
+                .get(format!("http://{}{base_path}{path}", self.address)),
+        )
+        .await
     }
 
     pub fn build_upload(&self, phone: &Phone) -> reqwest::RequestBuilder {
         let request = self.http.put(format!("{}{}", self.url, phone.build_path()));
         request
             .header(api::ENTRY_HEADER, api::encode_base64(&phone.entry))
+            .header(api::MODEL_HEADER, phone.model.to_string())
             .body(phone.body.clone())
     }
 

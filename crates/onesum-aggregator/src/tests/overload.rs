@@ -77,7 +77,7 @@ fn configured_shares_are_kept_if_the_host_has_room_and_lowered_otherwise() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn excess_long_polls_are_refused_and_the_others_outlast_the_uploads() {
-    const POLL_PATH: &str = "/v1/rounds/1/outcome?wait_ms=20000";
+    const POLL_PATH: &str = "/rounds/1/outcome?wait_ms=20000";
     let mut cluster = Cluster::new(10);
     cluster.settings.max_connections = 400;
     let node = cluster.start_node().await;

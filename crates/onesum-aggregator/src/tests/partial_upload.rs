@@ -16,10 +16,11 @@ pub async fn send_prefix(node: &TestNode, phone: &Phone, sent_size: usize) -> Tc
 
 /// Sends the headers of an upload that starts at `range.start`, and the body's bytes in `range`.
 pub async fn send_range(node: &TestNode, phone: &Phone, range: Range<usize>) -> TcpStream {
-    let mut stream = TcpStream::connect(node.url.strip_prefix("http://").unwrap())
-        .await
-        .unwrap();
-    let (path, entry) = (phone.build_path(), api::encode_base64(&phone.entry));
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    let (path, entry) = (
+        node.base_path.clone() + &phone.build_path(),
+        api::encode_base64(&phone.entry),
+    );
     let (offset, length) = (range.start, phone.body.len() - range.start);
     let head = format!(
         "PUT {path} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{ENTRY_HEADER}: {entry}\r\n{OFFSET_HEADER}: {offset}\r\ncontent-length: {length}\r\n\r\n"

@@ -112,7 +112,7 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             put(&phone.build_path()).header(api::ENTRY_HEADER, "not base64"),
             ErrorCode::InvalidEntry,
         ),
-        (put("/v1/rounds/1/updates/%ff"), ErrorCode::BadRequest),
+        (put("/rounds/1/updates/%ff"), ErrorCode::BadRequest),
         (put("/v2"), ErrorCode::NotFound),
     ];
     for (index, (request, expected_code)) in cases.into_iter().enumerate() {
@@ -201,7 +201,13 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
     let outcome = cluster.fetch_outcome(&node, member.round).await;
     assert_eq!(
         (outcome.outcome().verdict, outcome.outcome().members.count),
-        (Verdict::Aborted(AbortReason::TooFewMembers), 1)
+        (
+            Verdict::Aborted {
+                reason: AbortReason::TooFewMembers,
+                released: None
+            },
+            1
+        )
     );
     let next = Phone::prepare(
         &cluster.fetch_open_round(&node).await,

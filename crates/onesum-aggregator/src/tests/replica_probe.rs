@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{
-    AbortReason, Digest, Document, MemberList, Outcome, REPLICA_COUNT, RoundNumber, Verdict,
-};
+use onesum_protocol::{Document, MemberList, REPLICA_COUNT, RoundNumber};
 use onesum_storage::testing::FaultInjector;
 use onesum_storage::{CommitStatus, Ledger};
 use tokio_util::task::AbortOnDropHandle;
@@ -32,13 +30,12 @@ async fn record_empty_round(cluster: &Cluster) {
     cluster.close_round().await;
     let (head, quorum) = (cluster.read_head().await, cluster.enclave.connect());
     let announcement = quorum.fetch_announcement(RoundNumber::FIRST).await.unwrap();
-    let outcome = Outcome {
-        descriptor: announcement.certificate.statement,
-        previous_digest: head.compute_chain_digest(),
-        members: MemberList::default().to_set(),
-        list_digest: Digest::default(),
-        verdict: Verdict::Aborted(AbortReason::TooFewMembers),
-    };
+    let round = announcement.verify(cluster.trust()).unwrap();
+    let outcome = (cluster.enclave.fixture).build_aborted_outcome(
+        &round,
+        head.compute_chain_digest(),
+        &MemberList::default(),
+    );
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     let transaction = head
         .require_pending_round()

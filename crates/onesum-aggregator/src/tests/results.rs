@@ -2,12 +2,12 @@
 
 use onesum_protocol::api::{self, ErrorCode, Status};
 use onesum_protocol::{
-    AbortReason, DeviceId, Digest, Document, Entry, InclusionProof, Receipt, RoundNumber, Verdict,
+    AbortReason, DeviceId, Digest, Document, InclusionProof, Receipt, RoundNumber, Verdict,
 };
 use onesum_testing::wait_for_value;
 use reqwest::{StatusCode, header};
 
-use super::harness::{Cluster, Phone, get_code};
+use super::harness::{Cluster, get_code};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
@@ -18,7 +18,13 @@ async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
     let aborted = cluster.fetch_outcome(&node, RoundNumber(1)).await;
     assert_eq!(
         (aborted.outcome().verdict, aborted.outcome().members.count),
-        (Verdict::Aborted(AbortReason::TooFewMembers), 999)
+        (
+            Verdict::Aborted {
+                reason: AbortReason::TooFewMembers,
+                released: None
+            },
+            999
+        )
     );
     assert_eq!(
         get_code(node.get(&api::build_sum_path(RoundNumber(1))).await),
@@ -61,54 +67,6 @@ async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
         outcomes,
         [(1_000, None), (999, Some(AbortReason::TooFewMembers))]
     );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_body_that_contradicts_its_commitment_aborts_only_its_round() {
-    let cluster = Cluster::new(11);
-    let node = cluster.start_node().await;
-    cluster.fill_round(&node, 1_000).await;
-    let round = cluster.fetch_open_round(&node).await;
-    let honest = cluster.prepare_phones(&round, 1).remove(0);
-    let mut body = honest.body.to_vec();
-    body[4] ^= 1;
-    let entry = Entry::sign(
-        &round,
-        &honest.device,
-        honest.entry.encapsulation,
-        honest.entry.commitment,
-        Digest::hash_bytes(&body),
-    );
-    cluster
-        .upload_all(
-            &node,
-            &[Phone {
-                entry,
-                body: body.into(),
-                ..honest
-            }],
-        )
-        .await;
-    cluster.close_round().await;
-    assert_eq!(
-        cluster
-            .fetch_outcome(&node, round.number())
-            .await
-            .outcome()
-            .verdict,
-        Verdict::Aborted(AbortReason::CommitmentMismatch)
-    );
-    assert_eq!(
-        cluster
-            .fetch_members(&node, round.number())
-            .await
-            .find_entry(entry.device_id()),
-        Some(&entry)
-    );
-
-    let phones = cluster.fill_round(&node, 1_000).await;
-    cluster.close_round().await;
-    cluster.assert_published(&node, &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,12 +1,12 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
-use onesum_protocol::{AbortReason, Digest, api};
+use onesum_protocol::{AbortReason, api};
 use onesum_testing::wait_for_value;
 use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, get_code, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
-use crate::ingest::CHUNK_SIZE;
+use crate::ingest::{CHUNK_SIZE, compute_slot_overhead};
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
@@ -70,7 +70,8 @@ async fn a_retry_supersedes_a_silent_request_and_the_close_ends_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
     let mut cluster = Cluster::new(MULTI_CHUNK_DIMENSION);
-    cluster.settings.staging.memory_bytes = Some(5 * CHUNK_SIZE as u64);
+    cluster.settings.staging.memory_bytes =
+        Some(4 * CHUNK_SIZE as u64 + 3 * compute_slot_overhead(cluster.trust().task.layout()));
     cluster.settings.staging.spill_bytes = 8 * CHUNK_SIZE as u64;
     let node = cluster.start_node().await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 4);
@@ -100,16 +101,17 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
     }
     cluster.upload_all(&node, &phones[3..]).await;
 
-    let mut expected_sum = vec![0; phones[0].body.len()];
-    phones
-        .iter()
-        .for_each(|phone| onesum_crypto::v1::add_masked(&mut expected_sum, &phone.body));
-    let log = crate::ledger::RoundLog::new(phones[0].round, u32::MAX);
-    log.catch_up(&cluster.ledger).await.unwrap();
-    assert_eq!(
-        log.list_checkpoints()[0].digest,
-        Digest::hash_bytes(&expected_sum)
-    );
+    // A node that spills nothing must arrive at the same checkpoint.
+    let reference = Cluster::new(MULTI_CHUNK_DIMENSION);
+    reference
+        .upload_all(&reference.start_node().await, &phones)
+        .await;
+    let read_digest = async |cluster: &Cluster| {
+        let log = crate::ledger::RoundLog::new(phones[0].round, u32::MAX);
+        log.catch_up(&cluster.ledger).await.unwrap();
+        log.list_checkpoints()[0].digest
+    };
+    assert_eq!(read_digest(&cluster).await, read_digest(&reference).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -132,7 +134,7 @@ async fn a_draining_node_finishes_uploads_in_flight() {
 async fn an_overloaded_round_under_the_floor_is_extended_once() {
     let mut cluster = Cluster::new(2);
     // Enough for one staging slot.
-    cluster.settings.staging.memory_bytes = Some(6 << 10);
+    cluster.settings.staging.memory_bytes = Some(300 << 10);
     let node = cluster.start_node().await;
     wait_for_value(async || (cluster.read_head().await.nodes.len() == 1).then_some(())).await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);

@@ -1,8 +1,9 @@
-//! One body's chunks, in memory or in the spill file, hashed as they fill.
+//! One body's chunks, in memory or in the spill file, validated as they fill.
 
 use std::io;
+use std::ops::Range;
 
-use onesum_protocol::Digest;
+use onesum_crypto::{Header, InvalidUpload, ReceivedUpload, UploadError, Validator};
 
 use super::error::StagingError;
 use super::pool::Slot;
@@ -14,11 +15,18 @@ pub(super) struct PartialBody {
     /// Where each chunk before the current one is.
     filled_chunks: Vec<ChunkLocation>,
     received_bytes: usize,
-    hasher: blake3::Hasher,
+    /// `None` before [`Self::restart`] and after [`Self::finish`].
+    validator: Option<Validator>,
 }
 
 /// A complete body with the signed digest.
 pub(crate) struct StagedBody(Box<PartialBody>);
+
+/// A staged body, and the result of the checks that need no replica.
+pub(crate) struct CompleteUpload {
+    pub body: StagedBody,
+    pub received: Result<ReceivedUpload, InvalidUpload>,
+}
 
 #[derive(Clone, Copy)]
 enum ChunkLocation {
@@ -32,7 +40,7 @@ impl PartialBody {
             slot,
             filled_chunks: Vec::new(),
             received_bytes: 0,
-            hasher: blake3::Hasher::new(),
+            validator: None,
         }
     }
 
@@ -65,9 +73,11 @@ impl PartialBody {
             let chunk = &mut self.slot.buffers[buffer_index][..chunk_size];
             let (piece, rest) = input.split_at(input.len().min(chunk_size - filled_size));
             chunk[filled_size..][..piece.len()].copy_from_slice(piece);
-            if filled_size + piece.len() == chunk_size {
-                // BLAKE3 reaches its full SIMD width only on large, aligned input.
-                self.hasher.update(chunk);
+            if filled_size + piece.len() == chunk_size
+                && let Some(validator) = &mut self.validator
+            {
+                // Hashing reaches its full SIMD width only on large input. The chunk is still in cache.
+                validator.update(chunk);
             }
             self.received_bytes += piece.len();
             *input = rest;
@@ -85,8 +95,20 @@ impl PartialBody {
         Ok(())
     }
 
-    /// Discards the received bytes, and keeps the slot.
-    pub fn clear(&mut self) {
+    /// Discards the received bytes and keeps the slot, for a body that `validator` checks.
+    pub fn restart(&mut self, validator: Validator) {
+        self.clear();
+        self.validator = Some(validator);
+    }
+
+    /// Returns the header once most of the body has arrived, if it is the signed one.
+    pub fn find_header_near_end(&self) -> Option<&Header> {
+        let upload_size = self.slot.pool.upload_size();
+        let is_near_end = self.received_bytes >= upload_size - upload_size / 8;
+        self.validator.as_ref()?.header().filter(|_| is_near_end)
+    }
+
+    fn clear(&mut self) {
         for location in self.filled_chunks.drain(..) {
             if let ChunkLocation::Spilled(index) = location {
                 self.slot.pool.spill_file.free(index);
@@ -94,16 +116,17 @@ impl PartialBody {
         }
         self.slot.release_shared_chunks();
         self.received_bytes = 0;
-        self.hasher.reset();
     }
 
-    /// Checks a complete body against `expected_digest`.
-    pub fn finish(self: Box<Self>, expected_digest: Digest) -> Result<StagedBody, StagingError> {
-        let is_intact =
-            self.is_complete() && Digest::from(self.hasher.finalize()) == expected_digest;
-        is_intact
-            .then_some(StagedBody(self))
-            .ok_or(StagingError::WrongDigest)
+    /// Checks a complete body against its signed digest.
+    pub fn finish(mut self: Box<Self>) -> Result<CompleteUpload, StagingError> {
+        let received = match self.validator.take().map(Validator::finalize) {
+            Some(Ok(received)) => Ok(received),
+            Some(Err(UploadError::Invalid(error))) => Err(error),
+            Some(Err(UploadError::Damaged)) | None => return Err(StagingError::WrongDigest),
+        };
+        let body = StagedBody(self);
+        Ok(CompleteUpload { body, received })
     }
 
     fn get_current_buffer(&self) -> &[u8] {
@@ -118,31 +141,38 @@ impl Drop for PartialBody {
 }
 
 impl StagedBody {
-    /// Returns chunk `chunk_index`. A spilled chunk is read into `scratch`, which blocks.
-    pub fn read_chunk<'a>(
+    /// Returns the bytes in `range`. Unless they are in one chunk in memory, they are copied to
+    /// `scratch`, which blocks for a spilled chunk.
+    pub fn read_range<'a>(
         &'a self,
-        chunk_index: usize,
+        range: Range<usize>,
         scratch: &'a mut Vec<u8>,
     ) -> io::Result<&'a [u8]> {
         let body = &self.0;
-        match body.filled_chunks.get(chunk_index) {
-            Some(&ChunkLocation::Memory { buffer_index }) => Ok(&body.slot.buffers[buffer_index]),
-            Some(&ChunkLocation::Spilled(index)) => {
-                scratch.resize(CHUNK_SIZE, 0);
-                body.slot.pool.spill_file.read_chunk(index, scratch)?;
-                Ok(scratch)
+        scratch.clear();
+        for chunk_index in range.start / CHUNK_SIZE..range.end.div_ceil(CHUNK_SIZE) {
+            let chunk_start = chunk_index * CHUNK_SIZE;
+            let part =
+                range.start.saturating_sub(chunk_start)..CHUNK_SIZE.min(range.end - chunk_start);
+            let chunk = match body.filled_chunks.get(chunk_index) {
+                Some(&ChunkLocation::Memory { buffer_index }) => &body.slot.buffers[buffer_index],
+                Some(&ChunkLocation::Spilled(index)) => {
+                    let length = scratch.len();
+                    scratch.resize(length + part.len(), 0);
+                    body.slot.pool.spill_file.read_chunk(
+                        index,
+                        part.start,
+                        &mut scratch[length..],
+                    )?;
+                    continue;
+                }
+                None => body.get_current_buffer(),
+            };
+            if part.len() == range.len() {
+                return Ok(&chunk[part]);
             }
-            None => {
-                Ok(&body.get_current_buffer()[..body.received_bytes - chunk_index * CHUNK_SIZE])
-            }
+            scratch.extend_from_slice(&chunk[part]);
         }
-    }
-
-    /// Returns a full chunk if it is in memory.
-    pub fn get_resident_chunk(&self, chunk_index: usize) -> Option<&[u8]> {
-        match *self.0.filled_chunks.get(chunk_index)? {
-            ChunkLocation::Memory { buffer_index } => Some(&self.0.slot.buffers[buffer_index]),
-            ChunkLocation::Spilled(_) => None,
-        }
+        Ok(scratch)
     }
 }

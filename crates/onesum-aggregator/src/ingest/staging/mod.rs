@@ -15,7 +15,10 @@ mod spill;
 mod upload;
 mod uploads;
 
-pub(crate) use body::StagedBody;
+pub(crate) use body::{CompleteUpload, StagedBody};
 pub(crate) use error::StagingError;
+#[cfg(test)]
+pub(crate) use pool::compute_slot_overhead;
+#[cfg(test)]
 pub(crate) use spill::CHUNK_SIZE;
 pub(crate) use uploads::Staging;

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use onesum_crypto::Layout;
 use parking_lot::Mutex;
 
 use super::slabs::{Buffer, Slabs};
@@ -13,8 +14,11 @@ use super::spill::{CHUNK_SIZE, SpillFile};
 use crate::config::StagingConfig;
 use crate::error::{AggregatorError, Result};
 
-/// The memory that an open upload takes beside its chunks, mostly for its hasher.
-const SLOT_OVERHEAD_BYTES: u64 = 4 << 10;
+/// Returns the most memory that an upload takes beside its chunks: the validator and a replica's
+/// reply, with a copy of the proof or what is computed from it.
+pub(crate) fn compute_slot_overhead(layout: &Layout) -> u64 {
+    (48 << 10) + layout.proof_size().max(100 << 10) as u64
+}
 
 pub(super) struct ChunkPool {
     upload_size: usize,
@@ -47,9 +51,10 @@ pub(super) struct Slot {
 }
 
 impl ChunkPool {
-    pub fn new(config: &StagingConfig, memory_bytes: u64, upload_size: usize) -> Result<Self> {
+    pub fn new(config: &StagingConfig, memory_bytes: u64, layout: &Layout) -> Result<Self> {
+        let upload_size = layout.upload_size();
         let chunk_size = upload_size.min(CHUNK_SIZE) as u64;
-        let slot_size = chunk_size + SLOT_OVERHEAD_BYTES;
+        let slot_size = chunk_size + compute_slot_overhead(layout);
         let further_chunk_count = upload_size.div_ceil(CHUNK_SIZE) as u64 - 1;
         let spill_bytes = config.spill_bytes / chunk_size * chunk_size;
         let slot_count = (memory_bytes / slot_size).min(

@@ -44,9 +44,15 @@ impl SpillFile {
         Ok(index)
     }
 
-    /// Reads one chunk. This blocks.
-    pub fn read_chunk(&self, index: SpillIndex, output: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(output, index.to_offset())
+    /// Reads from byte `offset` of one chunk. This blocks.
+    pub fn read_chunk(
+        &self,
+        index: SpillIndex,
+        offset: usize,
+        output: &mut [u8],
+    ) -> io::Result<()> {
+        self.file
+            .read_exact_at(output, index.to_offset() + offset as u64)
     }
 
     pub fn free(&self, index: SpillIndex) {

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
+use onesum_crypto::{Header, Validator};
 use onesum_protocol::Entry;
 use parking_lot::Mutex;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::Instant;
 
-use super::body::{PartialBody, StagedBody};
+use super::body::{CompleteUpload, PartialBody};
 use super::error::{EvictionCause, StagingError};
 use super::pool::Slot;
 
@@ -138,7 +139,8 @@ impl Progress {
 }
 
 impl UploadRequest {
-    pub async fn open_writer(mut self) -> Result<UploadWriter, StagingError> {
+    /// `validator` is used only if the body starts from its first byte.
+    pub async fn open_writer(mut self, validator: Validator) -> Result<UploadWriter, StagingError> {
         let mut cell = Arc::clone(&self.upload.body).lock_owned().await;
         // A request that was interrupted while it waited must not touch a later entry's bytes.
         match self.interrupted.try_recv() {
@@ -153,7 +155,7 @@ impl UploadRequest {
         };
         if self.upload.count_received_bytes() == 0 {
             // Any bytes are of a replaced entry, or were never reported to the device.
-            body.clear();
+            body.restart(validator);
         }
         Ok(UploadWriter {
             repeated_bytes: body.received_bytes() - self.offset,
@@ -166,10 +168,13 @@ impl UploadRequest {
 
 impl UploadWriter {
     /// Receives the rest of the body. The future may be dropped at any point without losing the prefix.
+    ///
+    /// `on_near_end` gets the header after each frame of the last eighth, and so before any success.
     pub async fn receive<E>(
         mut self,
         mut frames: impl Stream<Item = Result<Bytes, E>> + Unpin,
-    ) -> Result<StagedBody, StagingError> {
+        mut on_near_end: impl FnMut(&Header),
+    ) -> Result<CompleteUpload, StagingError> {
         loop {
             let frame = tokio::select! {
                 biased;
@@ -186,6 +191,9 @@ impl UploadWriter {
             let mut input = &frame[repeated_size..];
             loop {
                 self.get_body().append(&mut input);
+                if let Some(header) = self.get_body().find_header_near_end() {
+                    on_near_end(header);
+                }
                 if self.get_body().is_complete() {
                     return self.finish();
                 }
@@ -205,13 +213,10 @@ impl UploadWriter {
         tokio::task::spawn_blocking(move || self.get_body().spill_chunk().map(|()| self)).await?
     }
 
-    fn finish(mut self) -> Result<StagedBody, StagingError> {
+    fn finish(mut self) -> Result<CompleteUpload, StagingError> {
         let mut progress = self.upload.progress.lock();
         (progress.received_bytes, progress.is_finished) = (0, true);
-        self.body
-            .take()
-            .ok_or(StagingError::Superseded)?
-            .finish(self.upload.entry.body_digest)
+        self.body.take().ok_or(StagingError::Superseded)?.finish()
     }
 
     fn get_body(&mut self) -> &mut PartialBody {

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use onesum_crypto::{Layout, Validator};
 use onesum_protocol::{DeviceId, Entry, RoundNumber};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -50,10 +51,10 @@ impl Staging {
     pub fn new(
         config: &StagingConfig,
         memory_bytes: u64,
-        upload_size: usize,
+        layout: &Layout,
         round_duration: Duration,
     ) -> Result<Self> {
-        let pool = Arc::new(ChunkPool::new(config, memory_bytes, upload_size)?);
+        let pool = Arc::new(ChunkPool::new(config, memory_bytes, layout)?);
         Ok(Self {
             pool,
             round_duration,
@@ -82,9 +83,10 @@ impl Staging {
         round: RoundNumber,
         entry: &Entry,
         offset: usize,
+        validator: Validator,
     ) -> Result<UploadWriter, StagingError> {
         self.start_request(round, entry, offset)?
-            .open_writer()
+            .open_writer(validator)
             .await
     }
 

@@ -1,0 +1,52 @@
+//! The trainer's call, which sets the model of a round.
+
+use std::sync::Arc;
+
+use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::{ModelAssignment, Signed, Trust};
+
+use crate::ledger::LedgerView;
+use crate::readiness::Readiness;
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+
+/// How many rounds after the open one can have a model. Every node reads these with each poll.
+const MAX_LEAD_ROUND_COUNT: u64 = 64;
+
+pub(crate) struct Models {
+    pub trust: Trust,
+    pub view: Arc<LedgerView>,
+    pub readiness: Arc<Readiness>,
+}
+
+impl Models {
+    /// Returns once the round durably has the assigned model. It can be repeated.
+    pub async fn assign_model(&self, signed: &Signed<ModelAssignment>) -> RequestResult<()> {
+        let assignment = signed
+            .verify_assignment(&self.trust)
+            .map_err(Problem::from)?;
+        let (round, model) = (assignment.round, assignment.model_digest);
+        self.readiness.check_started()?;
+        let open_round = apply_storage_timeout(self.view.refresh())
+            .await??
+            .open_round();
+        if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
+            let detail = format!(
+                "round {round} is over {MAX_LEAD_ROUND_COUNT} rounds after the open round, {open_round}"
+            );
+            return Err(RequestError::new(ErrorCode::RoundNotOpen, detail));
+        }
+        match apply_storage_timeout(self.view.get_or_set_model(round, model)).await?? {
+            Some(stored) if stored == model => Ok(()),
+            Some(stored) => Err(RequestError::new(
+                ErrorCode::ModelConflict,
+                format!(
+                    "round {round} already has model {stored}; assign this one to a later round"
+                ),
+            )),
+            None => Err(RequestError::new(
+                ErrorCode::RoundClosed,
+                format!("round {round} has closed"),
+            )),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A round has one model, which only the trainer sets.
+
+use onesum_protocol::api::{self, CurrentRound, ErrorCode};
+use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use tokio::io::AsyncWriteExt;
+
+use super::harness::{Cluster, Phone, TestNode, get_code, send};
+use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+
+const MODEL: ModelDigest = ModelDigest([1; 32]);
+const OTHER_MODEL: ModelDigest = ModelDigest([2; 32]);
+
+async fn put_assignment(node: &TestNode, signed: Signed<ModelAssignment>) -> Option<ErrorCode> {
+    let url = node.url.clone() + &api::build_model_path(signed.statement.round);
+    get_code(send(node.http.put(url).body(signed.to_bytes())).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
+    let cluster = Cluster::new(2);
+    let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
+    let round = cluster.fetch_open_round(&node).await;
+    let prepare = |model, count| cluster.prepare_phones(&round.clone().with_model(model), count);
+    let phones = prepare(MODEL, 1_000);
+    assert_eq!(
+        get_code(node.upload(&phones[0]).await),
+        Some(ErrorCode::WrongModel)
+    );
+
+    let assignment = fixture.assign_model(round.number(), MODEL);
+    for (signed, expected) in [
+        (
+            Signed::sign(assignment.statement, &fixture.receipt_key),
+            Some(ErrorCode::InvalidSignature),
+        ),
+        (
+            fixture.assign_model(RoundNumber(66), MODEL),
+            Some(ErrorCode::RoundNotOpen),
+        ),
+        (assignment.clone(), None),
+        (assignment.clone(), None),
+        (
+            fixture.assign_model(round.number(), OTHER_MODEL),
+            Some(ErrorCode::ModelConflict),
+        ),
+    ] {
+        assert_eq!(put_assignment(&node, signed).await, expected);
+    }
+    let current: CurrentRound =
+        serde_json::from_slice(&node.get(api::CURRENT_ROUND_PATH).await.unwrap()).unwrap();
+    assert_eq!(current.model_digest, MODEL);
+    for model in [OTHER_MODEL, ModelDigest::NONE] {
+        let phone = prepare(model, 1).remove(0);
+        assert_eq!(
+            get_code(node.upload(&phone).await),
+            Some(ErrorCode::WrongModel)
+        );
+        let mislabelled = Phone {
+            model: MODEL,
+            ..phone
+        };
+        assert_eq!(
+            get_code(node.upload(&mislabelled).await),
+            Some(ErrorCode::InvalidSignature)
+        );
+    }
+    cluster.upload_all(&node, &phones).await;
+    cluster.close_round().await;
+    assert_eq!(
+        cluster
+            .assert_published(&node, &phones)
+            .await
+            .outcome()
+            .model_digest,
+        MODEL
+    );
+    assert_eq!(
+        put_assignment(&node, assignment).await,
+        Some(ErrorCode::RoundClosed)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_assignment_wins_against_an_upload_in_progress_and_loses_against_a_member() {
+    let cluster = Cluster::new(2);
+    let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
+    let phone = cluster
+        .prepare_phones(&cluster.fetch_open_round(&node).await, 1)
+        .remove(0);
+    let mut stream = send_prefix(&node, &phone, 1).await;
+    wait_for_prefix(&node, &phone, 1).await;
+    assert_eq!(
+        put_assignment(&node, fixture.assign_model(phone.round, MODEL)).await,
+        None
+    );
+    stream.write_all(&phone.body[1..]).await.unwrap();
+    assert!(read_reply(stream).await.contains("wrong_model"));
+
+    cluster.close_round().await;
+    let round = cluster.fill_round(&node, 1).await[0].round;
+    assert_eq!(
+        put_assignment(&node, fixture.assign_model(round, MODEL)).await,
+        Some(ErrorCode::ModelConflict)
+    );
+}

@@ -1,0 +1,154 @@
+//! Faulty devices and faulty replicas. Neither may abort a round or cost an honest device its receipt.
+
+use onesum_protocol::api::{self, ErrorCode, RefusalReason, RefusedUpload};
+use onesum_protocol::testing::Fault as UploadFault;
+use onesum_protocol::{Round, RoundNumber};
+use onesum_storage::testing::Fault;
+use onesum_testing::wait_for_value;
+use tokio::io::AsyncWriteExt;
+
+use super::harness::{Cluster, Phone, TestNode, get_code, is_append};
+use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+
+fn prepare_faulty_phones(cluster: &Cluster, round: &Round) -> Vec<Phone> {
+    let devices = (0..).map(|index| cluster.enclave.fixture.derive_device(index));
+    (devices.zip(UploadFault::ALL))
+        .map(|(device, fault)| Phone::prepare_faulty(round, device, fault))
+        .collect()
+}
+
+async fn fetch_refusals(node: &TestNode, round: RoundNumber) -> Vec<RefusedUpload> {
+    serde_json::from_slice(&node.get(&api::build_refusals_path(round)).await.unwrap()).unwrap()
+}
+
+async fn assert_refused(node: &TestNode, phone: &Phone) {
+    let problem = wait_for_value(async || {
+        Some(node.upload(phone).await.unwrap_err()).filter(|problem| !problem.retry)
+    });
+    assert_eq!(problem.await.code, ErrorCode::InvalidUpload);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
+    let mut cluster = Cluster::new(11);
+    cluster.settings.retained_rounds = 1;
+    cluster.enclave.replicas[1].set_validation_corrupted(true);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let (faulty, honest) = (
+        prepare_faulty_phones(&cluster, &round),
+        cluster.prepare_phones(&round, 1_000),
+    );
+    tokio::join!(cluster.upload_all(&node, &honest), async {
+        for phone in &faulty {
+            assert_refused(&node, phone).await;
+        }
+    });
+    cluster.close_round().await;
+    cluster.assert_published(&node, &honest).await;
+
+    let refusals = fetch_refusals(&node, round.number()).await;
+    assert_eq!(refusals.len(), faulty.len());
+    for (phone, fault) in faulty.iter().zip(UploadFault::ALL) {
+        let refusal = refusals
+            .iter()
+            .find(|refusal| refusal.device_id == phone.device.id())
+            .unwrap();
+        assert!(refusal.is_confirmed);
+        assert_eq!(
+            refusal.reason == RefusalReason::Commitment,
+            fault == UploadFault::WrongCommitment
+        );
+    }
+    let counts = node
+        .state
+        .upgrade()
+        .unwrap()
+        .metrics
+        .faulty_validation_replies
+        .clone();
+    let is_reported =
+        ["0", "1", "2", "3"].map(|index| counts.with_label_values(&[index]).get() > 0);
+    assert_eq!(is_reported, [false, true, false, false]);
+
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(2)).await;
+    assert_eq!(fetch_refusals(&node, round.number()).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_device_gets_one_verdict_per_round_at_all_nodes_and_none_for_damage() {
+    let cluster = Cluster::new(2);
+    let nodes = [cluster.start_node().await, cluster.start_node().await];
+    let round = cluster.fetch_open_round(&nodes[0]).await;
+    let faulty = prepare_faulty_phones(&cluster, &round).remove(0);
+    assert_refused(&nodes[0], &faulty).await;
+    assert_refused(&nodes[1], &Phone::prepare(&round, faulty.device.clone())).await;
+    assert_eq!(
+        get_code(nodes[1].get(&faulty.build_path()).await),
+        Some(ErrorCode::InvalidUpload)
+    );
+
+    let honest = cluster.prepare_phones(&round, 1);
+    for index in [0, 100, honest[0].body.len() - 1] {
+        let mut body = honest[0].body.to_vec();
+        body[index] ^= 1;
+        let damaged = Phone {
+            body: body.into(),
+            ..honest[0].clone()
+        };
+        assert_eq!(
+            get_code(nodes[0].upload(&damaged).await),
+            Some(ErrorCode::WrongDigest)
+        );
+    }
+    cluster.upload_all(&nodes[0], &honest).await;
+    assert_eq!(fetch_refusals(&nodes[1], round.number()).await.len(), 1);
+
+    cluster.close_round().await;
+    let next_round = cluster.fetch_open_round(&nodes[0]).await;
+    cluster
+        .upload_all(&nodes[0], &[Phone::prepare(&next_round, faulty.device)])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_voids_a_racing_batch_whose_other_uploads_are_checked_again() {
+    let cluster = Cluster::new(2);
+    let [refusing, racing] = [cluster.start_node().await, cluster.start_node().await];
+    let round = cluster.fetch_open_round(&racing).await;
+    let mut members = cluster.fill_round(&racing, 1_000).await;
+    let faulty = prepare_faulty_phones(&cluster, &round).remove(0);
+    let others = cluster.prepare_phones(&round, 20);
+    let append = racing.faults.inject_once(Fault::BlockBefore, is_append);
+    let valid_attempt = racing.spawn_upload(&Phone::prepare(&round, faulty.device.clone()));
+    tokio::join!(cluster.upload_all(&racing, &others), async {
+        append.wait_until_triggered().await;
+        assert_refused(&refusing, &faulty).await;
+        append.release().await;
+    });
+    assert_eq!(
+        get_code(valid_attempt.await.unwrap()),
+        Some(ErrorCode::InvalidUpload)
+    );
+    members.extend(others);
+    cluster.close_round().await;
+    cluster.assert_published(&refusing, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_waits_for_a_second_replica_if_the_only_one_lies() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let mut stream = send_prefix(&node, &phones[0], 1).await;
+    wait_for_prefix(&node, &phones[0], 1).await;
+    cluster.enclave.replicas[0].set_validation_corrupted(true);
+    (1..4).for_each(|index| cluster.enclave.replicas[index].stop());
+    stream.write_all(&phones[0].body[1..]).await.unwrap();
+    assert!(read_reply(stream).await.contains("unavailable"));
+
+    (1..4).for_each(|index| cluster.enclave.replicas[index].restart());
+    let receipt = wait_for_value(async || node.get(&phones[0].build_path()).await.ok()).await;
+    cluster.assert_receipt(&phones[0], &receipt);
+}
