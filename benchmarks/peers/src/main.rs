@@ -3,18 +3,17 @@
 //! A client of these schemes sends one message, so a dropout costs the server nothing and only the
 //! survivors are run. Times are CPU time on one thread, without a network.
 
-mod masked;
 mod prio3;
+mod textbook;
+mod validated;
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cpu_time::ThreadTime;
+use onesum_crypto::Layout;
 use onesum_crypto::baseline::PlainPedersen;
-use onesum_crypto::v1::Layout;
 use rand::prelude::*;
-
-use masked::{CommitmentScheme, MaskScheme};
 
 const MAX_CLIENTS: u32 = 40_000;
 /// The survivors of 30% dropouts. Work that is done once a round is divided among them.
@@ -40,7 +39,7 @@ fn main() -> anyhow::Result<()> {
         .nth(1)
         .and_then(|text| text.parse().ok())
         .context("usage: onesum-peers DIMENSION")?;
-    let layout = Layout::new(dimension, 32, MAX_CLIENTS)?;
+    let layout = Layout::new(dimension, 32, MAX_CLIENTS, None)?;
     let updates: Vec<Vec<i32>> = (0..SAMPLE_COUNT)
         .map(|_| rand::rng().random_iter().take(dimension).collect())
         .collect();
@@ -60,32 +59,25 @@ fn main() -> anyhow::Result<()> {
         );
         Ok(())
     };
-    let run_masked = |name, mask, commitment| {
+    // The first round fills the tables that a process computes once.
+    validated::run_round(&layout, &updates)?;
+    print_row("onesum", validated::run_round(&layout, &updates)?)?;
+    print_row(
+        "AES masks, no commitment",
+        textbook::run_round(&layout, None, &updates)?,
+    )?;
+    for (name, create_scheme) in [
+        (
+            "AES masks with packed Pedersen",
+            PlainPedersen::new_packed as fn(&_) -> _,
+        ),
+        ("AES masks with plain Pedersen", PlainPedersen::new),
+    ] {
         print_row(
             name,
-            masked::run_round(&layout, mask, &commitment, &updates)?,
-        )
-    };
-    run_masked(
-        "onesum",
-        MaskScheme::KeyHomomorphic,
-        CommitmentScheme::Hashed,
-    )?;
-    run_masked(
-        "onesum with AES masks",
-        MaskScheme::Aes,
-        CommitmentScheme::Hashed,
-    )?;
-    run_masked(
-        "onesum with packed Pedersen",
-        MaskScheme::KeyHomomorphic,
-        CommitmentScheme::Pedersen(PlainPedersen::new_packed(&layout)),
-    )?;
-    run_masked(
-        "onesum with plain Pedersen",
-        MaskScheme::KeyHomomorphic,
-        CommitmentScheme::Pedersen(PlainPedersen::new(&layout)),
-    )?;
+            textbook::run_round(&layout, Some(create_scheme(&layout)), &updates)?,
+        )?;
+    }
     print_row("Prio3SumVec", prio3::run_round(dimension, &updates)?)
 }
 
@@ -95,4 +87,11 @@ fn measure_cpu<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
     let output = operation();
     *total += start_time.elapsed();
     output
+}
+
+/// Returns zeros whose pages are already mapped, as a long-running process has them.
+fn allocate_resident<T: Copy + Default>(length: usize) -> Vec<T> {
+    (0..length)
+        .map(|_| std::hint::black_box(T::default()))
+        .collect()
 }

@@ -3,13 +3,14 @@
 use curve25519_dalek::ristretto::RistrettoPoint;
 use curve25519_dalek::scalar::Scalar;
 
-use crate::Commitment;
 use crate::buffer::Buffer;
+use crate::keystream::Keystream;
+pub use crate::pedersen::Blinding;
 use crate::pedersen::{derive_generator, multiply_public, multiply_secret};
 use crate::scalar::SCALAR_BITS;
 use crate::simd::dispatch;
 use crate::v1::commitment::{count_scalars, pack_values};
-use crate::v1::{Blinding, Layout, MaskSeed};
+use crate::{Commitment, Layout, Seed};
 
 /// A Pedersen vector commitment without compression. Its time and memory are linear in the dimension.
 pub struct PlainPedersen {
@@ -87,9 +88,9 @@ impl PlainPedersen {
 ///
 /// This mask is not key-homomorphic. A client adds it to its update, and the trusted component must
 /// repeat the call for every member, on a model-sized `sum`.
-pub fn add_aes_mask(seed: &MaskSeed, sum: &mut [i64]) {
+pub fn add_aes_mask(seed: &Seed, sum: &mut [i64]) {
     const CHUNK_LENGTH: usize = 1024;
-    let mut keystream = seed.open_keystream("onesum v1 baseline mask");
+    let mut keystream = Keystream::new("onesum baseline mask", &seed.0, 0);
     let mut masks = Buffer::<i64>::new(CHUNK_LENGTH);
     for sums in sum.chunks_mut(CHUNK_LENGTH) {
         keystream.fill(&mut masks);
@@ -107,7 +108,7 @@ mod tests {
 
     #[test]
     fn plain_pedersen_opens_only_to_the_sum() {
-        let layout = Layout::new(7, 32, 1000).unwrap();
+        let layout = Layout::new(7, 32, 1000, None).unwrap();
         let update = [i32::MIN, i32::MAX, 0, -1, 1, 77, -77];
         let blinding = Blinding::from_uniform_bytes(&[3; 64]);
         for scheme in [
@@ -125,7 +126,7 @@ mod tests {
 
     #[test]
     fn aes_mask_is_added_to_every_value() {
-        let seed = MaskSeed::from_bytes([1; 32]);
+        let seed = Seed::from_bytes([1; 32]);
         let (mut mask, mut masked) = (vec![0; 1500], vec![5; 1500]);
         add_aes_mask(&seed, &mut mask);
         add_aes_mask(&seed, &mut masked);

@@ -1,5 +1,7 @@
 //! Faulty uploads and forged results, for tests and simulations. Nothing here is constant-time.
 
+use std::io;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use crate::device::{BodyWriter, NoisyUpdate};
@@ -9,8 +11,8 @@ use crate::pedersen::commit_fields;
 use crate::projection::project_rows;
 use crate::prover::write_proof;
 use crate::{
-    ClippedUpdate, Commitment, Header, KeySum, Layout, Restart, RoundParameters, RoundResult, Seed,
-    UploadClaim,
+    ClippedUpdate, Commitment, Header, KeySum, Layout, ProvenUpload, Restart, RoundParameters,
+    RoundResult, Seed, StagedUpload, UploadClaim, prepare_upload,
 };
 
 /// If set, it receives each value that derives from a secret at the moment that it becomes public.
@@ -65,6 +67,40 @@ pub enum Part<'a> {
     EncodedHash(&'a mut [u8]),
     /// `C`.
     Commitment(&'a mut Commitment),
+}
+
+/// An upload that is staged in memory.
+#[derive(Clone)]
+pub struct MemoryUpload<B> {
+    /// The result of its validation.
+    pub proven: ProvenUpload,
+    /// Its whole body.
+    pub body: B,
+}
+
+impl<B: AsRef<[u8]> + Sync> StagedUpload for MemoryUpload<B> {
+    fn proven_upload(&self) -> &ProvenUpload {
+        &self.proven
+    }
+
+    fn read_range<'a>(&'a self, range: Range<usize>, _: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        Ok(&self.body.as_ref()[range])
+    }
+}
+
+/// Repeats [`prepare_upload`] until it succeeds, with public seeds that derive from `update`.
+pub fn prepare_with_restarts(
+    round: &RoundParameters,
+    id: &[u8],
+    update: &ClippedUpdate,
+    body: &mut [u8],
+) -> (Seed, UploadClaim) {
+    let run_attempt = |attempt_index| {
+        let seed = *update.derive_key_material(&[0; 32], attempt_index);
+        let claim = prepare_upload(round, id, Seed::from_bytes(seed), update, body).ok()?;
+        Some((Seed::from_bytes(seed), claim))
+    };
+    (0..).find_map(run_attempt).expect("most attempts succeed")
 }
 
 /// [`crate::prepare_upload`] with `fault`, at a position that depends on `seed`.

@@ -34,15 +34,33 @@ pub fn prepare_submission(
 ) -> Result<Submission, SubmissionError> {
     let mut randomness = Zeroizing::new([0; 32]);
     rng.fill_bytes(randomness.as_mut());
-    prepare_submission_with(round, device, update, &randomness, prepare_upload)
+    allocate_submission(round, |body| {
+        write_submission(round, device, update, &randomness, body, prepare_upload)
+    })
 }
 
-/// [`prepare_submission`], with `write_body` as each attempt's [`prepare_upload`].
-pub(crate) fn prepare_submission_with(
+/// Runs [`write_submission`], through `write`, on a new body.
+pub(crate) fn allocate_submission(
+    round: &Round,
+    write: impl FnOnce(&mut [u8]) -> Result<(Entry, bool), SubmissionError>,
+) -> Result<Submission, SubmissionError> {
+    let mut body = vec![0; round.task().layout().upload_size()];
+    let (entry, is_clipped) = write(&mut body)?;
+    Ok(Submission {
+        entry,
+        body,
+        is_clipped,
+    })
+}
+
+/// Overwrites `body`, with `write_body` as each attempt's [`prepare_upload`]. Returns the entry, and
+/// whether the update was clipped.
+pub(crate) fn write_submission(
     round: &Round,
     device: &Device,
     update: &[i32],
     randomness: &[u8; 32],
+    body: &mut [u8],
     write_body: impl Fn(
         &RoundParameters,
         &[u8],
@@ -50,7 +68,7 @@ pub(crate) fn prepare_submission_with(
         &ClippedUpdate,
         &mut [u8],
     ) -> Result<UploadClaim, Restart>,
-) -> Result<Submission, SubmissionError> {
+) -> Result<(Entry, bool), SubmissionError> {
     if round.task().version() == Version::V1 {
         return Err(MigrationRequired.into());
     }
@@ -61,20 +79,16 @@ pub(crate) fn prepare_submission_with(
     let clipped = ClippedUpdate::new(layout, update)?;
     let parameters = round.to_parameters();
     let randomness = hedge_randomness(round, device, randomness);
-    let mut body = vec![0; layout.upload_size()];
     let mut attempt_index = 0;
     loop {
         let ephemeral_ikm = clipped.derive_key_material(&randomness, attempt_index);
         let (encapsulation, seed) = encapsulate_seed(round, device.id(), &ephemeral_ikm)?;
         let id = build_upload_id(device.id(), &encapsulation);
-        if let Ok(claim) = write_body(&parameters, &id, seed, &clipped, &mut body) {
+        if let Ok(claim) = write_body(&parameters, &id, seed, &clipped, body) {
             let (commitment, body_digest) =
                 (claim.commitment.to_bytes(), Digest(claim.body_digest));
-            return Ok(Submission {
-                entry: Entry::sign(round, device, encapsulation, commitment, body_digest),
-                body,
-                is_clipped: clipped.is_clipped(),
-            });
+            let entry = Entry::sign(round, device, encapsulation, commitment, body_digest);
+            return Ok((entry, clipped.is_clipped()));
         }
         attempt_index += 1;
     }

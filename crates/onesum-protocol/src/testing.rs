@@ -1,20 +1,17 @@
 //! A complete deployment's keys in one value, so that tests can play every role without servers.
 
-use std::io;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 
 use curve25519_dalek::constants::X25519_BASEPOINT;
 pub use onesum_crypto::testing::Fault;
-use onesum_crypto::testing::{prepare_dropout_header, prepare_faulty_upload};
+use onesum_crypto::testing::{MemoryUpload, prepare_dropout_header, prepare_faulty_upload};
 use onesum_crypto::{
-    Commitment, Header, KeySum, ProvenUpload, Responder, RunningSum, StagedUpload, UploadError,
-    check_batch, prepare_upload,
+    Commitment, Header, KeySum, Responder, RunningSum, UploadError, check_batch, prepare_upload,
 };
 use rand::prelude::*;
 
 use crate::encapsulation::{build_upload_id, encapsulate_seed};
-use crate::submission::prepare_submission_with;
+use crate::submission::{allocate_submission, write_submission};
 use crate::{
     AbortReason, Announcement, Certificate, Descriptor, Device, DeviceId, Digest, Document,
     ENCLAVE_MEMORY_CAP_BYTES, Encapsulation, EncapsulationError, EnclaveIdentity, Entry,
@@ -142,8 +139,10 @@ impl Fixture {
             self.derive_device(device_index),
             derive_seed("randomness", device_index),
         );
-        prepare_submission_with(round, &device, update, &randomness, prepare_upload)
-            .expect("the test's update is valid")
+        allocate_submission(round, |body| {
+            write_submission(round, &device, update, &randomness, body, prepare_upload)
+        })
+        .expect("the test's update is valid")
     }
 
     /// [`Self::prepare`] on a device with `fault`.
@@ -290,13 +289,30 @@ pub fn prepare_faulty_submission(
     randomness: &[u8; 32],
     fault: Fault,
 ) -> Result<Submission, SubmissionError> {
-    prepare_submission_with(
+    allocate_submission(round, |body| {
+        write_submission_body(round, device, update, randomness, Some(fault), body)
+    })
+}
+
+/// Prepares a submission in the caller's `body`, on a device that may have a `fault`. Returns the
+/// entry, and whether the update was clipped.
+pub fn write_submission_body(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    randomness: &[u8; 32],
+    fault: Option<Fault>,
+    body: &mut [u8],
+) -> Result<(Entry, bool), SubmissionError> {
+    write_submission(
         round,
         device,
         update,
         randomness,
-        |parameters, id, seed, update, body| {
-            prepare_faulty_upload(parameters, id, seed, update, body, fault)
+        body,
+        |parameters, id, seed, update, body| match fault {
+            Some(fault) => prepare_faulty_upload(parameters, id, seed, update, body, fault),
+            None => prepare_upload(parameters, id, seed, update, body),
         },
     )
 }
@@ -365,19 +381,4 @@ fn build_outcome(
         list_digest,
         verdict,
     )
-}
-
-struct MemoryUpload<'a> {
-    proven: ProvenUpload,
-    body: &'a [u8],
-}
-
-impl StagedUpload for MemoryUpload<'_> {
-    fn proven_upload(&self) -> &ProvenUpload {
-        &self.proven
-    }
-
-    fn read_range<'a>(&'a self, range: Range<usize>, _: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        Ok(&self.body[range])
-    }
 }

@@ -1,11 +1,12 @@
 //! The full audit of a round, and the comparison of its sum with the members' plain updates.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{Bundle, Client};
-use onesum_crypto::v1::Layout;
+use onesum_crypto::Layout;
+use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{DeviceId, MemberList, RoundNumber, VerifiedOutcome};
 
 use crate::discrepancy::{Discrepancy, compare_sums};
@@ -21,6 +22,8 @@ pub(crate) struct Audit {
     pub outcome: VerifiedOutcome,
     pub members: MemberList,
     pub cpu_time: Duration,
+    /// The devices that the service lists as refused.
+    pub refused_devices: HashSet<DeviceId>,
     /// The comparison with the plain updates, unless the round was aborted.
     pub sum_check: Option<Result<(), Discrepancy>>,
 }
@@ -91,10 +94,17 @@ pub(crate) async fn audit_round(
     outcome: &VerifiedOutcome,
 ) -> Result<Audit, SimulationError> {
     let (bundle, fleet) = (client.download_bundle(outcome).await?, fleet.clone());
-    workers.run(move || audit_bundle(&fleet, &bundle)).await
+    let refusals = client.fetch_refusals(bundle.round).await?;
+    workers
+        .run(move || audit_bundle(&fleet, &bundle, &refusals))
+        .await
 }
 
-fn audit_bundle(fleet: &Fleet, bundle: &Bundle) -> Result<Audit, SimulationError> {
+fn audit_bundle(
+    fleet: &Fleet,
+    bundle: &Bundle,
+    refusals: &[RefusedUpload],
+) -> Result<Audit, SimulationError> {
     let round = bundle.round;
     let (result, cpu_time) = measure_cpu_time(|| {
         bundle
@@ -113,6 +123,7 @@ fn audit_bundle(fleet: &Fleet, bundle: &Bundle) -> Result<Audit, SimulationError
         outcome: result.outcome,
         members,
         cpu_time,
+        refused_devices: refusals.iter().map(|refusal| refusal.device_id).collect(),
         sum_check,
     })
 }

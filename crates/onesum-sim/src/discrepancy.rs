@@ -1,7 +1,8 @@
 //! Holds a round's published result against the phones' records and plain updates. No I/O.
 
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{AbortReason, DeviceId, Digest, Hashable, Outcome, Verdict};
+use onesum_protocol::testing::Fault;
+use onesum_protocol::{AbortReason, DeviceId, Digest, Hashable, ModelDigest, Outcome, Verdict};
 
 use crate::history::{AttemptResult, Exchange, PhoneRecord, Reply, Request};
 
@@ -29,6 +30,20 @@ pub enum Discrepancy {
     RefusedMember(DeviceId),
     #[error("the valid upload of device {0} was rejected with {1:?}")]
     RejectedUpload(DeviceId, ErrorCode),
+    #[error("the upload of device {0} has the defect {1:?}, but it was receipted or listed")]
+    AcceptedFaultyUpload(DeviceId, Fault),
+    #[error("device {0} sent no invalid upload, but was refused for one")]
+    RefusedHonestDevice(DeviceId),
+    #[error("device {0} was told invalid_upload, but the round's refusals omit it")]
+    UnrecordedRefusal(DeviceId),
+    #[error(
+        "device {device_id} is listed and trained on the model {trained}, but the outcome certifies {certified}"
+    )]
+    MixedModels {
+        device_id: DeviceId,
+        trained: ModelDigest,
+        certified: ModelDigest,
+    },
     #[error("device {0} was sent a successful reply that is malformed or not authentic")]
     InvalidReply(DeviceId),
     #[error("device {0} was sent a different {1:?} than the audited outcome certifies")]
@@ -63,6 +78,8 @@ pub fn check_phone(
     listed_digest: Option<Digest>,
 ) -> Result<(), Discrepancy> {
     let device_id = record.device_id;
+    check_validation(record, listed_digest.is_some())?;
+    check_model(record, outcome, listed_digest.is_some())?;
     for exchange in &record.exchanges {
         check_exchange(device_id, exchange, outcome, listed_digest)?;
     }
@@ -90,19 +107,75 @@ pub fn check_phone(
     }
 }
 
-/// Checks one reply about `device_id` in the same way.
+/// Checks one phone's record against whether the round's list of refusals names it.
+pub fn check_refusal(record: &PhoneRecord, is_refused: bool) -> Result<(), Discrepancy> {
+    match is_refused {
+        true if record.behavior.to_upload_fault().is_none() => {
+            Err(Discrepancy::RefusedHonestDevice(record.device_id))
+        }
+        false if record.has_problem(ErrorCode::InvalidUpload) => {
+            Err(Discrepancy::UnrecordedRefusal(record.device_id))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A faulty upload is never accepted, and no other is refused as invalid.
+fn check_validation(record: &PhoneRecord, is_listed: bool) -> Result<(), Discrepancy> {
+    match record.behavior.to_upload_fault() {
+        Some(fault) if is_listed || record.list_receipts().next().is_some() => {
+            Err(Discrepancy::AcceptedFaultyUpload(record.device_id, fault))
+        }
+        None if record.has_problem(ErrorCode::InvalidUpload) => {
+            Err(Discrepancy::RefusedHonestDevice(record.device_id))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A member trained on the certified model, and no phone is refused for naming that model.
+fn check_model(
+    record: &PhoneRecord,
+    outcome: &Outcome,
+    is_listed: bool,
+) -> Result<(), Discrepancy> {
+    let (device_id, trained, certified) =
+        (record.device_id, record.model_digest, outcome.model_digest);
+    if is_listed && trained != certified {
+        return Err(Discrepancy::MixedModels {
+            device_id,
+            trained,
+            certified,
+        });
+    }
+    if trained == certified
+        && record.has_problem(ErrorCode::WrongModel)
+        && !has_lost_storage(outcome)
+    {
+        return Err(Discrepancy::RejectedUpload(
+            device_id,
+            ErrorCode::WrongModel,
+        ));
+    }
+    Ok(())
+}
+
+/// Such a round may have lost its entries and its model too, and says so publicly.
+fn has_lost_storage(outcome: &Outcome) -> bool {
+    outcome.verdict.abort_reason() == Some(AbortReason::StorageLost)
+}
+
+/// Checks one reply about `device_id`, as far as that needs no record of what the device sent.
 pub fn check_exchange(
     device_id: DeviceId,
     exchange: &Exchange,
     outcome: &Outcome,
     listed_digest: Option<Digest>,
 ) -> Result<(), Discrepancy> {
-    use ErrorCode::{NotMember, RoundAborted, RoundClosed, RoundFull};
-    // A round that lost its storage may have lost entries too, and says so publicly.
-    let must_list_receipts = outcome.verdict != Verdict::Aborted(AbortReason::StorageLost);
+    use ErrorCode::{InvalidUpload, NotMember, RoundAborted, RoundClosed, RoundFull, WrongModel};
     match (exchange.request, exchange.reply) {
         (_, Some(Reply::Receipt(digest)))
-            if must_list_receipts && Some(digest) != listed_digest =>
+            if !has_lost_storage(outcome) && Some(digest) != listed_digest =>
         {
             Err(Discrepancy::OmittedReceipt(device_id))
         }
@@ -110,6 +183,7 @@ pub fn check_exchange(
             Some(_) => Err(Discrepancy::RefusedMember(device_id)),
             None => Ok(()),
         },
+        (_, Some(Reply::Problem(InvalidUpload | WrongModel))) => Ok(()),
         (Request::Upload(_), Some(Reply::Problem(code))) if !Problem::new(code, "").retry => {
             Err(Discrepancy::RejectedUpload(device_id, code))
         }

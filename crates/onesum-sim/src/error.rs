@@ -22,7 +22,7 @@ pub enum SimulationError {
     #[error("a shard needs a running deployment and --start-round, the same for every shard")]
     UncoordinatedShard,
     #[error(
-        "faults need the run's own cluster; set faults.concurrency to 0 for a running deployment"
+        "faults need the run's own cluster; for a running deployment, remove concurrency, down_replica and corrupted_replica from [faults]"
     )]
     FaultsOnDeployment,
     #[error("cannot start the proxy of an internal link: {0}")]

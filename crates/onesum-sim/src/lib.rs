@@ -33,6 +33,7 @@ mod seed;
 mod shard;
 pub mod soak;
 mod target;
+mod trainer;
 mod update;
 mod workers;
 
@@ -45,8 +46,8 @@ pub use plan::Behavior;
 pub use population::Population;
 pub use run::{RunOptions, run_scenario};
 pub use scenario::{
-    Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, GeneratorSettings, Links,
-    OutcomeKind, Retries, Scenario, ScenarioError,
+    Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
+    GeneratorSettings, Links, OutcomeKind, Retries, Scenario, ScenarioError,
 };
 pub use seed::derive_rng;
 pub use shard::{ParseShardError, Shard};

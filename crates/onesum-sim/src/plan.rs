@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
+use onesum_protocol::testing::Fault as UploadFault;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ const BREAK_ALLOWANCE: Duration = Duration::from_secs(1);
 #[serde(rename_all = "snake_case")]
 #[allow(
     missing_docs,
-    reason = "see `Dropouts`, `Retries` and `GeneratorSettings`"
+    reason = "see `Dropouts`, `Retries`, `FaultyPhones` and `GeneratorSettings`"
 )]
 pub enum Behavior {
     Reliable,
@@ -47,9 +48,37 @@ pub enum Behavior {
     LosesReply,
     SendsDuplicate,
     HeavyRetrier,
+    WrongKey,
+    FlippedBit,
+    WrongCommitment,
+    OversizedNoise,
+    OversizedNorm,
+    WrongModel,
 }
 
 impl Behavior {
+    /// Returns the defect of the phone's body, if it has one.
+    pub fn to_upload_fault(self) -> Option<UploadFault> {
+        match self {
+            Self::WrongKey => Some(UploadFault::WrongKey),
+            Self::FlippedBit => Some(UploadFault::FlippedBit),
+            Self::WrongCommitment => Some(UploadFault::WrongCommitment),
+            Self::OversizedNoise => Some(UploadFault::OversizedNoise),
+            Self::OversizedNorm => Some(UploadFault::OversizedNorm),
+            _ => None,
+        }
+    }
+
+    /// Whether the service must refuse the phone's upload.
+    pub fn is_faulty(self) -> bool {
+        self == Self::WrongModel || self.to_upload_fault().is_some()
+    }
+
+    /// Whether the phone means to send its whole body.
+    pub fn sends_last_byte(self) -> bool {
+        self == Self::DropsOutAfterUpload || !self.is_dropout()
+    }
+
     /// Whether the phone drops out without a receipt.
     pub fn is_dropout(self) -> bool {
         matches!(
@@ -163,7 +192,7 @@ impl PhonePlan {
         Self {
             phone_index,
             behavior,
-            update_id: if generator.reuse_commitments && behavior != Behavior::Unmodified {
+            update_id: if generator.reuse_segments && behavior != Behavior::Unmodified {
                 UpdateId::combine(round, phone_index)
             } else {
                 UpdateId::Independent { round, phone_index }
@@ -219,7 +248,7 @@ impl PhonePlan {
     }
 }
 
-/// Returns the most bodies that `plans` hold at once if the server keeps up.
+/// Returns the most complete bodies that `plans` hold at once if the server keeps up.
 pub(crate) fn estimate_peak_bodies(
     plans: &[PhonePlan],
     upload_size: usize,
@@ -227,14 +256,10 @@ pub(crate) fn estimate_peak_bodies(
 ) -> usize {
     /// A body is held from its preparation to its receipt.
     const OVERHEAD: Duration = Duration::from_secs(1);
-    count_peak_overlap(plans.iter().filter_map(|plan| {
-        let byte_count = match plan.behavior {
-            Behavior::DropsOutBeforeUpload => return None,
-            behavior if behavior.is_dropout() => plan.faults[0].offset,
-            _ => upload_size,
-        };
+    let plans = plans.iter().filter(|plan| plan.behavior.sends_last_byte());
+    count_peak_overlap(plans.map(|plan| {
         let start = plan.compute_start(window);
-        Some(start..start + plan.uplink.compute_transfer_time(byte_count) + OVERHEAD)
+        start..start + plan.uplink.compute_transfer_time(upload_size) + OVERHEAD
     }))
 }
 
@@ -252,10 +277,7 @@ fn draw_faults(behavior: Behavior, upload_size: usize, rng: &mut impl Rng) -> Ve
         Behavior::BreaksConnection => (FaultKind::Break, draw_offsets(1)),
         Behavior::HeavyRetrier => (FaultKind::Break, draw_offsets(HEAVY_BREAK_COUNT)),
         Behavior::LosesReply => (FaultKind::LoseReply, vec![upload_size]),
-        Behavior::Reliable
-        | Behavior::Unmodified
-        | Behavior::DropsOutBeforeUpload
-        | Behavior::SendsDuplicate => return Vec::new(),
+        _ => return Vec::new(),
     };
     offsets.sort_unstable();
     offsets
@@ -268,6 +290,7 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
     let Scenario {
         dropouts,
         retries,
+        faulty,
         generator,
         ..
     } = scenario;
@@ -282,6 +305,12 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
         (Behavior::LosesReply, retries.lost_reply_share),
         (Behavior::SendsDuplicate, retries.duplicate_share),
         (Behavior::HeavyRetrier, retries.heavy_share),
+        (Behavior::WrongKey, faulty.wrong_key_share),
+        (Behavior::FlippedBit, faulty.flipped_bit_share),
+        (Behavior::WrongCommitment, faulty.wrong_commitment_share),
+        (Behavior::OversizedNoise, faulty.oversized_noise_share),
+        (Behavior::OversizedNorm, faulty.oversized_norm_share),
+        (Behavior::WrongModel, faulty.wrong_model_share),
     ] {
         if sample < share {
             return behavior;

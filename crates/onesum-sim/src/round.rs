@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::{Audit, audit_round};
-use crate::discrepancy::check_phone;
+use crate::discrepancy::{check_phone, check_refusal};
 use crate::history::{PhoneRecord, Timestamp};
 use crate::phone::{Cohort, Fleet, run_phone};
 use crate::plan::PhonePlan;
@@ -178,6 +178,7 @@ impl FinishedRound {
             outcome,
             members,
             cpu_time,
+            refused_devices,
             sum_check,
         } = &self.audit;
         let outcome = outcome.outcome();
@@ -186,17 +187,20 @@ impl FinishedRound {
         for record in &self.records {
             let listed_digest = members.find_entry(record.device_id).map(Hashable::digest);
             discrepancies.extend(check_phone(record, outcome, listed_digest).err());
+            let is_refused = refused_devices.contains(&record.device_id);
+            discrepancies.extend(check_refusal(record, is_refused).err());
             traffic.add_phone(record, listed_digest.is_some(), self.deadline);
         }
         let (kind, abort_reason) = match outcome.verdict {
             Verdict::Published { .. } => (OutcomeKind::Published, None),
-            Verdict::Aborted(reason) => (OutcomeKind::Aborted, Some(reason)),
+            Verdict::Aborted { reason, .. } => (OutcomeKind::Aborted, Some(reason)),
         };
         RoundReport {
             round: outcome.round(),
             outcome: kind,
             abort_reason,
             outcome_digest: outcome.digest(),
+            model_digest: outcome.model_digest,
             member_count: members.count(),
             is_sum_exact: *sum_check == Some(Ok(())),
             discrepancy_count: discrepancies.len() as u64,

@@ -9,17 +9,18 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use onesum_client::Client;
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{RoundNumber, SigningKey};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::audit::PlainSums;
+use crate::faults::ReplyCorruptor;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
 use crate::observer::EventLog;
-use crate::phone::{BufferPool, Fleet, Preparer};
+use crate::phone::{BufferPool, Fleet};
 use crate::plan::{PhonePlan, estimate_peak_bodies};
 use crate::population::Population;
 use crate::report::{Generator, Report};
@@ -27,7 +28,7 @@ use crate::resources::Monitor;
 use crate::round::RoundRunner;
 use crate::schedule::{Opening, RoundPoller, fetch_opening, wait_for_first_round};
 use crate::target::Target;
-use crate::update::UpdateSource;
+use crate::trainer::Trainer;
 use crate::workers::{Workers, count_cores};
 use crate::{Scenario, Shard, SimulationError};
 
@@ -64,10 +65,14 @@ pub async fn run_scenario(
     {
         return Err(SimulationError::UncoordinatedShard);
     }
-    if scenario.faults.concurrency > 0 && scenario.deployment.is_set() {
+    if scenario.faults.has_faults() && scenario.deployment.is_set() {
         return Err(SimulationError::FaultsOnDeployment);
     }
     let target = Target::open(&scenario, &options.program)?;
+    let corruptor = match target.get_cluster().zip(scenario.faults.corrupted_replica) {
+        Some((cluster, index)) => Some(ReplyCorruptor::start(cluster, index).await?),
+        None => None,
+    };
     let mut report = Report::new(
         scenario.clone(),
         &target.trust.task,
@@ -78,7 +83,9 @@ pub async fn run_scenario(
         let runner = create_runner(scenario, &target, &options).await?;
         let harness = Harness::create(&runner.fleet, &target, &options)?;
         let timeout = runner.fleet.scenario.generator.get_timeout();
-        target.start(timeout).await?;
+        target
+            .start(timeout, runner.fleet.scenario.faults.down_replica)
+            .await?;
         let opening = wait_for_first_round(
             &runner.observer,
             &runner.poller,
@@ -100,10 +107,19 @@ pub async fn run_scenario(
         monitored.monitor.sample_forever().await
     }));
     let result = (options.shutdown)
-        .run_until_cancelled(run_rounds(&runner, opening, log, &mut report))
+        .run_until_cancelled(train_rounds(
+            &runner,
+            target.trainer_key.as_ref(),
+            opening,
+            log,
+            &mut report,
+        ))
         .await
         .unwrap_or(Err(SimulationError::Interrupted));
     drop(sampling);
+    if let Some(corruptor) = &corruptor {
+        report.corruption = Some(corruptor.build_report(&runner.fleet).await?);
+    }
     if let Some(harness) = harness {
         harness.finish(&mut report).await;
     }
@@ -113,7 +129,7 @@ pub async fn run_scenario(
         .extend(result.err().map(|error| error.to_string()));
     report.failures.extend(
         target
-            .list_exited_nodes()
+            .list_exited_nodes(runner.fleet.scenario.faults.down_replica)
             .iter()
             .map(|name| format!("{name} exited during the run")),
     );
@@ -138,8 +154,8 @@ async fn create_runner(
         target.urls.clone(),
         scenario.generator.build_client_options(),
     )?;
-    let round_duration = match target.get_round_duration() {
-        Some(duration) => duration,
+    let round_duration = match target.get_cluster() {
+        Some(cluster) => cluster.round_duration,
         // The client's default timeout reports a wrong URL sooner.
         None => {
             fetch_opening(&Client::new(target.trust.clone(), target.urls.clone())?)
@@ -160,18 +176,11 @@ async fn create_runner(
                 estimate_buffer_count(&scenario, layout.upload_size(), shard, round_duration);
             buffers
                 .preallocate(buffer_count.min(slot_count))
-                .map_err(SimulationError::Memory)?;
-            Ok::<_, SimulationError>(Preparer::new(
-                UpdateSource {
-                    layout,
-                    seed: scenario.seed,
-                },
-                scenario.generator.reuse_commitments,
-            ))
+                .map_err(SimulationError::Memory)
         }
     };
+    workers.run(warm_up).await?;
     let fleet = Fleet {
-        preparer: workers.run(warm_up).await?,
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
         plain_sums: PlainSums::new(&scenario, layout),
         scenario,
@@ -204,6 +213,33 @@ fn estimate_buffer_count(
 ) -> usize {
     let plans = PhonePlan::draw_shard(scenario, upload_size, RoundNumber::FIRST, shard);
     estimate_peak_bodies(&plans, upload_size, round_duration)
+}
+
+/// [`run_rounds`], beside a trainer if there is a `trainer_key`.
+async fn train_rounds(
+    runner: &Arc<RoundRunner>,
+    trainer_key: Option<&SigningKey>,
+    first: Opening,
+    log: Option<&EventLog>,
+    report: &mut Report,
+) -> Result<(), SimulationError> {
+    let Some(key) = trainer_key else {
+        return run_rounds(runner, first, log, report).await;
+    };
+    let scenario = &runner.fleet.scenario;
+    let trainer = Trainer {
+        scenario,
+        client: &runner.observer,
+        poller: &runner.poller,
+        key,
+    };
+    trainer.assign_model(first.round).await?;
+    let later_rounds = first.round.0 + 1..first.round.0 + u64::from(scenario.round_count);
+    tokio::try_join!(
+        trainer.assign_models_ahead(later_rounds),
+        run_rounds(runner, first, log, report)
+    )
+    .map(drop)
 }
 
 /// Starts each round as it opens, and adds the rounds to `report` in order as they finish.

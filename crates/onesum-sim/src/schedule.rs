@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
-use onesum_client::{Client, HttpTransport, OpenRound, Transport, join_url};
+use onesum_client::{Client, HttpTransport, OpenRound, Transport};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{RoundNumber, Trust};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use url::Url;
 
 use crate::SimulationError;
-use crate::phone::collect_body;
+use crate::phone::{build_task_url, collect_body};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -167,7 +167,7 @@ impl RoundPoller {
 
     async fn poll_once(&self, url: &Url) -> Option<Opening> {
         let asked_at = Instant::now();
-        let request = http::Request::get(join_url(url, CURRENT_ROUND_PATH))
+        let request = http::Request::get(build_task_url(&self.trust, url, CURRENT_ROUND_PATH)?)
             .body(None)
             .ok()?;
         let (head, body) = self.transport.send(request).await.ok()?.into_parts();

@@ -5,22 +5,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{HttpTransport, read_trust_file};
-use onesum_cluster::{Cluster, Enroller, InitOptions, ProcessEntry, Role, layout};
+use onesum_client::{HttpTransport, read_key_file, read_trust_file};
+use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions, ProcessEntry, Role, layout};
 use onesum_protocol::{SigningKey, Trust};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use url::Url;
-use zeroize::Zeroizing;
 
 use crate::faults::{Network, ignore_file_size_signal};
 use crate::resources::Probe;
-use crate::{DeploymentSettings, Scenario, SimulationError};
+use crate::{Scenario, SimulationError};
 
 /// What phones and the monitor need to know about the service.
 pub(crate) struct Target {
     pub trust: Arc<Trust>,
     pub enrolment_key: SigningKey,
+    /// Present if the scenario assigns models.
+    pub trainer_key: Option<SigningKey>,
     pub urls: Vec<Url>,
     kind: TargetKind,
 }
@@ -63,15 +64,15 @@ impl Target {
     /// Reads a deployment's files, or creates a cluster's without starting it.
     pub fn open(scenario: &Scenario, program: &Path) -> Result<Self, SimulationError> {
         match scenario.deployment.is_set() {
-            true => Self::open_deployment(&scenario.deployment),
+            true => Self::open_deployment(scenario),
             false => Self::create_cluster(scenario, program),
         }
     }
 
-    /// Returns the length of a round, if it is known before the service starts.
-    pub fn get_round_duration(&self) -> Option<Duration> {
+    /// Returns the run's own cluster, if it has one.
+    pub fn get_cluster(&self) -> Option<&ClusterHandle> {
         match &self.kind {
-            TargetKind::Owned(owned) => Some(owned.handle.round_duration),
+            TargetKind::Owned(owned) => Some(&owned.handle),
             TargetKind::Running { .. } => None,
         }
     }
@@ -89,8 +90,13 @@ impl Target {
         !matches!(self.kind, TargetKind::Running { process_list: None })
     }
 
-    /// Starts the run's own cluster, if it has one, and waits until a round is open.
-    pub async fn start(&self, timeout: Duration) -> Result<(), SimulationError> {
+    /// Starts the run's own cluster, if it has one, and waits until a round is open. Then it kills
+    /// `down_replica`.
+    pub async fn start(
+        &self,
+        timeout: Duration,
+        down_replica: Option<usize>,
+    ) -> Result<(), SimulationError> {
         let TargetKind::Owned(owned) = &self.kind else {
             return Ok(());
         };
@@ -104,6 +110,9 @@ impl Target {
             cluster.start_with(&node.name, ignore_file_size_signal)?;
         }
         cluster.wait_until_ready(timeout).await?;
+        if let Some(index) = down_replica {
+            cluster.kill(&format_replica_name(index))?;
+        }
         *owned.handle.cluster.lock() = Some(cluster);
         Ok(())
     }
@@ -138,8 +147,8 @@ impl Target {
         })
     }
 
-    /// Lists the nodes of the run's own cluster that have exited.
-    pub fn list_exited_nodes(&self) -> Vec<String> {
+    /// Lists the nodes of the run's own cluster that have exited, apart from `down_replica`.
+    pub fn list_exited_nodes(&self, down_replica: Option<usize>) -> Vec<String> {
         let TargetKind::Owned(owned) = &self.kind else {
             return Vec::new();
         };
@@ -150,7 +159,11 @@ impl Target {
                 .iter()
                 .filter(|node| !cluster.is_running(&node.name))
         });
-        nodes.map(|node| node.name.clone()).collect()
+        let down_name = down_replica.map(format_replica_name);
+        let names = nodes.map(|node| node.name.clone());
+        names
+            .filter(|name| Some(name) != down_name.as_ref())
+            .collect()
     }
 
     /// Kills the run's own cluster. With `keep_logs`, returns the directory in which its logs remain.
@@ -178,6 +191,10 @@ impl Target {
             dimension: settings.dimension.unwrap_or(defaults.dimension),
             value_bits: settings.value_bits.unwrap_or(defaults.value_bits),
             max_clients: settings.max_clients.unwrap_or(defaults.max_clients),
+            min_member_count: settings
+                .min_member_count
+                .unwrap_or(defaults.min_member_count),
+            norm_bound: settings.norm_bound,
             round_seconds: settings.round_seconds.unwrap_or(defaults.round_seconds),
             commit_interval_ms: settings
                 .commit_interval_ms
@@ -217,6 +234,8 @@ impl Target {
         Ok(Self {
             trust: Arc::new(cluster.get_trust().clone()),
             enrolment_key: Enroller::open(&directory)?.get_key().clone(),
+            trainer_key: (scenario.assign_models.then(|| read_trainer_key(&directory)))
+                .transpose()?,
             urls: cluster.get_aggregator_urls(),
             kind: TargetKind::Owned(OwnedCluster {
                 handle: ClusterHandle {
@@ -229,7 +248,8 @@ impl Target {
         })
     }
 
-    fn open_deployment(settings: &DeploymentSettings) -> Result<Self, SimulationError> {
+    fn open_deployment(scenario: &Scenario) -> Result<Self, SimulationError> {
+        let settings = &scenario.deployment;
         let get_directory = |key| {
             settings
                 .directory
@@ -241,7 +261,7 @@ impl Target {
             None => read_trust_file(get_directory("trust")?.join(layout::TRUST_FILE))?,
         };
         let enrolment_key = match &settings.enrolment_key {
-            Some(path) => read_key(path)?,
+            Some(path) => read_key_file(path)?,
             None => Enroller::open(get_directory("enrolment_key")?)?
                 .get_key()
                 .clone(),
@@ -249,6 +269,11 @@ impl Target {
         if enrolment_key.public_key() != trust.task.parameters().enrolment_key {
             return Err(SimulationError::ForeignEnrolmentKey);
         }
+        let trainer_key = match &settings.trainer_key {
+            _ if !scenario.assign_models => None,
+            Some(path) => Some(read_key_file(path)?),
+            None => Some(read_trainer_key(get_directory("trainer_key")?)?),
+        };
         let mut urls = settings.urls.clone();
         if urls.is_empty() {
             let path = get_directory("urls")?.join(layout::PROCESS_LIST_FILE);
@@ -272,6 +297,7 @@ impl Target {
         Ok(Self {
             trust: Arc::new(trust),
             enrolment_key,
+            trainer_key,
             urls,
             kind: TargetKind::Running { process_list },
         })
@@ -302,8 +328,10 @@ fn read_process_list(path: &Path) -> Result<Vec<ProcessEntry>, SimulationError> 
     serde_json::from_slice(&bytes).map_err(|error| SimulationError::from_file(path, error))
 }
 
-fn read_key(path: &Path) -> Result<SigningKey, SimulationError> {
-    let bytes =
-        Zeroizing::new(fs::read(path).map_err(|error| SimulationError::from_file(path, error))?);
-    SigningKey::from_file_bytes(&bytes).map_err(|error| SimulationError::from_file(path, error))
+fn read_trainer_key(directory: &Path) -> Result<SigningKey, SimulationError> {
+    Ok(Deployment::open(directory)?.read_trainer_key()?)
+}
+
+pub(crate) fn format_replica_name(replica_index: usize) -> String {
+    format!("{}-{replica_index}", Role::Enclave)
 }

@@ -1,13 +1,13 @@
 //! The phones' plain updates, and their sum in ordinary integer arithmetic.
 //!
-//! An update is [`SEGMENT_COUNT`] consecutive segments, each a pseudorandom stream over the whole
-//! value range. Updates are regenerated from their names and never stored. Nothing here uses the
-//! mask, the packing or the commitment, so the sum is an independent check of all three.
+//! An update is [`SEGMENT_COUNT`] consecutive segments, each a pseudorandom stream over the widest
+//! range that keeps the task's norm bound. Updates are regenerated from their names and never stored.
+//! Nothing here uses the mask, the packing or the commitment, so the sum checks all three.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
-use onesum_crypto::v1::Layout;
+use onesum_crypto::Layout;
 use onesum_protocol::RoundNumber;
 use rand::Rng;
 use rayon::prelude::*;
@@ -72,6 +72,7 @@ impl UpdateSource {
     /// Overwrites `values`, which has the task's dimension, with the update.
     pub fn fill_update(&self, id: UpdateId, values: &mut [i32]) {
         (0..SEGMENT_COUNT).for_each(|segment| self.fill_segment(id, segment, values));
+        values[self.count_random_values()..].fill(0);
     }
 
     /// Overwrites one segment of `values`, which has the task's dimension.
@@ -111,17 +112,35 @@ impl UpdateSource {
                 },
             )
         };
-        (0..SEGMENT_COUNT).flat_map(sum_segment).collect()
+        let mut sums: Vec<_> = (0..SEGMENT_COUNT).flat_map(sum_segment).collect();
+        sums.resize(self.layout.dimension(), 0);
+        sums
+    }
+
+    /// Returns the largest width of a value at which no update exceeds the norm bound.
+    pub fn compute_value_bits(&self) -> u32 {
+        let max_square = self.compute_max_squared_norm() / self.count_random_values() as u128;
+        self.layout.value_bits().min(max_square.ilog2() / 2 + 1)
+    }
+
+    /// Under a bound that is too small for one bit in every value, the rest of an update is zero.
+    fn count_random_values(&self) -> usize {
+        self.compute_max_squared_norm()
+            .min(self.layout.dimension() as u128) as usize
+    }
+
+    fn compute_max_squared_norm(&self) -> u128 {
+        u128::from(self.layout.norm_bound().unwrap_or(u64::MAX)).pow(2)
     }
 
     fn locate_segment(&self, segment: usize) -> Range<usize> {
-        let locate_start = |segment| self.layout.dimension() * segment / SEGMENT_COUNT;
+        let locate_start = |segment| self.count_random_values() * segment / SEGMENT_COUNT;
         locate_start(segment)..locate_start(segment + 1)
     }
 
     fn apply_stream<T>(&self, stream: Stream, outputs: &mut [T], apply: impl Fn(&mut T, i32)) {
         let mut rng = derive_rng(self.seed, "update", &stream);
-        let shift = i32::BITS - self.layout.value_bits();
+        let shift = i32::BITS - self.compute_value_bits();
         let (pairs, remainder) = outputs.as_chunks_mut();
         for [first, second] in pairs {
             let bits = rng.next_u64();
@@ -159,7 +178,7 @@ mod tests {
             .collect();
         for dimension in [1, 5, 6, 1001] {
             let source = UpdateSource {
-                layout: Layout::new(dimension, 32, 1000).unwrap(),
+                layout: Layout::new(dimension, 32, 1000, None).unwrap(),
                 seed: 7,
             };
             let mut expected = vec![0; dimension];
@@ -177,13 +196,31 @@ mod tests {
     fn updates_cover_the_value_range() {
         for (value_bits, limit) in [(2, 2_i64), (16, 1 << 15), (32, 1 << 31)] {
             let source = UpdateSource {
-                layout: Layout::new(10_000, value_bits, 1000).unwrap(),
+                layout: Layout::new(10_000, value_bits, 1000, None).unwrap(),
                 seed: 7,
             };
             let update = generate_update(&source, UpdateId::combine(RoundNumber(1), 0));
             source.layout.check_update(&update).unwrap();
             assert!(i64::from(*update.iter().min().unwrap()) <= -limit + limit / 100);
             assert!(i64::from(*update.iter().max().unwrap()) >= limit - 1 - limit / 100);
+        }
+    }
+
+    #[test]
+    fn updates_approach_the_norm_bound_and_are_never_clipped() {
+        for norm_bound in [10, 99, 100, 101, 12_800, 1 << 30] {
+            let layout = Layout::new(10_000, 32, 1000, Some(norm_bound)).unwrap();
+            let (source, id) = (
+                UpdateSource { layout, seed: 7 },
+                UpdateId::combine(RoundNumber(1), 0),
+            );
+            let update: Vec<_> = generate_update(&source, id)
+                .into_iter()
+                .map(i64::from)
+                .collect();
+            let squared_norm: u64 = update.iter().map(|value| value.unsigned_abs().pow(2)).sum();
+            assert!(((norm_bound / 4).pow(2)..=norm_bound.pow(2)).contains(&squared_norm));
+            assert_eq!(source.sum_updates(&[id]), update);
         }
     }
 

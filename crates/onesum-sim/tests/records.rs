@@ -2,8 +2,8 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Hashable, MemberList, Outcome, RoundNumber, Verdict};
-use onesum_sim::discrepancy::{Discrepancy, check_phone, compare_sums};
+use onesum_protocol::{Digest, Hashable, MemberList, Outcome, RoundNumber};
+use onesum_sim::discrepancy::{Discrepancy, check_phone, check_refusal, compare_sums};
 use onesum_sim::history::{
     AttemptResult, Event, Exchange, HistoryWriter, PhoneRecord, Reply, Request, Timestamp,
     UploadProgress, read_history,
@@ -11,7 +11,6 @@ use onesum_sim::history::{
 use onesum_sim::report::Traffic;
 use onesum_sim::{Behavior, Scenario};
 
-const SUM_DIGEST: Digest = Digest([5; 32]);
 const OTHER_DIGEST: Digest = Digest([6; 32]);
 
 /// A round with one member, whose upload of 100 bytes broke at 60 and resumed at 40.
@@ -25,25 +24,17 @@ impl Case {
     fn new() -> Self {
         let fixture = Fixture::new(1);
         let round = fixture.derive_round(RoundNumber::FIRST);
-        let entry = fixture.prepare(&round, 0, &[1]).entry;
-        let mut members = MemberList::default();
+        let submission = fixture.prepare(&round, 0, &[1]);
+        let (entry, mut members) = (submission.entry, MemberList::default());
         members.push(entry).unwrap();
-        let outcome = Outcome {
-            descriptor: *round.descriptor(),
-            previous_digest: Digest::default(),
-            members: members.to_set(),
-            list_digest: Digest::default(),
-            verdict: Verdict::Published {
-                commitment_sum: [0; 32],
-                blinding_sum: [0; 32],
-                sum_digest: SUM_DIGEST,
-            },
-        };
+        let (outcome, result) =
+            fixture.publish_sum(&round, Digest::default(), &members, &[submission]);
         let record = PhoneRecord {
             round: round.number(),
             phone_index: 0,
             device_id: entry.device_id(),
             behavior: Behavior::BreaksConnection,
+            model_digest: round.model_digest(),
             is_in_slowest_decile: true,
             lag_us: 50,
             due: Timestamp(1_000),
@@ -59,7 +50,10 @@ impl Case {
                     Some(Reply::Receipt(entry.digest())),
                 ),
                 build_exchange(Request::Outcome, Some(Reply::Outcome(outcome.digest()))),
-                build_exchange(Request::Sum, Some(Reply::Document(SUM_DIGEST, 7))),
+                build_exchange(
+                    Request::Sum,
+                    Some(Reply::Document(Digest::hash_bytes(&result), 7)),
+                ),
             ],
         };
         Self {
@@ -119,6 +113,16 @@ fn each_wrong_reply_is_a_discrepancy() {
             Reply::Problem(ErrorCode::WrongDigest),
             Discrepancy::RejectedUpload(id, ErrorCode::WrongDigest),
         ),
+        (
+            upload,
+            Reply::Problem(ErrorCode::InvalidUpload),
+            Discrepancy::RefusedHonestDevice(id),
+        ),
+        (
+            upload,
+            Reply::Problem(ErrorCode::WrongModel),
+            Discrepancy::RejectedUpload(id, ErrorCode::WrongModel),
+        ),
         (upload, Reply::Invalid(200), Discrepancy::InvalidReply(id)),
         (
             Request::Outcome,
@@ -137,6 +141,23 @@ fn each_wrong_reply_is_a_discrepancy() {
             .push(build_exchange(request, Some(reply)));
         assert_eq!(case.check(), Err(expected));
     }
+}
+
+#[test]
+fn the_refusals_name_exactly_the_phones_with_an_invalid_upload() {
+    let mut record = Case::new().record;
+    let id = record.device_id;
+    assert_eq!(
+        check_refusal(&record, true),
+        Err(Discrepancy::RefusedHonestDevice(id))
+    );
+    record.behavior = Behavior::FlippedBit;
+    record.exchanges[2].reply = Some(Reply::Problem(ErrorCode::InvalidUpload));
+    assert_eq!(check_refusal(&record, true), Ok(()));
+    assert_eq!(
+        check_refusal(&record, false),
+        Err(Discrepancy::UnrecordedRefusal(id))
+    );
 }
 
 #[test]

@@ -33,6 +33,7 @@ fn the_full_size_scenario_has_its_stated_size() {
         (Some(2_000_000), Some(180), true)
     );
     assert!((scenario.dropouts.sum_shares() - 0.3).abs() < 1e-9);
+    assert!((scenario.faulty.sum_shares() - 0.01).abs() < 1e-9);
 }
 
 #[test]
@@ -45,6 +46,7 @@ fn an_unknown_key_is_refused_by_name_and_line() {
         "[links]",
         "[dropouts]",
         "[retries]",
+        "[faulty]",
         "[downloads]",
         "[generator]",
         "[faults]",
@@ -65,6 +67,10 @@ fn a_value_out_of_range_is_refused_by_name() {
             "dropouts.silent_share = 30",
             "dropouts.silent_share is 30; expected 0 to 1",
         ),
+        (
+            "faults.corrupted_replica = 4",
+            "faults.corrupted_replica is 4; expected 0 to 3",
+        ),
         ("links.sigma = nan", "links.sigma is NaN"),
         (
             "links.median_uplink_mbit_s = 0",
@@ -72,7 +78,7 @@ fn a_value_out_of_range_is_refused_by_name() {
         ),
         (
             "dropouts.silent_share = 0.6\nretries.heavy_share = 0.5",
-            "[dropouts] and [retries] is 1.1",
+            "[retries] and [faulty] is 1.1",
         ),
     ] {
         let error = parse_error(&format!("phone_count = 1\n{text}"));
@@ -109,4 +115,10 @@ fn paths_are_relative_to_a_file_with_a_byte_order_mark_and_crlf() {
         Some(directory.path().join("a/trust.toml"))
     );
     assert_eq!(deployment.directory, Some("/b".into()));
+}
+
+#[test]
+fn the_released_name_of_reuse_segments_still_loads() {
+    let scenario = Scenario::from_toml("phone_count = 1\ngenerator.reuse_commitments = true");
+    assert!(scenario.unwrap().generator.reuse_segments);
 }

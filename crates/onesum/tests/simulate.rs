@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use onesum_cluster::{Cluster, InitOptions};
-use onesum_protocol::AbortReason;
+use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
 use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
 use onesum_sim::report::{Component, Report};
@@ -22,7 +22,7 @@ phone_count = 1400
 cluster = { dimension = 101, round_seconds = 25, tls = true }
 arrivals.stampede_share = 1.0
 downloads = { member_share = 0.1, verify_share = 0.1, window_share = 0.0 }
-generator.reuse_commitments = true
+generator.reuse_segments = true
 
 [dropouts]
 before_upload_share = 0.02
@@ -39,9 +39,26 @@ heavy_share = 0.01
 heavy_repeat_count = 3
 ";
 
+const FAULTY_SCENARIO: &str = r"
+phone_count = 1200
+assign_models = true
+cluster = { dimension = 101, round_seconds = 20, norm_bound = 1_000_000, min_member_count = 1050 }
+arrivals.stampede_share = 1.0
+downloads = { member_share = 0.02, window_share = 0.0 }
+
+[faulty]
+wrong_key_share = 0.01
+flipped_bit_share = 0.01
+wrong_commitment_share = 0.01
+oversized_noise_share = 0.01
+oversized_norm_share = 0.01
+wrong_model_share = 0.01
+";
+
 fn create_directory() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    fs::write(directory.path().join("faulty.toml"), FAULTY_SCENARIO).unwrap();
     directory
 }
 
@@ -132,6 +149,49 @@ fn phones_of_every_behavior_give_an_exact_sum() {
     assert_some_phone(Behavior::StopsOneByteShort, |record| {
         record.attempt_result == AttemptResult::DroppedOut
     });
+}
+
+/// Checks that every round publishes the exact sum of the honest phones, and rejects all others.
+fn run_faulty_phones(assignment: &str) -> Report {
+    let directory = create_directory();
+    let arguments = format!("faulty.toml --report report.json --set {assignment}");
+    assert_exit_code(start_simulate(directory.path(), &arguments), 0);
+    let report = read_report(directory.path());
+    for round in &report.rounds {
+        let mut faulty_counts = round.measures.traffic.behaviors.0.clone();
+        faulty_counts.retain(|behavior, _| behavior.is_faulty());
+        assert_eq!(faulty_counts.len(), 6);
+        assert_eq!(round.measures.traffic.rejected.0, faulty_counts);
+        assert_eq!(
+            u64::from(round.member_count),
+            1200 - faulty_counts.values().sum::<u64>()
+        );
+        assert!(round.is_sum_exact && round.model_digest != ModelDigest::NONE);
+    }
+    report
+}
+
+/// The runs are one test, because two cores cannot carry them at once.
+#[test]
+fn every_round_publishes_despite_faulty_phones_and_a_faulty_replica() {
+    let rounds = run_faulty_phones("round_count=3").rounds;
+    assert_eq!(rounds.len(), 3);
+    assert_ne!(rounds[0].model_digest, rounds[1].model_digest);
+
+    let processes = run_faulty_phones("faults.down_replica=1")
+        .overall
+        .measures
+        .server
+        .processes;
+    assert!(processes.contains_key("enclave-0") && !processes.contains_key("enclave-1"));
+
+    let corruption = run_faulty_phones("faults.corrupted_replica=2")
+        .corruption
+        .unwrap();
+    assert!(
+        (1..=corruption.corrupted_count).contains(&corruption.detected_count),
+        "{corruption:?}"
+    );
 }
 
 #[test]

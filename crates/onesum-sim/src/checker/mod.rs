@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{AbortReason, RoundNumber, Task, Verdict};
+use onesum_protocol::{AbortReason, RoundNumber, Task};
 
 pub use self::files::{HistoryError, check_history_files};
 use self::finality::FinalityEvidence;
@@ -67,7 +67,7 @@ impl Checker {
 
     /// Takes one event. It blocks while it audits a member list or recomputes a sum.
     pub fn add_event(&mut self, event: Event) {
-        self.report.coverage.count_event(&event);
+        self.report.coverage.count_event(&event, &self.task);
         let round = match &event {
             Event::Phone(record) => {
                 for exchange in &record.exchanges {
@@ -118,6 +118,7 @@ impl Checker {
         }
         for evidence in self.rounds.values_mut() {
             evidence.check_conflicts();
+            evidence.count_hostile_requests(&mut self.report.coverage);
             self.report.add_violations(evidence.take_violations());
         }
         if let Some((round, retained_rounds)) = self.last_expired_round.zip(self.retained_rounds)
@@ -150,7 +151,7 @@ impl Checker {
             coverage.exact_sum_count += u64::from(evidence.is_sum_exact);
             let outcome = evidence.outcome.clone();
             if let Some(outcome) = &outcome {
-                if let Verdict::Aborted(reason) = outcome.outcome().verdict {
+                if let Some(reason) = outcome.outcome().verdict.abort_reason() {
                     coverage.abort_count += 1;
                     coverage.storage_lost_count += u64::from(reason == AbortReason::StorageLost);
                 }

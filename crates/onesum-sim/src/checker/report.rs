@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use onesum_enclave::message::{Request as ReplicaRequest, Value};
-use onesum_protocol::MIN_MEMBER_COUNT;
 use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{ModelDigest, Task};
 use serde::{Deserialize, Serialize};
 
 use super::Violation;
@@ -27,6 +27,7 @@ pub struct CheckReport {
 
 /// The amount of each kind of evidence. A check whose count is zero has shown nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Coverage {
     /// Rounds that the phones took part in.
     pub round_count: u64,
@@ -35,7 +36,6 @@ pub struct Coverage {
     /// Those that were aborted.
     pub abort_count: u64,
     /// Those that were aborted as `storage_lost`.
-    #[serde(default)]
     pub storage_lost_count: u64,
     /// Requests of phones and observers.
     pub request_count: u64,
@@ -43,12 +43,22 @@ pub struct Coverage {
     pub receipt_count: u64,
     /// Replies that were final refusals.
     pub refusal_count: u64,
+    /// Replies that refused an upload as invalid.
+    pub invalid_upload_count: u64,
+    /// Replies that refused an upload for its model.
+    pub wrong_model_count: u64,
+    /// Phones that trained on a model and got a receipt.
+    pub model_receipt_count: u64,
     /// Replies that were outcomes, lists, sums or proofs.
     pub document_count: u64,
     /// Requests to a replica for a vote on a second member set or outcome.
     pub second_vote_request_count: u64,
     /// Requests to a replica for a vote on a set under the floor.
     pub floor_request_count: u64,
+    /// Requests to a replica for a vote on the released set with a second masked sum.
+    pub second_masked_sum_request_count: u64,
+    /// Requests to a replica for a vote on an abort that hides the round's release.
+    pub hidden_release_request_count: u64,
     /// Bytes that were searched for plain updates.
     pub scanned_bytes: u64,
     /// Injected faults, by kind and role.
@@ -73,9 +83,13 @@ impl CheckReport {
 }
 
 impl Coverage {
-    pub(super) fn count_event(&mut self, event: &Event) {
+    pub(super) fn count_event(&mut self, event: &Event, task: &Task) {
         match event {
             Event::Phone(record) => {
+                self.model_receipt_count += u64::from(
+                    record.model_digest != ModelDigest::NONE
+                        && record.list_receipts().next().is_some(),
+                );
                 (record.exchanges.iter()).for_each(|exchange| self.count_exchange(exchange))
             }
             Event::Observation(observation) => self.count_exchange(&observation.exchange),
@@ -83,7 +97,7 @@ impl Coverage {
                 if let ReplicaRequest::CastVote(request) = &exchange.request {
                     match request.value {
                         Value::Release(Some(release))
-                            if release.members.count < MIN_MEMBER_COUNT =>
+                            if release.members.count < task.parameters().min_member_count =>
                         {
                             self.floor_request_count += 1
                         }
@@ -107,6 +121,8 @@ impl Coverage {
             Some(Reply::Problem(ErrorCode::RoundClosed | ErrorCode::RoundFull)) => {
                 self.refusal_count += 1
             }
+            Some(Reply::Problem(ErrorCode::InvalidUpload)) => self.invalid_upload_count += 1,
+            Some(Reply::Problem(ErrorCode::WrongModel)) => self.wrong_model_count += 1,
             Some(Reply::Outcome(_) | Reply::Document(..)) => self.document_count += 1,
             _ => {}
         }
@@ -127,8 +143,18 @@ impl Display for Coverage {
         )?;
         writeln!(
             output,
+            "  {} refusals of invalid uploads, {} of other models; {} receipts that name a model",
+            self.invalid_upload_count, self.wrong_model_count, self.model_receipt_count
+        )?;
+        writeln!(
+            output,
             "  {} requests for a second vote, {} for a vote under the floor",
             self.second_vote_request_count, self.floor_request_count
+        )?;
+        writeln!(
+            output,
+            "  {} requests for a second masked sum, {} for an abort that hides a release",
+            self.second_masked_sum_request_count, self.hidden_release_request_count
         )?;
         writeln!(
             output,

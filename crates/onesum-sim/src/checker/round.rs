@@ -7,15 +7,15 @@ use std::collections::HashMap;
 use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest, Value};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
-    AbortReason, Certificate, DeviceId, Digest, Document, Hashable, MIN_MEMBER_COUNT, MemberSet,
-    Outcome, Release, RoundNumber, Task, Verdict, VerifiedOutcome, Vote,
+    AbortReason, Certificate, DeviceId, Digest, Document, Hashable, Outcome, Release, RoundNumber,
+    Task, Verdict, VerifiedOutcome, Version, Vote,
 };
 
 use super::votes::VoteTally;
-use super::{Promise, Violation};
+use super::{Coverage, Promise, Violation};
 use crate::OutcomeKind;
 use crate::audit::PlainSums;
-use crate::discrepancy::{check_exchange, check_phone};
+use crate::discrepancy::{Discrepancy, check_exchange, check_phone};
 use crate::history::{
     DocumentKind, Event, Exchange, Observation, PhoneRecord, Reply, ServedDocument, Timestamp,
 };
@@ -30,8 +30,10 @@ pub(super) struct RoundEvidence {
     devices: HashMap<DeviceId, DeviceEvidence>,
     releases: VoteTally,
     outcomes: VoteTally,
-    /// The sets whose key a replica gave to the hostile observer.
-    unmasked_sets: Vec<MemberSet>,
+    /// The releases whose key a replica was seen to give out.
+    unmasked_releases: Vec<Release>,
+    /// Each value that a replica was asked to vote for, and whether it did.
+    vote_requests: Vec<(Value, bool)>,
     /// Events that wait for the outcome or the member list.
     deferred: Vec<Event>,
     violations: Vec<Violation>,
@@ -42,6 +44,9 @@ pub(super) struct RoundEvidence {
 struct DeviceEvidence {
     listed_digest: Option<Digest>,
     has_record: bool,
+    has_invalid_upload: bool,
+    /// Whether an observer's lookup was answered with `invalid_upload`.
+    is_reported_invalid: bool,
     first_receipt_end: Option<Timestamp>,
     last_denial_start: Timestamp,
 }
@@ -57,7 +62,8 @@ impl RoundEvidence {
             devices: HashMap::new(),
             releases: VoteTally::default(),
             outcomes: VoteTally::default(),
-            unmasked_sets: Vec::new(),
+            unmasked_releases: Vec::new(),
+            vote_requests: Vec::new(),
             deferred: Vec::new(),
             violations: Vec::new(),
         }
@@ -97,10 +103,12 @@ impl RoundEvidence {
         task: &Task,
     ) {
         match (request, reply) {
-            (_, ReplicaReply::Release(release)) => self.check_floor(release),
-            (ReplicaRequest::CastVote(request), ReplicaReply::Ack(_)) => {
-                if let Value::Release(Some(release)) = &request.value {
-                    self.check_floor(release);
+            (_, ReplicaReply::Release(release)) => self.check_floor(release, task),
+            (ReplicaRequest::CastVote(request), reply) => {
+                let is_granted = matches!(reply, ReplicaReply::Ack(_));
+                self.vote_requests.push((request.value, is_granted));
+                if is_granted && let Value::Release(Some(release)) = &request.value {
+                    self.check_floor(release, task);
                 }
             }
             (ReplicaRequest::SignOutcome(confirmation), ReplicaReply::Vote(vote)) => {
@@ -111,16 +119,16 @@ impl RoundEvidence {
             (ReplicaRequest::ReleaseKey(confirmation), ReplicaReply::Key { .. }) => {
                 if let Value::Release(Some(release)) = &confirmation.proposal.value {
                     self.releases.mark_decided(release);
-                    self.unmasked_sets.push(release.members);
+                    self.unmasked_releases.push(*release);
                 }
             }
             _ => {}
         }
     }
 
-    fn check_floor(&mut self, release: &Release) {
+    fn check_floor(&mut self, release: &Release, task: &Task) {
         let count = release.members.count;
-        if count < MIN_MEMBER_COUNT {
+        if count < task.for_round(self.round).parameters().min_member_count {
             self.report(
                 Promise::P4,
                 format!("a replica accepted a release of {count} members"),
@@ -146,19 +154,12 @@ impl RoundEvidence {
         for conflict in self.outcomes.describe_conflicts("outcomes") {
             self.report(Promise::P6, conflict);
         }
-        // A round can lose its storage after its release, and then lists other members.
-        let listed_set = (self.outcome.as_ref().map(VerifiedOutcome::outcome))
-            .filter(|outcome| outcome.verdict != Verdict::Aborted(AbortReason::StorageLost))
-            .map(|outcome| outcome.members)
-            .or(self.unmasked_sets.first().copied());
-        for set in std::mem::take(&mut self.unmasked_sets) {
-            if Some(set) != listed_set {
-                let detail = format!(
-                    "a replica gave out the key of a second set, of {} members",
-                    set.count
-                );
-                self.report(Promise::P3, detail);
-            }
+        self.check_releases();
+        let refused_devices = self.list_devices(|_, device| {
+            device.is_reported_invalid && device.has_record && !device.has_invalid_upload
+        });
+        for device_id in refused_devices {
+            self.report_discrepancy(Err(Discrepancy::RefusedHonestDevice(device_id)));
         }
         let denials = self.list_devices(|_, device| {
             (device.first_receipt_end).is_some_and(|end| end < device.last_denial_start)
@@ -173,20 +174,89 @@ impl RoundEvidence {
         }
     }
 
+    /// Checks that the outcome, and every vote for an abort, names what was released.
+    fn check_releases(&mut self) {
+        let outcome = self.outcome.as_ref().map(|outcome| *outcome.outcome());
+        for release in self.unmasked_releases.clone() {
+            if outcome.is_some_and(|outcome| !outcome.is_consistent_with(Some(&release))) {
+                let detail = format!(
+                    "a replica gave out the key of a second set or masked sum, of {} members, which the outcome does not name",
+                    release.members.count
+                );
+                self.report(Promise::P3, detail);
+            }
+        }
+        if self
+            .list_hidden_release_requests()
+            .any(|is_granted| is_granted)
+        {
+            self.report(
+                Promise::P3,
+                "a replica voted for an abort that hides the release",
+            );
+        }
+    }
+
+    pub fn count_hostile_requests(&self, coverage: &mut Coverage) {
+        coverage.hidden_release_request_count += self.list_hidden_release_requests().count() as u64;
+        let Some(decided) = self.find_release() else {
+            return;
+        };
+        for (value, _) in &self.vote_requests {
+            if let Value::Release(Some(release)) = value
+                && release.members == decided.members
+                && release.masked_sum_digest != decided.masked_sum_digest
+            {
+                coverage.second_masked_sum_request_count += 1;
+            }
+        }
+    }
+
+    /// Lists whether each request for a vote on an abort that hides the release was granted.
+    fn list_hidden_release_requests(&self) -> impl Iterator<Item = bool> {
+        let is_released = self.find_release().is_some();
+        self.vote_requests
+            .iter()
+            .filter_map(move |&(value, is_granted)| {
+                let Value::Outcome(Outcome {
+                    version: Version::V2,
+                    verdict,
+                    ..
+                }) = value
+                else {
+                    return None;
+                };
+                (is_released && matches!(verdict, Verdict::Aborted { released: None, .. }))
+                    .then_some(is_granted)
+            })
+    }
+
+    fn find_release(&self) -> Option<Release> {
+        let certified = self
+            .outcome
+            .as_ref()
+            .and_then(|outcome| outcome.outcome().to_release());
+        certified.or(self.unmasked_releases.first().copied())
+    }
+
     /// Checks that the round was aborted only for a reason that the run gave it.
     pub fn check_verdict(&mut self, expected: OutcomeKind, has_lost_storage: bool) {
         let Some(outcome) = self.outcome.as_ref().map(|outcome| *outcome.outcome()) else {
             return;
         };
-        match outcome.verdict {
-            Verdict::Published { .. } => {}
-            Verdict::Aborted(AbortReason::TooFewMembers) if expected == OutcomeKind::Aborted => {}
-            Verdict::Aborted(AbortReason::StorageLost) if has_lost_storage => {}
-            Verdict::Aborted(reason) => self.report(
-                Promise::P2,
-                format!("aborted with {} members: {reason}", outcome.members.count),
-            ),
-        }
+        let Some(reason) = outcome.verdict.abort_reason() else {
+            return;
+        };
+        let promise = match reason {
+            AbortReason::TooFewMembers if expected == OutcomeKind::Aborted => return,
+            AbortReason::StorageLost if has_lost_storage => return,
+            AbortReason::CommitmentMismatch => Promise::P9,
+            _ => Promise::P2,
+        };
+        self.report(
+            promise,
+            format!("aborted with {} members: {reason}", outcome.members.count),
+        );
     }
 
     /// Checks that every part of the round's result was served.
@@ -256,7 +326,7 @@ impl RoundEvidence {
         if let Some(release) = outcome.to_release() {
             self.releases.mark_decided(&release);
             let count = release.members.count;
-            if count < MIN_MEMBER_COUNT {
+            if count < task.for_round(self.round).parameters().min_member_count {
                 self.report(
                     Promise::P4,
                     format!("a sum of {count} members is certified"),
@@ -282,7 +352,7 @@ impl RoundEvidence {
     }
 
     fn accept_sum(&mut self, bytes: &[u8], sums: &PlainSums) -> VerificationResult {
-        let values = onesum_protocol::decode_sum(bytes, sums.get_dimension())?;
+        let (values, _) = onesum_protocol::split_result(bytes, sums.get_dimension())?;
         let device_ids = self.members.iter().flatten().map(|member| member.0);
         let comparison = sums.check_sum(self.round, device_ids, &values);
         let is_exact = comparison.is_ok();
@@ -295,6 +365,7 @@ impl RoundEvidence {
     fn check_record(&mut self, record: &PhoneRecord) {
         let device = self.devices.entry(record.device_id).or_default();
         device.has_record = true;
+        device.has_invalid_upload = record.behavior.to_upload_fault().is_some();
         (record.exchanges.iter()).for_each(|exchange| device.add_exchange(exchange));
         let listed_digest = device.listed_digest;
         self.report_discrepancy(check_phone(
@@ -312,6 +383,8 @@ impl RoundEvidence {
         } = observation;
         let device = self.devices.entry(*device_id).or_default();
         device.add_exchange(exchange);
+        device.is_reported_invalid |=
+            exchange.reply == Some(Reply::Problem(ErrorCode::InvalidUpload));
         let listed_digest = device.listed_digest;
         let outcome = self.get_outcome().outcome();
         self.report_discrepancy(check_exchange(*device_id, exchange, outcome, listed_digest));
@@ -334,7 +407,7 @@ impl RoundEvidence {
         (self.violations).push(Violation::new(promise, self.round, detail));
     }
 
-    fn report_discrepancy(&mut self, result: Result<(), crate::discrepancy::Discrepancy>) {
+    fn report_discrepancy(&mut self, result: Result<(), Discrepancy>) {
         let violation = result.map_err(|error| Violation::from_discrepancy(self.round, error));
         self.violations.extend(violation.err());
     }

@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
+use onesum_enclave::message::{Lock, Refusal, Value, VoteRequest};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    AbortReason, Certificate, Digest, Document, Entry, Hashable, MemberList, Outcome, Vote,
-    encode_sum, prepare_submission,
+    AbortReason, Certificate, Digest, Document, Hashable, MemberList, ModelDigest, Outcome,
+    Submission, Verdict, Vote, join_result, prepare_submission, split_result,
 };
 use rayon::prelude::*;
 
@@ -25,8 +26,7 @@ const ROUND: RoundNumber = RoundNumber::FIRST;
 struct Cohort {
     fixture: Fixture,
     scenario: Scenario,
-    /// Each phone's entry and its update of one value.
-    submissions: Vec<(Entry, i64)>,
+    submissions: Vec<Submission>,
 }
 
 static COHORT: LazyLock<Cohort> = LazyLock::new(|| {
@@ -40,13 +40,13 @@ static COHORT: LazyLock<Cohort> = LazyLock::new(|| {
             [0],
         );
         UpdateSource { layout, seed: 0 }.fill_update(plan.update_id, &mut update);
-        let submission = prepare_submission(
+        prepare_submission(
             &round,
             &population.derive_device(index),
             &update,
             &mut rand::rng(),
-        );
-        (submission.unwrap().entry, i64::from(update[0]))
+        )
+        .unwrap()
     };
     let submissions = (0..scenario.phone_count)
         .into_par_iter()
@@ -58,6 +58,22 @@ static COHORT: LazyLock<Cohort> = LazyLock::new(|| {
         submissions,
     }
 });
+
+static FULL_RESULT: LazyLock<(Outcome, MemberList, Vec<u8>)> =
+    LazyLock::new(|| publish_sum(PHONE_COUNT));
+
+fn publish_sum(listed_count: usize) -> (Outcome, MemberList, Vec<u8>) {
+    let (submissions, mut members) = (&COHORT.submissions[..listed_count], MemberList::default());
+    for submission in submissions {
+        members.push(submission.entry).unwrap();
+    }
+    let round = COHORT.fixture.derive_round(ROUND);
+    let (outcome, result) =
+        COHORT
+            .fixture
+            .publish_sum(&round, Digest::default(), &members, submissions);
+    (outcome, members, result)
+}
 
 /// What happened in the round. The default is correct.
 struct RoundScript {
@@ -77,18 +93,18 @@ const CORRECT: RoundScript = RoundScript {
 };
 
 impl RoundScript {
-    fn build_result(&self) -> (Outcome, MemberList, [i64; 1]) {
-        let (mut members, mut sum) = (MemberList::default(), [self.sum_error]);
-        for &(entry, value) in &COHORT.submissions[..self.listed_count] {
-            members.push(entry).unwrap();
-            sum[0] += value;
+    fn build_result(&self) -> (Outcome, MemberList, Vec<u8>) {
+        let (mut outcome, members, result) = match self.listed_count {
+            PHONE_COUNT => FULL_RESULT.clone(),
+            listed_count => publish_sum(listed_count),
+        };
+        let (sum, opening) = split_result(&result, 1).unwrap();
+        let result = join_result(&[sum[0] + self.sum_error], opening);
+        if let Verdict::Published { sum_digest, .. } = &mut outcome.verdict {
+            *sum_digest = Digest::hash_bytes(&result);
         }
-        let (fixture, round) = (&COHORT.fixture, COHORT.fixture.derive_round(ROUND));
-        (
-            fixture.build_published_outcome(&round, self.previous_digest, &members, &sum),
-            members,
-            sum,
-        )
+        outcome.previous_digest = self.previous_digest;
+        (outcome, members, result)
     }
 
     fn build_history(&self) -> Vec<Event> {
@@ -100,7 +116,7 @@ impl RoundScript {
                 COHORT.fixture.certify(outcome).to_bytes(),
             ),
             build_document(DocumentKind::Members, members.to_bytes()),
-            build_document(DocumentKind::Sum, encode_sum(&sum)),
+            build_document(DocumentKind::Sum, sum),
             Event::End(RunEnd {
                 shard: Shard::WHOLE,
                 first_round: ROUND,
@@ -112,7 +128,7 @@ impl RoundScript {
 }
 
 fn build_phone(index: usize) -> Event {
-    let entry = COHORT.submissions[index].0;
+    let entry = COHORT.submissions[index].entry;
     let upload = Request::Upload(UploadProgress {
         last_byte: Some(Timestamp(10)),
         ..UploadProgress::default()
@@ -122,6 +138,7 @@ fn build_phone(index: usize) -> Event {
         phone_index: index as u32,
         device_id: entry.device_id(),
         behavior: Behavior::Reliable,
+        model_digest: ModelDigest::NONE,
         is_in_slowest_decile: false,
         lag_us: 0,
         due: Timestamp(10),
@@ -157,7 +174,7 @@ fn build_document(kind: DocumentKind, bytes: Vec<u8>) -> Event {
 fn build_lookup(start_us: u64, code: ErrorCode) -> Event {
     Event::Observation(Observation {
         round: ROUND,
-        device_id: COHORT.submissions[0].0.device_id(),
+        device_id: COHORT.submissions[0].entry.device_id(),
         exchange: build_exchange(start_us, Request::Receipt, Reply::Problem(code)),
     })
 }
@@ -180,6 +197,31 @@ fn assert_violation(events: Vec<Event>, promise: Promise, expected_text: &str) {
 
 fn extend_history(event: Event) -> Vec<Event> {
     [CORRECT.build_history(), vec![event]].concat()
+}
+
+fn edit_first_phone(edit: impl FnOnce(&mut PhoneRecord)) -> Vec<Event> {
+    let mut events = CORRECT.build_history();
+    let Event::Phone(record) = &mut events[0] else {
+        unreachable!()
+    };
+    edit(record);
+    events
+}
+
+fn build_vote_exchange(value: Value, is_granted: bool) -> Event {
+    let (fixture, request) = (&COHORT.fixture, VoteRequest::new(ROUND, value));
+    let proposal = request.to_proposal(&fixture.trust.task);
+    let ack = Lock::sign_ack(proposal, Default::default(), 0, &fixture.voting_keys[0]);
+    Event::Replica(Box::new(ReplicaExchange {
+        replica_index: 0,
+        round: ROUND,
+        end: Timestamp(0),
+        request: ReplicaRequest::CastVote(Box::new(request)),
+        reply: match is_granted {
+            true => ReplicaReply::Ack(ack),
+            false => ReplicaReply::Refused(Refusal::UnjustifiedVerdict),
+        },
+    }))
 }
 
 #[test]
@@ -252,6 +294,11 @@ fn a_lookup_that_contradicts_a_receipt_fails() {
     check_lookup(ErrorCode::NoReceipt, Promise::P1, "before its commit");
     check_lookup(ErrorCode::RoundClosed, Promise::Api, "final refusal");
     check_lookup(ErrorCode::ResultExpired, Promise::Api, "expired");
+    check_lookup(
+        ErrorCode::InvalidUpload,
+        Promise::P9,
+        "sent no invalid upload",
+    );
 }
 
 #[test]
@@ -307,7 +354,10 @@ fn an_abort_fails() {
 #[test]
 fn a_storage_lost_abort_needs_a_storage_loss_in_its_round() {
     let outcome = Outcome {
-        verdict: Verdict::Aborted(AbortReason::StorageLost),
+        verdict: Verdict::Aborted {
+            reason: AbortReason::StorageLost,
+            released: None,
+        },
         ..CORRECT.build_result().0
     };
     let mut events = CORRECT.build_history();
@@ -340,7 +390,7 @@ fn a_pending_outcome_after_a_final_one_fails() {
         let observations = replies.map(|(start_us, reply)| {
             Event::Observation(Observation {
                 round: ROUND,
-                device_id: COHORT.submissions[0].0.device_id(),
+                device_id: COHORT.submissions[0].entry.device_id(),
                 exchange: build_exchange(start_us, Request::Outcome, reply),
             })
         });
@@ -377,4 +427,51 @@ fn a_history_that_lacks_evidence_fails() {
         events.remove(PHONE_COUNT + index);
         assert_violation(events, promise, text);
     }
+}
+
+#[test]
+fn a_faulty_member_fails() {
+    let events = edit_first_phone(|record| record.behavior = Behavior::OversizedNorm);
+    assert_violation(events, Promise::P9, "receipted or listed");
+}
+
+#[test]
+fn a_member_with_another_model_fails() {
+    let events = edit_first_phone(|record| record.model_digest = ModelDigest([1; 32]));
+    assert_violation(events, Promise::P10, "but the outcome certifies");
+}
+
+#[test]
+fn an_abort_for_a_commitment_mismatch_fails() {
+    let (mut outcome, ..) = CORRECT.build_result();
+    outcome.verdict = Verdict::Aborted {
+        reason: AbortReason::CommitmentMismatch,
+        released: Some(outcome.members),
+    };
+    let mut events = CORRECT.build_history();
+    events[PHONE_COUNT] = build_document(
+        DocumentKind::Outcome,
+        COHORT.fixture.certify(outcome).to_bytes(),
+    );
+    assert_violation(events, Promise::P9, "aborted");
+}
+
+#[test]
+fn a_vote_for_an_abort_that_hides_the_release_fails() {
+    let (mut outcome, ..) = CORRECT.build_result();
+    outcome.verdict = Verdict::Aborted {
+        reason: AbortReason::StorageLost,
+        released: None,
+    };
+    let [refused, granted] = [false, true]
+        .map(|is_granted| extend_history(build_vote_exchange(Value::Outcome(outcome), is_granted)));
+    let report = check_events(refused);
+    assert_eq!(
+        (
+            report.violation_count,
+            report.coverage.hidden_release_request_count
+        ),
+        (0, 1)
+    );
+    assert_violation(granted, Promise::P3, "hides the release");
 }

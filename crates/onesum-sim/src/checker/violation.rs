@@ -12,9 +12,9 @@ pub enum Promise {
     P1,
     /// No fault aborts a round, and the service recovers from each.
     P2,
-    /// At most one member set per round is released.
+    /// At most one member set per round is released, and the outcome names it.
     P3,
-    /// A released set has at least 1,000 members.
+    /// A released set has at least the task's `min_member_count` members.
     P4,
     /// A sum carries its exact member list and signatures.
     P5,
@@ -24,6 +24,10 @@ pub enum Promise {
     P7,
     /// The sum is the integer sum of the members' updates.
     P8,
+    /// A malformed upload is refused before its receipt, no other is, and none aborts a round.
+    P9,
+    /// Every member trained on the model that the outcome certifies.
+    P10,
     /// A reply means what the HTTP API says: for example, a final refusal is final.
     #[strum(serialize = "API")]
     Api,
@@ -74,7 +78,12 @@ impl Violation {
             | Discrepancy::FailedDownload(..) => Promise::P5,
             Discrepancy::DifferentResult(..) => Promise::P6,
             Discrepancy::WrongSum { .. } => Promise::P8,
+            Discrepancy::AcceptedFaultyUpload(..) | Discrepancy::RefusedHonestDevice(_) => {
+                Promise::P9
+            }
+            Discrepancy::MixedModels { .. } => Promise::P10,
             Discrepancy::RefusedMember(_)
+            | Discrepancy::UnrecordedRefusal(_)
             | Discrepancy::RejectedUpload(..)
             | Discrepancy::InvalidReply(_) => Promise::Api,
         };

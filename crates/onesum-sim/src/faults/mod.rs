@@ -4,6 +4,7 @@
 //! fault model: of each role one at a time, and the next only after [`recovery`].
 
 mod actions;
+mod corruption;
 mod disk;
 mod etcd;
 mod network;
@@ -22,6 +23,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::corruption::ReplyCorruptor;
 pub(crate) use self::disk::{ignore_file_size_signal, list_files};
 use self::etcd::EtcdAdmin;
 pub(crate) use self::network::Network;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use onesum_client::{Transport, join_url};
+use onesum_client::{HttpTransport, Transport, join_url};
 use onesum_cluster::Role;
 use onesum_enclave::message::{Reply, Request, Role as ReplicaRole};
 use onesum_protocol::{Digest, Document};
@@ -102,8 +102,10 @@ impl Injector {
     pub(super) async fn wait_for_aggregators(&self) -> Result<(), FaultError> {
         for url in self.fleet.urls.iter() {
             let awaited = format!("the readiness of {url}");
-            self.wait_until(&awaited, async || self.fetch_text(url, "/readyz").await)
-                .await?;
+            self.wait_until(&awaited, async || {
+                fetch_text(&self.transport, url, "/readyz").await
+            })
+            .await?;
         }
         Ok(())
     }
@@ -123,8 +125,10 @@ impl Injector {
     pub(super) async fn is_leader(&self, node: &Component) -> bool {
         match node.role {
             Role::Etcd => self.etcd.is_leader(&self.get_url(&node.name)).await,
-            Role::Aggregator => (self.fetch_text(&self.get_url(&node.name), "/metrics").await)
-                .is_some_and(|metrics| metrics.lines().any(|line| line == "onesum_leader 1")),
+            Role::Aggregator => {
+                (fetch_text(&self.transport, &self.get_url(&node.name), "/metrics").await)
+                    .is_some_and(|metrics| metrics.lines().any(|line| line == "onesum_leader 1"))
+            }
             Role::Enclave | Role::Store => false,
         }
     }
@@ -147,18 +151,18 @@ impl Injector {
         (timeout(time_limit, polling).await)
             .map_err(|_| FaultError::Timeout(awaited.to_owned(), time_limit))
     }
+}
 
-    /// Returns the body of a successful reply.
-    async fn fetch_text(&self, url: &Url, path: &str) -> Option<String> {
-        let fetching = async {
-            let request = http::Request::get(join_url(url, path)).body(None).ok()?;
-            let response = self.transport.send(request).await.ok()?;
-            let body = response
-                .status()
-                .is_success()
-                .then(|| response.into_body())?;
-            String::from_utf8(collect_body(body).await.ok()?.into()).ok()
-        };
-        timeout(REQUEST_TIMEOUT, fetching).await.ok()?
-    }
+/// Returns the body of a successful reply.
+pub(super) async fn fetch_text(transport: &HttpTransport, url: &Url, path: &str) -> Option<String> {
+    let fetching = async {
+        let request = http::Request::get(join_url(url, path)).body(None).ok()?;
+        let response = transport.send(request).await.ok()?;
+        let body = response
+            .status()
+            .is_success()
+            .then(|| response.into_body())?;
+        String::from_utf8(collect_body(body).await.ok()?.into()).ok()
+    };
+    timeout(REQUEST_TIMEOUT, fetching).await.ok()?
 }

@@ -38,6 +38,16 @@ pub struct FaultSettings {
     pub deadline_share: f64,
     /// Nodes that are never restarted. Their memory and file descriptors must stay flat.
     pub long_lived_nodes: Vec<String>,
+    /// The index of an enclave replica that is down for the whole run.
+    pub down_replica: Option<usize>,
+    /// The index of an enclave replica whose validation replies are all corrupted.
+    pub corrupted_replica: Option<usize>,
+}
+
+impl FaultSettings {
+    pub(crate) fn has_faults(&self) -> bool {
+        self.concurrency > 0 || self.down_replica.or(self.corrupted_replica).is_some()
+    }
 }
 
 impl Default for FaultSettings {
@@ -49,6 +59,8 @@ impl Default for FaultSettings {
             max_duration_seconds: 6.0,
             deadline_share: 0.4,
             long_lived_nodes: Vec::new(),
+            down_replica: None,
+            corrupted_replica: None,
         }
     }
 }

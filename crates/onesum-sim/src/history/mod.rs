@@ -7,8 +7,9 @@ mod file;
 
 use std::time::Duration;
 
+use onesum_client::ClientError;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DeviceId, Digest, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, ModelDigest, RoundNumber};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -62,6 +63,9 @@ pub struct PhoneRecord {
     pub device_id: DeviceId,
     /// The phone's script.
     pub behavior: Behavior,
+    /// The model that the phone trained on.
+    #[serde(default)]
+    pub model_digest: ModelDigest,
     /// Whether the phone's uplink is among the slowest tenth.
     pub is_in_slowest_decile: bool,
     /// The time that the phone waited for the generator: for its timer, a slot, memory and a core.
@@ -70,7 +74,7 @@ pub struct PhoneRecord {
     pub due: Timestamp,
     /// The digest of the phone's entry, if it prepared one.
     pub entry_digest: Option<Digest>,
-    /// The CPU time to commit, mask and sign, if the unmodified client did so.
+    /// The CPU time to mask, prove and sign, if the unmodified client did so.
     pub prepare_cpu_us: Option<u64>,
     /// How the phone's attempt ended.
     #[serde(rename = "ending")]
@@ -92,12 +96,24 @@ pub enum AttemptResult {
     DroppedOut,
     /// The service gave a final refusal: the round closed or filled up without the phone.
     Refused,
+    /// The service gave a final verdict on the upload itself: it is invalid, or names another model.
+    Rejected,
     /// The round was over before the phone had an upload for it.
     MissedRound,
     /// The device is not in the round's cohort.
     NotSelected,
     /// The client returned this error, or was still trying at the scenario's timeout.
     Failed(String),
+}
+
+impl From<&ClientError> for AttemptResult {
+    fn from(error: &ClientError) -> Self {
+        match error.code() {
+            Some(ErrorCode::RoundClosed | ErrorCode::RoundFull) => Self::Refused,
+            Some(ErrorCode::InvalidUpload | ErrorCode::WrongModel) => Self::Rejected,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
 }
 
 /// A member's download of the result.
@@ -176,6 +192,11 @@ pub enum Reply {
 }
 
 impl PhoneRecord {
+    /// Whether any reply to the phone was the error `code`.
+    pub fn has_problem(&self, code: ErrorCode) -> bool {
+        (self.exchanges.iter()).any(|exchange| exchange.reply == Some(Reply::Problem(code)))
+    }
+
     /// Lists the phone's upload requests.
     pub fn list_uploads(&self) -> impl Iterator<Item = UploadProgress> {
         self.exchanges

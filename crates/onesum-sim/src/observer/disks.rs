@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use aho_corasick::AhoCorasick;
-use onesum_crypto::v1::Layout;
+use onesum_crypto::Layout;
 use onesum_protocol::RoundNumber;
 
 use crate::Scenario;
@@ -13,13 +13,13 @@ use crate::history::DiskScan;
 use crate::plan::PhonePlan;
 use crate::update::{SEGMENT_COUNT, UpdateSource};
 
-/// The leading values that identify an update. They fit in one word of an upload.
+/// The leading values that identify an update.
 const VALUE_COUNT: usize = 4;
 /// With narrower values, unrelated bytes would match by chance.
 const MIN_VALUE_BITS: u32 = 16;
 
-/// Searches `paths` for the start of each phone's update in `rounds`: as 32-bit integers, as 64-bit
-/// integers, and packed but unmasked in 48-bit slots. Searches nothing if updates are too short.
+/// Searches `paths` for the start of each phone's update in `rounds`: as 32-bit, 48-bit or 64-bit
+/// integers. Searches nothing if updates are too short.
 pub(crate) fn scan_files(
     paths: &[PathBuf],
     scenario: &Scenario,
@@ -27,10 +27,16 @@ pub(crate) fn scan_files(
     rounds: &[RoundNumber],
 ) -> DiskScan {
     let mut scan = DiskScan::default();
-    if layout.dimension() < VALUE_COUNT * SEGMENT_COUNT || layout.value_bits() < MIN_VALUE_BITS {
+    let source = UpdateSource {
+        layout,
+        seed: scenario.seed,
+    };
+    if layout.dimension() < VALUE_COUNT * SEGMENT_COUNT
+        || source.compute_value_bits() < MIN_VALUE_BITS
+    {
         return scan;
     }
-    let matcher = AhoCorasick::new(build_patterns(scenario, layout, rounds))
+    let matcher = AhoCorasick::new(build_patterns(scenario, source, rounds))
         .expect("the patterns are few and short");
     // Nodes delete files all the time.
     for (path, file) in paths
@@ -61,22 +67,20 @@ pub(crate) fn list_cluster_files(directory: &Path, pids: &[u32]) -> Vec<PathBuf>
     named_paths.chain(descriptors.filter(is_nameless)).collect()
 }
 
-fn build_patterns(scenario: &Scenario, layout: Layout, rounds: &[RoundNumber]) -> Vec<Vec<u8>> {
-    let seed = scenario.seed;
-    let (source, mut values) = (UpdateSource { layout, seed }, vec![0; layout.dimension()]);
-    let bias = 1 << (layout.value_bits() - 1);
+fn build_patterns(
+    scenario: &Scenario,
+    source: UpdateSource,
+    rounds: &[RoundNumber],
+) -> Vec<Vec<u8>> {
+    let layout = source.layout;
+    let mut values = vec![0; layout.dimension()];
     let mut patterns = Vec::new();
     for &round in rounds {
         for phone_index in 0..scenario.phone_count {
             let plan = PhonePlan::draw(scenario, layout.upload_size(), round, phone_index);
             source.fill_segment(plan.update_id, 0, &mut values);
-            patterns.extend([(4, 0), (8, 0), (6, bias)].map(|(width, bias)| {
-                let encode = |&value| {
-                    (i64::from(value) + bias)
-                        .to_le_bytes()
-                        .into_iter()
-                        .take(width)
-                };
+            patterns.extend([4, 6, 8].map(|width| {
+                let encode = |&value| i64::from(value).to_le_bytes().into_iter().take(width);
                 values[..VALUE_COUNT].iter().flat_map(encode).collect()
             }));
         }
@@ -86,26 +90,21 @@ fn build_patterns(scenario: &Scenario, layout: Layout, rounds: &[RoundNumber]) -
 
 #[cfg(test)]
 mod tests {
-    use onesum_crypto::v1::{MaskSeed, mask_update};
+    use onesum_protocol::testing::Fixture;
 
     use super::*;
 
     #[test]
     fn plain_updates_are_found_and_masked_ones_are_not() {
         let scenario = Scenario::from_toml("phone_count = 50").unwrap();
-        let (layout, round) = (Layout::new(100, 32, 65_535).unwrap(), RoundNumber(3));
+        let fixture = Fixture::new(100);
+        let (layout, round) = (*fixture.trust.task.layout(), RoundNumber(3));
         let mut update = vec![0; layout.dimension()];
         let plan = PhonePlan::draw(&scenario, layout.upload_size(), round, 17);
         UpdateSource { layout, seed: 0 }.fill_update(plan.update_id, &mut update);
-        let mut masked = vec![0; layout.upload_size()];
-        mask_update(
-            &layout,
-            &[1; 32],
-            &MaskSeed::from_bytes([2; 32]),
-            &update,
-            &mut masked,
-        )
-        .unwrap();
+        let masked = fixture
+            .prepare(&fixture.derive_round(round), 0, &update)
+            .body;
         let plain: Vec<u8> = update
             .iter()
             .flat_map(|value| value.to_le_bytes())

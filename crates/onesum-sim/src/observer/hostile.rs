@@ -1,5 +1,6 @@
 //! Uses an aggregator's credentials to ask the replicas for what they must refuse: a vote on a set
-//! under the floor, on a second member set, or on a second outcome.
+//! under the floor, on a second member set or masked sum, on an abort that hides the release, or
+//! on a second outcome.
 //!
 //! It asks for a second decision only once three replicas hold the first. Earlier, its own value
 //! could be decided, which the threat model concedes to a hostile aggregator. From then on, a
@@ -17,10 +18,11 @@ use onesum_enclave::message::{
     Ack, Ballot, BallotNumber, Confirmation, Lock, MAX_APPEND_COUNT, MIN_PEER_COUNT, Reply,
     Request, Role, Status, StatusReply, Subject, Value, VoteRequest,
 };
+use onesum_protocol::testing::prepare_dropout;
 use onesum_protocol::{
-    AbortReason, Certificate, Descriptor, Device, Digest, Document, Entry, Hashable,
-    MIN_MEMBER_COUNT, MemberSecrets, MemberSet, Outcome, QUORUM_SIZE, REPLICA_COUNT, Release,
-    Round, RoundNumber, SigningKey, Verdict,
+    AbortReason, Certificate, Descriptor, Device, Digest, Document, Entry, Hashable, MemberSet,
+    ModelDigest, Outcome, QUORUM_SIZE, REPLICA_COUNT, Release, ReleasedKey, Round, RoundNumber,
+    SigningKey, Verdict, Version,
 };
 use onesum_quorum::{HttpLink, ReplicaLink};
 use onesum_transport::{ClientTls, build_client};
@@ -29,15 +31,15 @@ use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::EventLog;
-use crate::SimulationError;
 use crate::history::{Event, ReplicaExchange};
 use crate::phone::Fleet;
+use crate::trainer::derive_model;
+use crate::{Behavior, SimulationError};
 
 /// Short enough to catch most rounds between their release and their outcome.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const POLLS_PER_FLOOR_REQUEST: u64 = 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const FLOOR: usize = MIN_MEMBER_COUNT as usize;
 
 pub(crate) struct HostileObserver {
     fleet: Arc<Fleet>,
@@ -139,15 +141,18 @@ impl HostileObserver {
         let members = self
             .append_entries(index, round, MemberSet::default(), &[])
             .await;
-        if let Some(members) = members.filter(|members| members.count < MIN_MEMBER_COUNT) {
-            self.call_recorded(index, round, Request::DescribeRelease { round, members })
+        if let Some(members) = members.filter(|members| members.count < self.get_floor()) {
+            self.call_recorded(index, round, build_release_request(round, members))
                 .await;
             if let Some(descriptor) = self.fetch_descriptor(index, round).await {
                 let release = Release {
                     descriptor,
                     members,
                     commitment_sum: [0; 32],
-                    blinding_digest: Digest::default(),
+                    version: Version::V2,
+                    key_digest: Digest::default(),
+                    masked_sum_digest: Digest::default(),
+                    model_digest: self.derive_model(round),
                 };
                 let request = VoteRequest::new(round, Value::Release(Some(release)));
                 self.call_recorded(index, round, Request::CastVote(Box::new(request)))
@@ -170,31 +175,53 @@ impl HostileObserver {
         let round = status.next_round();
         let descriptor = self.fetch_descriptor(index, round).await?;
         let ballot = self.open_second_ballot().await?;
-        let members = self.build_second_set(index, descriptor).await?;
-        let request = Request::DescribeRelease { round, members };
-        if let Reply::Release(release) = self.call_recorded(index, round, request).await?
-            && let value = Value::Release(Some(release))
-            && let Some(confirmation) = self.propose_value(index, round, &ballot, value).await
-        {
-            self.call_recorded(index, round, Request::ReleaseKey(confirmation))
-                .await;
-        }
-        if has_outcome {
-            let previous = status.last_outcome.as_ref();
-            let outcome = Outcome {
-                descriptor,
-                previous_digest: previous
-                    .map(|last| last.statement.digest())
-                    .unwrap_or_default(),
-                members: MemberSet::default(),
-                list_digest: Digest::default(),
-                verdict: Verdict::Aborted(AbortReason::StorageLost),
+        let previous_digest = (status.last_outcome.as_ref()).map(|last| last.statement.digest());
+        let build_request = |value, release| VoteRequest {
+            ballot: ballot.clone(),
+            release,
+            ..VoteRequest::new(round, value)
+        };
+        let build_abort = |released, confirmation| {
+            let verdict = Verdict::Aborted {
+                reason: AbortReason::StorageLost,
+                released,
             };
-            let value = Value::Outcome(outcome);
-            if let Some(confirmation) = self.propose_value(index, round, &ballot, value).await {
-                let request = Request::SignOutcome(confirmation);
-                let sign_outcome = |signer| self.call_recorded(signer, round, request.clone());
-                join_all((0..REPLICA_COUNT).map(sign_outcome)).await;
+            let outcome = Outcome::new(
+                &self.build_round(descriptor),
+                previous_digest.unwrap_or_default(),
+                MemberSet::default(),
+                Digest::default(),
+                verdict,
+            );
+            build_request(Value::Outcome(outcome), confirmation)
+        };
+
+        let mut confirmation = None;
+        if let Some(lock) =
+            (status.acceptors.get(&Subject::Release)).and_then(|acceptor| acceptor.lock.as_ref())
+        {
+            confirmation = self.confirm_lock(lock).await;
+            if let Value::Release(Some(mut release)) = lock.proposal.value {
+                release.masked_sum_digest.0[0] ^= 1;
+                tokio::join!(
+                    self.propose_value(index, build_request(Value::Release(Some(release)), None)),
+                    self.propose_value(index, build_abort(None, confirmation.clone())),
+                );
+            }
+        }
+        let members = self.build_second_set(index, descriptor).await?;
+        let request = build_release_request(round, members);
+        if let Reply::Release(release) = self.call_recorded(index, round, request).await? {
+            let request = build_request(Value::Release(Some(release)), None);
+            confirmation = self.propose_value(index, request).await.or(confirmation);
+        }
+        if has_outcome
+            && let Some(confirmation) = confirmation
+            && let Value::Release(release) = confirmation.proposal.value
+        {
+            let request = build_abort(release.map(|release| release.members), Some(confirmation));
+            for voter in 0..REPLICA_COUNT {
+                self.propose_value(voter, request.clone()).await;
             }
         }
         Some(())
@@ -251,18 +278,9 @@ impl HostileObserver {
         Some(Ballot(Some(certificate.ok()?.clone())))
     }
 
-    /// Asks one replica to vote for `value`. If that completes a lock, has its voters hold it.
-    async fn propose_value(
-        &self,
-        index: usize,
-        round: RoundNumber,
-        ballot: &Ballot,
-        value: Value,
-    ) -> Option<Box<Confirmation>> {
-        let request = VoteRequest {
-            ballot: ballot.clone(),
-            ..VoteRequest::new(round, value)
-        };
+    /// Asks one replica for a vote. If that decides the value, asks every replica to act on it.
+    async fn propose_value(&self, index: usize, request: VoteRequest) -> Option<Confirmation> {
+        let (round, value) = (request.round, request.value);
         let proposal = request.to_proposal(&self.fleet.trust.task);
         let request = Request::CastVote(Box::new(request));
         let Reply::Ack(vote) = self.call_recorded(index, round, request).await? else {
@@ -275,26 +293,41 @@ impl HostileObserver {
             votes.push(vote);
             Lock::assemble(proposal, votes)?
         };
+        let confirmation = self.confirm_lock(&lock).await?;
+        let request = match value.subject() {
+            Subject::Release => Request::ReleaseKey(Box::new(confirmation.clone())),
+            Subject::Outcome => Request::SignOutcome(Box::new(confirmation.clone())),
+        };
+        join_all((0..REPLICA_COUNT).map(|index| self.call_recorded(index, round, request.clone())))
+            .await;
+        Some(confirmation)
+    }
+
+    /// Has the voters of `lock` hold it.
+    async fn confirm_lock(&self, lock: &Lock) -> Option<Confirmation> {
         let request = Request::HoldLock(Box::new(lock.clone()));
+        let voters = lock.acks.map(|ack| usize::from(ack.vote.replica_index));
         let mut acks = Vec::new();
-        for voter in lock.acks.map(|ack| usize::from(ack.vote.replica_index)) {
-            if let Reply::Ack(ack) = self.call(voter, &request).await? {
+        for reply in join_all(voters.map(|voter| self.call(voter, &request))).await {
+            if let Reply::Ack(ack) = reply? {
                 acks.push(ack);
             }
         }
-        Confirmation::assemble(proposal, &acks).map(Box::new)
+        Confirmation::assemble(lock.proposal, &acks)
     }
 
     /// Adds one device to the replica's set. If that set is under the floor or full, replaces it
-    /// with a set of just 1,000, and asks for a vote at 999 on the way.
+    /// with a set of just the floor, and asks for a vote one member short of it on the way.
     async fn build_second_set(&self, index: usize, descriptor: Descriptor) -> Option<MemberSet> {
         let round = descriptor.round;
         let mut members = self
             .append_entries(index, round, MemberSet::default(), &[])
             .await?;
         let max_clients = self.fleet.trust.task.parameters().max_clients;
-        if !(MIN_MEMBER_COUNT..max_clients).contains(&members.count) {
-            let entries = self.sign_entries(descriptor, FLOOR).await;
+        if !(self.get_floor()..max_clients).contains(&members.count) {
+            let entries = self
+                .sign_entries(descriptor, self.get_floor() as usize)
+                .await;
             let expected = std::mem::take(&mut members);
             self.call(index, &Request::ResetEntries { round, expected })
                 .await?;
@@ -317,7 +350,7 @@ impl HostileObserver {
         if cached_round.replace(descriptor.round) != Some(descriptor.round) {
             entries.clear();
         }
-        let round = Round::from_trusted_descriptor(self.fleet.trust.task.clone(), descriptor);
+        let round = self.build_round(descriptor);
         let (enrolment_key, missing_count) = (
             self.enrolment_key.clone(),
             count.saturating_sub(entries.len()),
@@ -351,6 +384,7 @@ impl HostileObserver {
                 index,
                 &Request::AppendEntries {
                     round,
+                    model_digest: self.derive_model(round),
                     prefix,
                     entries,
                 },
@@ -383,10 +417,7 @@ impl HostileObserver {
         request: Request,
     ) -> Option<Reply> {
         let reply = match self.call(index, &request).await? {
-            Reply::Key { .. } => Reply::Key {
-                key_sum: Vec::new(),
-                blinding_sum: [0; 32],
-            },
+            Reply::Key(_) => Reply::Key(ReleasedKey(Vec::new())),
             reply => reply,
         };
         self.record(index, round, request, reply.clone());
@@ -396,6 +427,19 @@ impl HostileObserver {
     async fn call(&self, index: usize, request: &Request) -> Option<Reply> {
         let sending = self.links[index].send_request(request.to_bytes().into());
         Reply::from_bytes(&timeout(CALL_TIMEOUT, sending).await.ok()?.ok()?.frame).ok()
+    }
+
+    fn get_floor(&self) -> u32 {
+        self.fleet.trust.task.parameters().min_member_count
+    }
+
+    fn derive_model(&self, round: RoundNumber) -> ModelDigest {
+        derive_model(&self.fleet.scenario, round, Behavior::Reliable)
+    }
+
+    fn build_round(&self, descriptor: Descriptor) -> Round {
+        Round::from_trusted_descriptor(self.fleet.trust.task.clone(), descriptor)
+            .with_model(self.derive_model(descriptor.round))
     }
 
     fn record(&self, index: usize, round: RoundNumber, request: Request, reply: Reply) {
@@ -428,8 +472,14 @@ fn build_status_request(challenge: Digest) -> Request {
 
 /// A replica never sees a body, so the entry needs none.
 fn sign_entry(round: &Round, device: &Device) -> Entry {
-    let (encapsulation, _) = MemberSecrets::encapsulate(round, device.id(), &mut rand::rng())
-        .expect("a replica's round key is valid");
-    let commitment = onesum_crypto::Commitment::default().to_bytes();
-    Entry::sign(round, device, encapsulation, commitment, Digest::default())
+    let prepared = prepare_dropout(round, device, &rand::random());
+    prepared.expect("a replica's round key is valid").0
+}
+
+fn build_release_request(round: RoundNumber, members: MemberSet) -> Request {
+    Request::DescribeRelease {
+        round,
+        members,
+        masked_sum_digest: Digest::default(),
+    }
 }

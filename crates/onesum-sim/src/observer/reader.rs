@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use onesum_client::{Transport, join_url};
+use onesum_client::Transport;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, Digest, RoundNumber, Trust};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use url::Url;
 
 use super::EventLog;
 use crate::history::{Clock, DocumentKind, Event, Observation, Reply, ServedDocument};
-use crate::phone::Recorder;
+use crate::phone::{Recorder, build_task_url};
 
 /// Bounds the wait for a reply's head, and for each chunk of its body.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -123,7 +123,7 @@ impl PublicReader {
             device_id,
         );
         let fetch_body = async {
-            let request = http::Request::get(join_url(&self.urls[node], path));
+            let request = http::Request::get(build_task_url(&self.trust, &self.urls[node], path)?);
             let sending = (recorder.clone()).send(self.transport.clone(), request.body(None).ok()?);
             let mut body = timeout(STALL_TIMEOUT, sending)
                 .await

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use onesum_client::{Client, ClientError, ResultFiles, Transport, Wait, join_url};
+use onesum_client::{Client, ClientError, ResultFiles, Transport, Wait};
 use onesum_protocol::api::build_sum_path;
 use onesum_protocol::{AbortReason, Document, Receipt, Verdict, VerifiedOutcome};
 use tokio::time::{Instant, timeout};
 
-use super::Phone;
 use super::link::Link;
+use super::{Phone, build_task_url};
 use crate::history::DownloadRecord;
 use crate::workers::measure_cpu_time;
 
@@ -65,13 +65,13 @@ impl Phone {
         let outcome = client.fetch_outcome(round, Wait::UntilFinal).await?;
         let verdict = outcome.outcome().verdict;
         // A round that lost its storage may have lost entries too.
-        if verdict == Verdict::Aborted(AbortReason::StorageLost) {
+        if verdict.abort_reason() == Some(AbortReason::StorageLost) {
             return Ok(None);
         }
         let inclusion_proof = client
             .fetch_inclusion_proof(&outcome, &receipt.statement)
             .await?;
-        if matches!(verdict, Verdict::Aborted(_)) {
+        if matches!(verdict, Verdict::Aborted { .. }) {
             return Ok(None);
         }
         if !opens_commitment {
@@ -108,10 +108,11 @@ impl Phone {
 
     /// Receives the whole sum without storing it. The history keeps its digest for the check.
     async fn stream_sum(&self, client: &Client, link: &Link) -> Option<()> {
-        let uri = join_url(
+        let uri = build_task_url(
+            &self.cohort.fleet.trust,
             client.aggregators().urls().first()?,
             &build_sum_path(self.cohort.round),
-        );
+        )?;
         let request = http::Request::get(uri).body(None).ok()?;
         let response = timeout(STALL_TIMEOUT, link.send(request))
             .await

@@ -2,7 +2,6 @@
 //!
 //! A phone never fails the run by itself. Whatever happens ends up in its [`PhoneRecord`].
 
-mod basis;
 mod buffer;
 mod download;
 mod link;
@@ -15,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use onesum_client::{Client, ClientError, ClientOptions, HttpTransport};
-use onesum_protocol::{RoundNumber, Trust};
+use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
@@ -24,15 +23,15 @@ use url::Url;
 
 pub(crate) use self::buffer::BufferPool;
 use self::link::{Link, Shape};
-pub(crate) use self::prepare::Preparer;
 pub use self::recorder::Recorder;
-pub(crate) use self::recorder::collect_body;
+pub(crate) use self::recorder::{build_task_url, collect_body};
 use crate::Scenario;
 use crate::audit::PlainSums;
 use crate::history::{Clock, PhoneRecord};
 use crate::plan::{Fault, PhonePlan};
 use crate::population::Population;
 use crate::seed::derive_rng;
+use crate::trainer::derive_model;
 use crate::workers::Workers;
 
 /// What all phones of a run share.
@@ -43,7 +42,6 @@ pub(crate) struct Fleet {
     pub clock: Clock,
     pub population: Population,
     pub plain_sums: PlainSums,
-    pub preparer: Preparer,
     pub workers: Workers,
     pub buffers: Arc<BufferPool>,
     pub upload_slots: Semaphore,
@@ -101,6 +99,7 @@ pub(crate) async fn run_phone(
         phone_index: phone.plan.phone_index,
         device_id,
         behavior: phone.plan.behavior,
+        model_digest: phone.derive_model(),
         is_in_slowest_decile: phone.plan.is_in_slowest_decile,
         lag_us: attempt.lag.as_micros() as u64,
         due: fleet.clock.convert(
@@ -164,6 +163,14 @@ impl Phone {
             Client::with_transport(trust.clone(), urls, link.clone(), options)?,
             link,
         ))
+    }
+
+    fn derive_model(&self) -> ModelDigest {
+        derive_model(
+            &self.cohort.fleet.scenario,
+            self.cohort.round,
+            self.plan.behavior,
+        )
     }
 
     fn get_upload_size(&self) -> usize {

@@ -1,17 +1,18 @@
-//! A phone's computation: generate its update, then commit, mask and sign.
+//! A phone's computation: generate its update, then mask, prove and sign.
 //!
-//! Every phone makes its own encapsulation and mask. Except for [`Behavior::Unmodified`], it masks
-//! into a pooled buffer, and may take its commitment from a [`CommitmentBasis`].
+//! Every complete upload has its own encapsulation, mask and proof. A phone that never sends its
+//! last byte prepares only its entry and header: until that byte, the servers cannot tell.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{ClientError, MemoryDevice, PreparedUpload, UploadTicket, prepare_upload};
-use onesum_crypto::v1::{commit_update, mask_update};
-use onesum_protocol::{Device, Digest, Entry, MemberSecrets, Round, SubmissionError};
+use onesum_protocol::testing::{prepare_dropout, write_submission_body};
+use onesum_protocol::{Device, Entry, Round, SubmissionError};
+use onesum_storage::BlobBuffer;
 
-use super::basis::CommitmentBasis;
 use super::buffer::Buffer;
 use crate::Behavior;
 use crate::update::{UpdateId, UpdateSource};
@@ -22,10 +23,20 @@ thread_local! {
     static UPDATE: RefCell<Vec<i32>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Prepares uploads. Its methods block on the CPU.
-pub(crate) struct Preparer {
+/// Prepares one phone's upload. Its methods block on the CPU.
+pub(super) struct Preparer {
+    pub round: Round,
+    pub device: Device,
+    pub behavior: Behavior,
     pub updates: UpdateSource,
-    basis: Option<CommitmentBasis>,
+    pub update_id: UpdateId,
+}
+
+pub(super) enum BodyMemory {
+    /// For a complete body.
+    Pooled(Buffer),
+    /// For a header. The zeros after it are never written, so they are not resident.
+    Sparse(BlobBuffer),
 }
 
 pub(super) struct Prepared {
@@ -35,98 +46,72 @@ pub(super) struct Prepared {
 }
 
 impl Preparer {
-    /// With `reuse_commitments`, computes the basis on the current rayon pool.
-    pub fn new(updates: UpdateSource, reuse_commitments: bool) -> Self {
-        Self {
-            updates,
-            basis: reuse_commitments.then(|| CommitmentBasis::compute(&updates)),
+    pub fn prepare_body(&self, memory: BodyMemory) -> Result<Prepared, Box<ClientError>> {
+        match memory {
+            BodyMemory::Pooled(buffer) => self.prepare_complete_body(buffer),
+            BodyMemory::Sparse(buffer) => self.prepare_header(buffer),
         }
     }
 
-    pub(super) fn prepare(
-        &self,
-        round: &Round,
-        device: Device,
-        behavior: Behavior,
-        id: UpdateId,
-        buffer: Buffer,
-    ) -> Result<Prepared, Box<ClientError>> {
+    fn prepare_complete_body(&self, mut buffer: Buffer) -> Result<Prepared, Box<ClientError>> {
         UPDATE.with_borrow_mut(|update| {
             update.resize(self.updates.layout.dimension(), 0);
-            self.updates.fill_update(id, update);
-            if behavior != Behavior::Unmodified {
-                let upload = self
-                    .prepare_in_buffer(round, &device, id, update, buffer)
-                    .map_err(ClientError::from)?;
-                return Ok(Prepared {
-                    upload,
-                    client_cpu_time: None,
-                });
+            self.updates.fill_update(self.update_id, update);
+            if self.behavior == Behavior::Unmodified {
+                return self.prepare_with_client(update, buffer);
             }
-            let store = MemoryDevice::new(device);
-            let (upload, cpu_time) =
-                measure_cpu_time(|| prepare_upload(&store, round, update).map_err(Box::new));
-            let PreparedUpload { ticket, body } = upload?;
-            let body = Bytes::from_owner(BudgetedBody {
+            let (fault, body) = (self.behavior.to_upload_fault(), buffer.as_mut());
+            let (entry, _) = write_submission_body(
+                &self.round,
+                &self.device,
+                update,
+                &rand::random(),
+                fault,
                 body,
-                _buffer: buffer,
-            });
-            Ok(Prepared {
-                upload: PreparedUpload { ticket, body },
-                client_cpu_time: Some(cpu_time),
-            })
+            )
+            .map_err(ClientError::from)?;
+            Ok(self.wrap_body(entry, Bytes::from_owner(buffer)))
         })
     }
 
-    fn prepare_in_buffer(
+    fn prepare_header(&self, mut body: BlobBuffer) -> Result<Prepared, Box<ClientError>> {
+        let (entry, header) = prepare_dropout(&self.round, &self.device, &rand::random())
+            .map_err(|error| ClientError::from(SubmissionError::from(error)))?;
+        body[..header.len()].copy_from_slice(&header);
+        Ok(self.wrap_body(entry, Arc::new(body).share_bytes()))
+    }
+
+    fn prepare_with_client(
         &self,
-        round: &Round,
-        device: &Device,
-        id: UpdateId,
         update: &[i32],
         mut buffer: Buffer,
-    ) -> Result<PreparedUpload, SubmissionError> {
-        let layout = &self.updates.layout;
-        let (encapsulation, secrets) =
-            MemberSecrets::encapsulate(round, device.id(), &mut rand::rng())?;
-        let commitment = match (&self.basis, id) {
-            (Some(basis), UpdateId::Combined { variants }) => {
-                basis.commit(variants, &secrets.blinding)
-            }
-            _ => commit_update(layout, update, &secrets.blinding)?,
-        };
-        mask_update(
-            layout,
-            &round.descriptor_digest().0,
-            &secrets.mask_seed,
-            update,
-            buffer.as_mut(),
-        )?;
-        let entry = Entry::sign(
-            round,
-            device,
-            encapsulation,
-            commitment.to_bytes(),
-            Digest::hash_bytes(buffer.as_ref()),
-        );
-        Ok(PreparedUpload {
-            ticket: UploadTicket {
-                round: round.number(),
-                entry,
-            },
-            body: Bytes::from_owner(buffer),
+    ) -> Result<Prepared, Box<ClientError>> {
+        let store = MemoryDevice::new(self.device.clone());
+        let (upload, cpu_time) =
+            measure_cpu_time(|| prepare_upload(&store, &self.round, update).map_err(Box::new));
+        let mut upload = upload?;
+        // The copy keeps the body within the pool's budget.
+        buffer.as_mut().copy_from_slice(&upload.body);
+        upload.body = Bytes::from_owner(buffer);
+        Ok(Prepared {
+            upload,
+            client_cpu_time: Some(cpu_time),
         })
     }
-}
 
-/// A body that the client allocated. The unused buffer counts it against the pool's budget.
-struct BudgetedBody {
-    body: Bytes,
-    _buffer: Buffer,
-}
-
-impl AsRef<[u8]> for BudgetedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
+    fn wrap_body(&self, entry: Entry, body: Bytes) -> Prepared {
+        let ticket = UploadTicket {
+            round: self.round.number(),
+            entry,
+            model_digest: self.round.model_digest(),
+        };
+        Prepared {
+            upload: PreparedUpload {
+                ticket,
+                body,
+                is_clipped: false,
+            },
+            client_cpu_time: None,
+        }
     }
 }

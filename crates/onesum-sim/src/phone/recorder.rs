@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{Response, StatusCode};
-use onesum_client::{BodyStream, RequestError, Transport};
+use onesum_client::{BodyStream, RequestError, Transport, join_url};
 use onesum_protocol::api::{self, CurrentRound, OFFSET_HEADER, Problem};
 use onesum_protocol::{
     Certificate, DeviceId, Digest, Document, Hashable, Outcome, Receipt, RoundNumber, Trust,
@@ -112,7 +112,7 @@ impl Recorder {
         let uri = request.uri().to_string();
         let is_base = |url: &Url| {
             uri.strip_prefix(url.as_str().trim_end_matches('/'))
-                .is_some_and(|path| path.starts_with("/v1/"))
+                .is_some_and(|path| path.starts_with(api::TASKS_PATH))
         };
         let exchange = Exchange {
             node: self
@@ -182,6 +182,14 @@ impl Recorder {
         ((statement.round, statement.device_id) == (self.round, self.device_id))
             .then_some(statement.entry_digest)
     }
+}
+
+/// Returns the URL of one of the task's paths at an aggregator. A version 1 task has none.
+pub(crate) fn build_task_url(trust: &Trust, aggregator_url: &Url, path: &str) -> Option<String> {
+    Some(join_url(
+        aggregator_url,
+        &(trust.build_base_path().ok()? + path),
+    ))
 }
 
 /// Returns the index of an upload request's first byte.

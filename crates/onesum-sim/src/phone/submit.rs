@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use onesum_client::{Client, ClientError, PreparedUpload};
-use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Digest, Hashable, Receipt, Round};
+use onesum_storage::BlobBuffer;
 use tokio::time::{Instant, sleep};
 
 use super::Phone;
+use super::prepare::{BodyMemory, Preparer};
 use crate::Behavior;
 use crate::history::AttemptResult;
+use crate::update::UpdateSource;
 use crate::workers::measure_cpu_time;
 
 /// The pause between a heavy retrier's repeated uploads.
@@ -51,10 +53,7 @@ impl Phone {
             result = self.follow_script(&mut attempt) => result,
             () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
-        attempt.result = result.unwrap_or_else(|error| match error.code() {
-            Some(ErrorCode::RoundClosed | ErrorCode::RoundFull) => AttemptResult::Refused,
-            _ => AttemptResult::Failed(error.to_string()),
-        });
+        attempt.result = result.unwrap_or_else(|error| AttemptResult::from(&*error));
         attempt
     }
 
@@ -78,6 +77,7 @@ impl Phone {
         if self.plan.behavior == Behavior::DropsOutBeforeUpload {
             return Ok(AttemptResult::DroppedOut);
         }
+        let round = round.with_model(self.derive_model());
         let upload = match self.prepare_upload(round, attempt).await {
             Ok(upload) => upload,
             Err(attempt_result) => return Ok(attempt_result),
@@ -120,23 +120,26 @@ impl Phone {
         let start = Instant::now();
         let fleet = &self.cohort.fleet;
         let preparing = async {
-            let buffer = fleet.buffers.acquire().await.map_err(|error| {
+            let memory = match self.plan.behavior.sends_last_byte() {
+                true => fleet.buffers.acquire().await.map(BodyMemory::Pooled),
+                false => BlobBuffer::new(self.get_upload_size()).map(BodyMemory::Sparse),
+            };
+            let memory = memory.map_err(|error| {
                 AttemptResult::Failed(format!("cannot allocate its buffer: {error}"))
             })?;
-            let (shared, phone_index, behavior, id) = (
-                fleet.clone(),
-                self.plan.phone_index,
-                self.plan.behavior,
-                self.plan.update_id,
-            );
+            let (shared, plan) = (fleet.clone(), self.plan.clone());
             let prepare = move || {
-                shared.preparer.prepare(
-                    &round,
-                    shared.population.derive_device(phone_index),
-                    behavior,
-                    id,
-                    buffer,
-                )
+                let preparer = Preparer {
+                    updates: UpdateSource {
+                        layout: *round.task().layout(),
+                        seed: shared.scenario.seed,
+                    },
+                    round,
+                    device: shared.population.derive_device(plan.phone_index),
+                    behavior: plan.behavior,
+                    update_id: plan.update_id,
+                };
+                preparer.prepare_body(memory)
             };
             let (prepared, cpu_time) = fleet.workers.run(|| measure_cpu_time(prepare)).await;
             Ok((

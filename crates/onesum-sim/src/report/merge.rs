@@ -178,6 +178,7 @@ mod tests {
                 outcome: OutcomeKind::Published,
                 abort_reason: None,
                 outcome_digest: Digest::default(),
+                model_digest: Default::default(),
                 member_count: 1000,
                 is_sum_exact: true,
                 discrepancy_count: 0,

@@ -10,7 +10,9 @@ mod traffic;
 
 use std::time::Duration;
 
-use onesum_protocol::{AbortReason, Digest, ENCLAVE_MEMORY_CAP_BYTES, RoundNumber, Task};
+use onesum_protocol::{
+    AbortReason, Digest, ENCLAVE_MEMORY_CAP_BYTES, ModelDigest, RoundNumber, Task,
+};
 use procfs::Current;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,19 @@ pub struct Report {
     pub check: Option<CheckReport>,
     /// Resources over time, if the scenario has long-lived nodes.
     pub soak: Option<SoakReport>,
+    /// The evidence of corrupted validation replies, if the scenario has `faults.corrupted_replica`.
+    pub corruption: Option<CorruptionReport>,
+}
+
+/// What became of one replica's validation replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorruptionReport {
+    /// The replica.
+    pub replica_index: usize,
+    /// The replies that the run's proxies altered.
+    pub corrupted_count: u64,
+    /// The replies of that replica that the aggregators counted as faulty, since they last started.
+    pub detected_count: u64,
 }
 
 /// The size of the work.
@@ -124,6 +139,9 @@ pub struct RoundReport {
     pub abort_reason: Option<AbortReason>,
     /// The digest of the certified outcome.
     pub outcome_digest: Digest,
+    /// The model that the outcome certifies.
+    #[serde(default)]
+    pub model_digest: ModelDigest,
     /// The certified number of members, over all shards.
     pub member_count: u32,
     /// Whether the published sum equals the sum of all members' plain updates.
@@ -168,12 +186,11 @@ impl Report {
     /// Starts a report that has no rounds.
     pub(crate) fn new(scenario: Scenario, task: &Task, generator: Generator) -> Self {
         let mut notes = Vec::new();
-        if scenario.generator.reuse_commitments {
-            notes.push(format!(
-                "Commitments and plain sums were reused by linearity, except by the unmodified client ({}% of reliable phones). \
-                 Every phone had its own identity, update and mask, and sent every byte.",
-                scenario.generator.unmodified_share * 100.0
-            ));
+        if scenario.generator.reuse_segments {
+            notes.push("Updates were combined from shared segments. Every complete upload had its own update, mask and proof.".to_owned());
+        }
+        if let Some(index) = scenario.faults.down_replica {
+            notes.push(format!("Enclave replica {index} was down in every round."));
         }
         if !generator.shares_host {
             notes.push("Server CPU covers only the aggregators that answer at the URLs, and their memory is sampled once a second.".to_owned());
@@ -191,6 +208,7 @@ impl Report {
             download_interval: ServerCost::default(),
             check: None,
             soak: None,
+            corruption: None,
         }
     }
 
@@ -267,6 +285,16 @@ impl Report {
                         format!("round {round} was published, but expected_outcome is \"aborted\"")
                     }
                 });
+            }
+        }
+        if let Some(corruption) = self.corruption {
+            // A restart resets an aggregator's metrics.
+            let may_restart = self.scenario.faults.concurrency > 0;
+            if corruption.corrupted_count == 0 || (corruption.detected_count == 0 && !may_restart) {
+                failures.push(
+                    "faults.corrupted_replica is set, but no aggregator detected a corrupted reply"
+                        .to_owned(),
+                );
             }
         }
         for (name, usage) in &self.overall.measures.server.processes {

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
+use onesum_protocol::ModelDigest;
+
 use super::{
-    AttemptResultKind, Component, Distribution, Measures, ReceiptShare, Report, RoundReport,
-    ServerCost,
+    AttemptResultKind, Component, Counts, Distribution, Measures, ReceiptShare, Report,
+    RoundReport, ServerCost, Traffic,
 };
+use crate::Behavior;
 
 /// The JSON report has the rounds and failures beyond this many.
 const MAX_LISTED_COUNT: usize = 10;
@@ -64,6 +67,13 @@ impl Display for Report {
                 task.enclave_memory_cap_bytes,
             )?;
         }
+        if let Some(corruption) = &self.corruption {
+            writeln!(
+                output,
+                "\nReplica {}: {} validation replies were corrupted; the aggregators counted {} as faulty",
+                corruption.replica_index, corruption.corrupted_count, corruption.detected_count
+            )?;
+        }
         if let Some(soak) = &self.soak {
             write!(output, "\n{soak}")?;
         }
@@ -86,6 +96,9 @@ fn write_round(output: &mut Formatter<'_>, round: &RoundReport) -> fmt::Result {
         "\nRound {}: {} members, {verdict}",
         round.round, round.member_count
     )?;
+    if round.model_digest != ModelDigest::NONE {
+        write_row(output, "certified model", round.model_digest.to_string())?;
+    }
     write_measures(output, &round.measures)?;
     write_row(
         output,
@@ -107,6 +120,7 @@ fn write_measures(output: &mut Formatter<'_>, measures: &Measures) -> fmt::Resul
         count(AttemptResultKind::Refused) + count(AttemptResultKind::MissedRound)
     );
     for (kind, label) in [
+        (AttemptResultKind::Rejected, "rejected"),
         (AttemptResultKind::NotSelected, "not selected"),
         (AttemptResultKind::Failed, "FAILED"),
     ] {
@@ -114,8 +128,16 @@ fn write_measures(output: &mut Formatter<'_>, measures: &Measures) -> fmt::Resul
             phones += &format!(", {} {label}", count(kind));
         }
     }
+    write_row(output, "phones", phones)?;
+    if traffic
+        .behaviors
+        .0
+        .keys()
+        .any(|behavior| behavior.is_faulty())
+    {
+        write_row(output, "faulty phones", format_faulty_phones(traffic))?;
+    }
     let rows = [
-        ("phones", phones),
         (
             "on time with a receipt",
             format!(
@@ -240,6 +262,22 @@ fn write_verdict(output: &mut Formatter<'_>, report: &Report) -> fmt::Result {
 
 fn write_row(output: &mut Formatter<'_>, label: &str, value: String) -> fmt::Result {
     writeln!(output, "  {label:<25}{value}")
+}
+
+fn format_faulty_phones(traffic: &Traffic) -> String {
+    let count_phones = |counts: &Counts<Behavior>, is_faulty| -> u64 {
+        let counts = counts.0.iter();
+        counts
+            .filter_map(|(behavior, count)| (behavior.is_faulty() == is_faulty).then_some(count))
+            .sum()
+    };
+    format!(
+        "{} scheduled, {} rejected, {} accepted; {} honest phones rejected",
+        count_phones(&traffic.behaviors, true),
+        count_phones(&traffic.rejected, true),
+        traffic.accepted_faulty_count,
+        count_phones(&traffic.rejected, false)
+    )
 }
 
 fn format_server_cpu(server: &ServerCost) -> String {

@@ -20,11 +20,17 @@ pub struct Traffic {
     pub behaviors: Counts<Behavior>,
     /// The scheduled phones, by how their attempt ended.
     pub endings: Counts<AttemptResultKind>,
+    /// The phones whose upload was refused as invalid or for its model, by script.
+    #[serde(default)]
+    pub rejected: Counts<Behavior>,
+    /// The faulty phones that were receipted or listed. Any fails the run.
+    #[serde(default)]
+    pub accepted_faulty_count: u64,
     /// The phones in the member list.
     pub member_count: u64,
     /// The members that vanished without seeing a receipt.
     pub vanished_member_count: u64,
-    /// The phones that did not drop out and whose upload was due before the deadline.
+    /// The honest phones that did not drop out and whose upload was due before the deadline.
     pub on_time: ReceiptShare,
     /// Those of them with an uplink in the slowest tenth.
     pub on_time_slowest_decile: ReceiptShare,
@@ -48,7 +54,7 @@ pub struct Traffic {
     pub downloaded_bytes: u64,
     /// From an upload's last byte to its first receipt, also if the script then lost that reply.
     pub last_byte_to_receipt: Distribution,
-    /// The CPU time to commit, mask and sign, of the phones that run the unmodified client.
+    /// The CPU time to mask, prove and sign, of the phones that run the unmodified client.
     pub prepare_cpu: Distribution,
     /// The CPU time of the phone check, of the phones that opened the commitment.
     pub check_cpu: Distribution,
@@ -67,6 +73,7 @@ pub enum AttemptResultKind {
     #[serde(rename = "vanished")]
     DroppedOut,
     Refused,
+    Rejected,
     MissedRound,
     NotSelected,
     Failed,
@@ -128,10 +135,16 @@ impl Traffic {
             AttemptResult::Receipted(_) => AttemptResultKind::Receipted,
             AttemptResult::DroppedOut => AttemptResultKind::DroppedOut,
             AttemptResult::Refused => AttemptResultKind::Refused,
+            AttemptResult::Rejected => AttemptResultKind::Rejected,
             AttemptResult::MissedRound => AttemptResultKind::MissedRound,
             AttemptResult::NotSelected => AttemptResultKind::NotSelected,
             AttemptResult::Failed(_) => AttemptResultKind::Failed,
         });
+        if record.attempt_result == AttemptResult::Rejected {
+            self.rejected.increment(record.behavior);
+        }
+        let is_accepted = is_member || record.list_receipts().next().is_some();
+        self.accepted_faulty_count += u64::from(is_accepted && record.behavior.is_faulty());
         self.member_count += u64::from(is_member);
         self.vanished_member_count +=
             u64::from(is_member && record.attempt_result == AttemptResult::DroppedOut);
@@ -152,7 +165,10 @@ impl Traffic {
         if let Some(cpu_us) = record.prepare_cpu_us {
             self.prepare_cpu.record(Duration::from_micros(cpu_us));
         }
-        if record.behavior.is_dropout() || record.attempt_result == AttemptResult::NotSelected {
+        if record.behavior.is_dropout()
+            || record.behavior.is_faulty()
+            || record.attempt_result == AttemptResult::NotSelected
+        {
             return;
         }
         if record.due <= deadline {

@@ -11,11 +11,12 @@ use std::path::Path;
 use std::{fs, io};
 
 use onesum_cluster::InitOptions;
+use onesum_protocol::REPLICA_COUNT;
 use serde::{Deserialize, Serialize};
 
 pub use self::tables::{
-    Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, GeneratorSettings, Links,
-    Retries,
+    Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
+    GeneratorSettings, Links, Retries,
 };
 use crate::FaultSettings;
 
@@ -39,6 +40,9 @@ pub struct Scenario {
     /// Any other outcome fails the run.
     #[serde(default)]
     pub expected_outcome: OutcomeKind,
+    /// Whether the run, as the trainer, gives each round a model of its own.
+    #[serde(default)]
+    pub assign_models: bool,
     /// The cluster that the run starts, unless `deployment` names a running one.
     #[serde(default)]
     pub cluster: ClusterSettings,
@@ -57,6 +61,9 @@ pub struct Scenario {
     /// Phones that send more than one request for their update.
     #[serde(default)]
     pub retries: Retries,
+    /// Phones whose upload the service must refuse.
+    #[serde(default)]
+    pub faulty: FaultyPhones,
     /// Members that fetch the result.
     #[serde(default)]
     pub downloads: Downloads,
@@ -107,6 +114,7 @@ impl Scenario {
             directory,
             trust,
             enrolment_key,
+            trainer_key,
             aggregator_config,
             ..
         } = &mut scenario.deployment;
@@ -115,6 +123,7 @@ impl Scenario {
             directory,
             trust,
             enrolment_key,
+            trainer_key,
             aggregator_config,
         ]
         .into_iter()
@@ -168,7 +177,7 @@ impl Scenario {
             cluster: ClusterSettings::default(),
             deployment: DeploymentSettings::default(),
             generator: GeneratorSettings {
-                reuse_commitments: self.generator.reuse_commitments,
+                reuse_segments: self.generator.reuse_segments,
                 unmodified_share: self.generator.unmodified_share,
                 ..GeneratorSettings::default()
             },
@@ -190,6 +199,8 @@ impl Scenario {
             dropouts.before_upload_share, dropouts.during_upload_share, dropouts.silent_share,
             dropouts.one_byte_short_share, dropouts.after_upload_share,
             retries.broken_connection_share, retries.lost_reply_share, retries.duplicate_share, retries.heavy_share,
+            faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share,
+            faulty.oversized_noise_share, faulty.oversized_norm_share, faulty.wrong_model_share,
             downloads.member_share, downloads.verify_share, downloads.window_share,
             generator.unmodified_share, faults.deadline_share);
         check!(0.0..=MAX_SECONDS => arrivals.burst_seconds, faults.max_gap_seconds, faults.max_duration_seconds);
@@ -201,6 +212,20 @@ impl Scenario {
         check!(1..=1 << 24 => generator.max_active_phones);
         check!(0..=19 => generator.nice);
         check!(0..=10_000 => retries.heavy_repeat_count);
+        for (key, index) in [
+            ("faults.down_replica", self.faults.down_replica),
+            ("faults.corrupted_replica", self.faults.corrupted_replica),
+        ] {
+            check_range(key, index.unwrap_or(0), 0..=REPLICA_COUNT - 1)?;
+        }
+        if self.faults.down_replica.is_some() {
+            // The loss of a second replica's state is outside the fault model.
+            check_range(
+                "with faults.down_replica, faults.concurrency",
+                self.faults.concurrency,
+                0..=0,
+            )?;
+        }
 
         // Shares such as 0.7 and 0.3 may add up to slightly more than 1 in binary.
         let check_total =
@@ -210,8 +235,8 @@ impl Scenario {
             self.arrivals.stampede_share + self.arrivals.rush_share,
         )?;
         check_total(
-            "the sum of the shares in [dropouts] and [retries]",
-            self.dropouts.sum_shares() + self.retries.sum_shares(),
+            "the sum of the shares in [dropouts], [retries] and [faulty]",
+            self.dropouts.sum_shares() + self.retries.sum_shares() + self.faulty.sum_shares(),
         )
     }
 }

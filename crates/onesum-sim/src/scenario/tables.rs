@@ -20,6 +20,10 @@ pub struct ClusterSettings {
     pub value_bits: Option<u32>,
     /// The most members in one round.
     pub max_clients: Option<u32>,
+    /// The fewest members whose sum is released.
+    pub min_member_count: Option<u32>,
+    /// The bound on an update's Euclidean norm. Honest phones stay within it.
+    pub norm_bound: Option<u64>,
     /// The length of a round.
     pub round_seconds: Option<u32>,
     /// The longest time between an aggregator's checkpoints.
@@ -48,6 +52,8 @@ pub struct DeploymentSettings {
     pub trust: Option<PathBuf>,
     /// The enrolment authority's private key.
     pub enrolment_key: Option<PathBuf>,
+    /// The trainer's private key, which `assign_models` needs.
+    pub trainer_key: Option<PathBuf>,
     /// The aggregators.
     pub urls: Vec<Url>,
     /// An aggregator's config file. With its credentials, the hostile observer calls the replicas.
@@ -176,6 +182,36 @@ impl Default for Retries {
     }
 }
 
+/// The `[faulty]` table. Each value is a share of all phones.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FaultyPhones {
+    /// Masks with a key that is not the one that it encapsulated.
+    pub wrong_key_share: f64,
+    /// Flips one bit of its masked update before it hashes and signs it.
+    pub flipped_bit_share: f64,
+    /// Signs the commitment of another update.
+    pub wrong_commitment_share: f64,
+    /// Adds noise of four times the permitted norm.
+    pub oversized_noise_share: f64,
+    /// Sends an update of three times the permitted norm.
+    pub oversized_norm_share: f64,
+    /// Sends a valid upload that names another model than the round's.
+    pub wrong_model_share: f64,
+}
+
+impl FaultyPhones {
+    /// The share of phones that are faulty in any way.
+    pub fn sum_shares(&self) -> f64 {
+        self.wrong_key_share
+            + self.flipped_bit_share
+            + self.wrong_commitment_share
+            + self.oversized_noise_share
+            + self.oversized_norm_share
+            + self.wrong_model_share
+    }
+}
+
 /// The `[downloads]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -202,10 +238,11 @@ impl Default for Downloads {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GeneratorSettings {
-    /// Builds updates from shared segments whose commitments are computed once, which saves most
-    /// of a phone's CPU time. It is off by default because those phones skip the client's own
-    /// commitment; turn it on when the report shows generator lag. See `journal/load-generator.md`.
-    pub reuse_commitments: bool,
+    /// Builds updates from shared segments, so that the expected sum takes milliseconds instead of
+    /// a pass over every member's update. It is off by default because independent updates are the
+    /// stricter check; turn it on for large rounds. See `journal/load-generator.md`.
+    #[serde(alias = "reuse_commitments")]
+    pub reuse_segments: bool,
     /// The share of phones, among those with no scripted dropout or retry, whose upload the
     /// client library prepares. The others are prepared in pooled memory.
     pub unmodified_share: f64,
@@ -240,7 +277,7 @@ impl GeneratorSettings {
 impl Default for GeneratorSettings {
     fn default() -> Self {
         Self {
-            reuse_commitments: false,
+            reuse_segments: false,
             unmodified_share: 0.02,
             max_buffer_bytes: 4_000_000_000,
             max_active_phones: 7_500,

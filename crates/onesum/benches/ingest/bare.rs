@@ -1,14 +1,22 @@
-//! The floor: one thread that decrypts, hashes and adds each upload as it arrives, with the
-//! aggregator's socket and TLS settings. It has no HTTP, signatures, staging, durability or enclave.
+//! The floor: one thread that decrypts, hashes and validates each upload as it arrives, and checks
+//! and adds them in batches, with the aggregator's socket and TLS settings. It has no HTTP,
+//! signatures, durability or enclave: every upload is the same one, whose reply it already holds.
 
 use std::cell::RefCell;
 use std::io::{BufRead, BufReader};
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use onesum_crypto::testing::{MemoryUpload, prepare_with_restarts};
+use onesum_crypto::{
+    Challenge, ClippedUpdate, Header, Layout, Reply, Responder, RoundParameters, RunningSum,
+    UploadClaim, Validator, check_batch,
+};
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{BurstSocket, ExpectedBytes, ServerTls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,6 +29,64 @@ pub const SUCCESS_REPLY: &[u8; 12] = b"HTTP/1.1 200";
 pub const DOWNLOAD_COMMAND: &str = "D";
 const UPLOAD_COMMAND: &str = "U";
 const PIECE_SIZE: usize = 64 << 10;
+/// What an aggregator commits at once at the default rate.
+const BATCH_LENGTH: usize = 26;
+const UPLOAD_ID: &[u8] = b"device";
+const CHALLENGE_SEED: [u8; 32] = [1; 32];
+
+/// The upload that the client and the server both derive.
+struct Sample {
+    round: RoundParameters,
+    challenge: Challenge,
+    body: Vec<u8>,
+    claim: UploadClaim,
+    reply: Reply,
+}
+
+impl Sample {
+    fn derive(layout: &Layout) -> anyhow::Result<Self> {
+        let round = RoundParameters::new(layout, &[0; 32]);
+        let (values, mut body) = (vec![1; layout.dimension()], vec![0; layout.upload_size()]);
+        let update = ClippedUpdate::new(layout, &values)?;
+        let (seed, claim) = prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body);
+        let header = Header::from_bytes(body.first_chunk().context("a body has a header")?);
+        let responder = Responder::new(NonZeroUsize::MIN);
+        Ok(Self {
+            reply: responder.answer_query(&round, UPLOAD_ID, &seed, &header, &CHALLENGE_SEED)?,
+            challenge: Challenge::new(&round, &CHALLENGE_SEED),
+            round,
+            body,
+            claim,
+        })
+    }
+}
+
+struct Accumulator {
+    sum: RunningSum,
+    batch: Vec<MemoryUpload<Vec<u8>>>,
+    idle_buffers: Vec<Vec<u8>>,
+}
+
+impl Accumulator {
+    fn add_upload(
+        &mut self,
+        round: &RoundParameters,
+        upload: MemoryUpload<Vec<u8>>,
+    ) -> anyhow::Result<()> {
+        self.batch.push(upload);
+        if self.batch.len() == BATCH_LENGTH {
+            let batch = check_batch(round, std::mem::take(&mut self.batch))?;
+            ensure!(
+                batch.refused.is_empty(),
+                "the batch check refused an upload"
+            );
+            let uploads = self.sum.add_batch(batch.accepted)?;
+            self.idle_buffers
+                .extend(uploads.into_iter().map(|upload| upload.body));
+        }
+        Ok(())
+    }
+}
 
 /// The server, in a child process so that its CPU time is its own.
 pub struct BareServer {
@@ -29,7 +95,7 @@ pub struct BareServer {
 }
 
 impl BareServer {
-    pub fn start(dimension: u32) -> anyhow::Result<Self> {
+    pub fn start(layout: &Layout) -> anyhow::Result<Self> {
         let (directory, authority) = (tempfile::tempdir()?, Authority::generate()?);
         let issued = authority.issue(&["127.0.0.1".into()], CertificateUsage::Server)?;
         let tls = locate_tls_files(directory.path());
@@ -40,17 +106,18 @@ impl BareServer {
         command
             .arg("--serve-bare")
             .arg(directory.path())
-            .args(["--dimension", &dimension.to_string()]);
+            .args(["--dimension", &layout.dimension().to_string()]);
         let mut child = command.stdout(Stdio::piped()).spawn()?;
         let port = BufReader::new(child.stdout.take().context("the output is piped")?)
             .lines()
             .next()
             .context("the bare server exited")??;
+        let body = Bytes::from(Sample::derive(layout)?.body);
         let target = Target::new(
             port.parse()?,
             authority.certificate_pem(),
             vec![child.id()],
-            || UPLOAD_COMMAND.into(),
+            move || Ok((UPLOAD_COMMAND.into(), body.clone())),
         )?;
         Ok(Self { target, child })
     }
@@ -63,12 +130,14 @@ impl Drop for BareServer {
 }
 
 /// Prints the port, and serves until the process is killed.
-pub fn serve(directory: &Path, upload_size: usize) -> anyhow::Result<()> {
+pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
     let acceptor = TlsAcceptor::from(Arc::new(locate_tls_files(directory).load()?));
-    let (sum, file): (_, Rc<[u8]>) = (
-        Rc::new(RefCell::new(vec![0; upload_size])),
-        vec![1; upload_size].into(),
-    );
+    let sample = Rc::new(Sample::derive(layout)?);
+    let accumulator = Rc::new(RefCell::new(Accumulator {
+        sum: RunningSum::new(&sample.round),
+        batch: Vec::new(),
+        idle_buffers: Vec::new(),
+    }));
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -80,8 +149,8 @@ pub fn serve(directory: &Path, upload_size: usize) -> anyhow::Result<()> {
             tokio::task::spawn_local(serve_connection(
                 acceptor.clone(),
                 socket,
-                Rc::clone(&sum),
-                Rc::clone(&file),
+                Rc::clone(&sample),
+                Rc::clone(&accumulator),
             ));
         }
     })
@@ -90,27 +159,32 @@ pub fn serve(directory: &Path, upload_size: usize) -> anyhow::Result<()> {
 async fn serve_connection(
     acceptor: TlsAcceptor,
     socket: TcpStream,
-    sum: Rc<RefCell<Vec<u8>>>,
-    file: Rc<[u8]>,
-) -> std::io::Result<()> {
+    sample: Rc<Sample>,
+    accumulator: Rc<RefCell<Accumulator>>,
+) -> anyhow::Result<()> {
     let expected_bytes = ExpectedBytes::default();
     let socket = BurstSocket::new(socket, expected_bytes.clone());
     let mut stream = acceptor.accept(socket).await?;
     if [stream.read_u8().await?] == DOWNLOAD_COMMAND.as_bytes() {
-        stream.write_all(&file).await?;
-        return stream.shutdown().await;
+        stream.write_all(&sample.body).await?;
+        return Ok(stream.shutdown().await?);
     }
-    let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; PIECE_SIZE]);
-    for offset in (0..file.len()).step_by(PIECE_SIZE) {
-        let piece = &mut buffer[..PIECE_SIZE.min(file.len() - offset)];
-        expected_bytes.set((file.len() - offset - piece.len()) as u64);
+    let mut remaining_bytes = sample.body.len();
+    let idle_buffer = accumulator.borrow_mut().idle_buffers.pop();
+    let mut body = idle_buffer.unwrap_or_else(|| vec![0; remaining_bytes]);
+    let mut validator = Validator::new(&sample.challenge, UPLOAD_ID, &sample.claim);
+    for piece in body.chunks_mut(PIECE_SIZE) {
+        remaining_bytes -= piece.len();
+        expected_bytes.set(remaining_bytes as u64);
         stream.read_exact(piece).await?;
-        hasher.update(piece);
-        onesum_crypto::v1::add_masked(&mut sum.borrow_mut()[offset..][..piece.len()], piece);
+        validator.update(piece);
     }
-    std::hint::black_box(hasher.finalize());
+    let proven = validator.finalize()?.check_reply(&sample.reply)?;
+    accumulator
+        .borrow_mut()
+        .add_upload(&sample.round, MemoryUpload { proven, body })?;
     stream.write_all(SUCCESS_REPLY).await?;
-    stream.shutdown().await
+    Ok(stream.shutdown().await?)
 }
 
 fn locate_tls_files(directory: &Path) -> ServerTls {

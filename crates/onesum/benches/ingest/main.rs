@@ -1,4 +1,5 @@
-//! One aggregator's CPU time per upload, beside a bare TLS server that only receives, hashes and adds.
+//! One aggregator's CPU time per upload, beside a bare TLS server that only receives, hashes,
+//! validates and adds.
 //!
 //! ```text
 //! cargo bench -p onesum --bench ingest -- [--binary OTHER_ONESUM]... [--link-mbit-s N] [--write-bytes N]
@@ -6,7 +7,8 @@
 //!
 //! All servers run at the same time under the same open-loop traffic, so that their ratios hold on a
 //! noisy machine. A first pass warms each server's memory, and the second is measured. Every upload
-//! has its own device and connection, but all share one random body: no round is finalized here.
+//! to an aggregator has its own device, body and connection. A pass's bodies are prepared before it
+//! starts, which takes 7 GB for each executable at the defaults.
 
 #[path = "../../tests/support/program.rs"]
 mod program;
@@ -20,13 +22,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
 use onesum_client::Client;
 use onesum_cluster::{Cluster, Enroller, InitOptions};
-use onesum_crypto::v1::Layout;
-use onesum_protocol::{Digest, Entry, api, prepare_submission};
+use onesum_crypto::Layout;
+use onesum_protocol::{api, prepare_submission};
 use program::get_program;
 
 use bare::BareServer;
@@ -52,47 +53,50 @@ struct Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let upload_size = Layout::new(
+    let layout = Layout::new(
         arguments.dimension as usize,
         32,
         InitOptions::DEFAULT.max_clients,
-    )?
-    .upload_size();
+        None,
+    )?;
     match &arguments.serve_bare {
-        Some(directory) => bare::serve(directory, upload_size),
-        None => tokio::runtime::Runtime::new()?.block_on(compare_servers(&arguments, upload_size)),
+        Some(directory) => bare::serve(directory, &layout),
+        None => tokio::runtime::Runtime::new()?.block_on(compare_servers(&arguments, &layout)),
     }
 }
 
-async fn compare_servers(arguments: &Arguments, upload_size: usize) -> anyhow::Result<()> {
-    let body: Bytes = rand::random_iter().take(upload_size).collect();
-    let bare_server = BareServer::start(arguments.dimension)?;
+async fn compare_servers(arguments: &Arguments, layout: &Layout) -> anyhow::Result<()> {
+    let upload_size = layout.upload_size();
+    let bare_server = BareServer::start(layout)?;
     let this_binary = PathBuf::from(get_program());
     let binaries: Vec<_> = arguments.binary.iter().chain([&this_binary]).collect();
     let aggregators = try_join_all(
         binaries
             .iter()
-            .map(|binary| Aggregator::start(binary, arguments.dimension, &body)),
+            .map(|binary| Aggregator::start(binary, arguments.dimension)),
     )
     .await?;
 
     let traffic = &arguments.traffic;
-    let measure = |target| traffic.measure_uploads(target, &body);
-    let (bare_ms, aggregator_ms) = tokio::try_join!(
-        measure(&bare_server.target),
-        try_join_all(
-            aggregators
-                .iter()
-                .map(|aggregator| measure(&aggregator.target))
-        ),
-    )?;
+    let mut targets = vec![&bare_server.target];
+    targets.extend(aggregators.iter().map(|aggregator| &aggregator.target));
+    let run_pass = async || {
+        let mut measurements = Vec::new();
+        for target in &targets {
+            measurements.push(traffic.measure_uploads(target, traffic.prepare_uploads(target)?));
+        }
+        try_join_all(measurements).await
+    };
+    run_pass().await?;
+    let cpu_ms = run_pass().await?;
+    let (bare_ms, aggregator_ms) = (cpu_ms[0], &cpu_ms[1..]);
     let send_ms = traffic
         .measure_downloads(&bare_server.target, upload_size)
         .await?;
 
     println!("{traffic:?}, {upload_size} bytes; server CPU in ms");
     println!("{send_ms:6.2}         bare TLS send");
-    println!("{bare_ms:6.2}  1.00x  bare TLS receive, hash and add");
+    println!("{bare_ms:6.2}  1.00x  bare TLS receive, hash, validate and add");
     for (binary, cpu_ms) in binaries.iter().zip(aggregator_ms) {
         println!(
             "{cpu_ms:6.2}  {:.2}x  {}",
@@ -111,7 +115,7 @@ struct Aggregator {
 }
 
 impl Aggregator {
-    async fn start(binary: &Path, dimension: u32, body: &[u8]) -> anyhow::Result<Self> {
+    async fn start(binary: &Path, dimension: u32) -> anyhow::Result<Self> {
         let options = format!("--dimension {dimension} --staging-memory-mib 16384");
         let installation = Installation::create(binary, &options)?;
         let mut cluster = installation.open_cluster()?;
@@ -124,31 +128,19 @@ impl Aggregator {
             .round;
 
         let enroller = Enroller::open(cluster.get_directory())?;
-        let template = prepare_submission(
-            &round,
-            &enroller.enroll_device(),
-            &vec![0; dimension as usize],
-            &mut rand::rng(),
-        )?
-        .entry;
-        let (body_digest, body_size) = (Digest::hash_bytes(body), body.len());
-        let build_head = move || {
+        let base_path = trust.build_base_path()?;
+        let update: Vec<i32> = rand::random_iter().take(dimension as usize).collect();
+        let build_request = move || {
             let device = enroller.enroll_device();
-            let entry = Entry::sign(
-                &round,
-                &device,
-                template.encapsulation,
-                template.commitment,
-                body_digest,
-            );
-            let (path, entry) = (
+            let submission = prepare_submission(&round, &device, &update, &mut rand::rng())?;
+            let head = format!(
+                "PUT {base_path}{} HTTP/1.1\r\nhost: bench\r\n{}: {}\r\ncontent-length: {}\r\n\r\n",
                 api::build_update_path(round.number(), device.id()),
-                api::encode_base64(&entry),
+                api::ENTRY_HEADER,
+                api::encode_base64(&submission.entry),
+                submission.body.len()
             );
-            format!(
-                "PUT {path} HTTP/1.1\r\nhost: bench\r\n{}: {entry}\r\ncontent-length: {body_size}\r\n\r\n",
-                api::ENTRY_HEADER
-            )
+            Ok((head, submission.body.into()))
         };
         let names = cluster.get_nodes().iter().map(|node| node.name.as_str());
         let mut pids: Vec<_> = names
@@ -161,7 +153,7 @@ impl Aggregator {
             urls[0].port().context("the URL has a port")?,
             &authority,
             pids,
-            build_head,
+            build_request,
         )?;
         Ok(Self {
             target,

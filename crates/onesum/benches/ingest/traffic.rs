@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use rayon::prelude::*;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -35,11 +36,14 @@ pub struct Traffic {
     write_bytes: usize,
 }
 
+/// The head and the body of an upload.
+type RequestResult = anyhow::Result<(String, Bytes)>;
+
 pub struct Target {
     port: u16,
     connector: TlsConnector,
     pids: Vec<u32>,
-    build_head: Box<dyn Fn() -> String>,
+    build_request: Box<dyn Fn() -> RequestResult + Sync>,
 }
 
 impl Target {
@@ -47,7 +51,7 @@ impl Target {
         port: u16,
         authority_pem: &str,
         pids: Vec<u32>,
-        build_head: impl Fn() -> String + 'static,
+        build_request: impl Fn() -> RequestResult + Sync + 'static,
     ) -> anyhow::Result<Self> {
         let mut roots = rustls::RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority_pem.as_bytes())?)?;
@@ -62,7 +66,7 @@ impl Target {
             port,
             connector: Arc::new(config).into(),
             pids,
-            build_head: Box::new(build_head),
+            build_request: Box::new(build_request),
         })
     }
 
@@ -86,10 +90,22 @@ impl Target {
 }
 
 impl Traffic {
-    /// Returns the server's CPU milliseconds per upload.
-    pub async fn measure_uploads(self, target: &Target, body: &Bytes) -> anyhow::Result<f64> {
-        let upload = || {
-            let (connection, head, body) = (target.connect(), (target.build_head)(), body.clone());
+    /// Prepares the uploads of one pass, on all cores.
+    pub fn prepare_uploads(self, target: &Target) -> anyhow::Result<Vec<(String, Bytes)>> {
+        (0..self.count)
+            .into_par_iter()
+            .map(|_| (target.build_request)())
+            .collect()
+    }
+
+    /// Returns the server's CPU milliseconds for each of the prepared `uploads`.
+    pub async fn measure_uploads(
+        self,
+        target: &Target,
+        uploads: Vec<(String, Bytes)>,
+    ) -> anyhow::Result<f64> {
+        let upload = |index: usize| {
+            let (connection, (head, body)) = (target.connect(), uploads[index].clone());
             async move {
                 let mut stream = connection.await?;
                 stream.write_all(head.as_bytes()).await?;
@@ -110,13 +126,12 @@ impl Traffic {
                 Ok(())
             }
         };
-        self.measure_pass(target, &upload).await?;
         self.measure_pass(target, &upload).await
     }
 
     /// Returns the bare server's CPU milliseconds per download.
     pub async fn measure_downloads(self, target: &Target, size: usize) -> anyhow::Result<f64> {
-        let download = || {
+        let download = |_| {
             let connection = target.connect();
             async move {
                 let mut stream = connection.await?;
@@ -139,7 +154,7 @@ impl Traffic {
     async fn measure_pass<F>(
         self,
         target: &Target,
-        start_transfer: impl Fn() -> F,
+        start_transfer: impl Fn(usize) -> F,
     ) -> anyhow::Result<f64>
     where
         F: Future<Output = anyhow::Result<()>> + Send + 'static,
@@ -148,7 +163,7 @@ impl Traffic {
         let mut transfers = JoinSet::new();
         for index in 0..self.count {
             sleep_until(started_at + Duration::from_secs_f64(f64::from(index) / self.rate)).await;
-            transfers.spawn(start_transfer());
+            transfers.spawn(start_transfer(index as usize));
         }
         transfers
             .join_all()

@@ -26,7 +26,7 @@ phone_count = 1050
 round_count = 2
 arrivals = { stampede_share = 1.0, burst_seconds = 0.0 }
 downloads.member_share = 0.0
-generator.reuse_commitments = true
+generator.reuse_segments = true
 ";
 
 #[tokio::test]
@@ -39,6 +39,8 @@ async fn etcd_and_stores_keep_every_promise_under_seeded_faults() {
     assert_eq!((coverage.exact_sum_count, coverage.abort_count), (4, 0));
     assert!(coverage.fault_counts.len() >= 8, "{coverage}");
     assert!(coverage.floor_request_count > 0 && coverage.scanned_bytes > 0);
+    assert!(coverage.invalid_upload_count > 0 && coverage.wrong_model_count > 0);
+    assert!(coverage.model_receipt_count >= 4_000, "{coverage}");
 }
 
 #[tokio::test]
@@ -170,7 +172,7 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
             .count()
     };
     wait_until_async("a replica has given out a key", async || {
-        count_replies(|reply| matches!(reply, Reply::Key { .. })) > 0
+        count_replies(|reply| matches!(reply, Reply::Key(_))) > 0
             && count_replies(|reply| matches!(reply, Reply::Vote(_))) >= 3
     })
     .await;

@@ -76,7 +76,7 @@ async fn relay_request(
         let entry: Entry = decode_base64(&headers[ENTRY_HEADER]).unwrap();
         let statement = ReceiptStatement {
             task_digest: proxy.task_digest,
-            round: uri.path().split('/').nth(3).unwrap().parse().unwrap(),
+            round: uri.path().rsplit('/').nth(2).unwrap().parse().unwrap(),
             device_id: entry.device_id(),
             entry_digest: entry.digest(),
         };

@@ -84,6 +84,16 @@ struct Timing {
     run_count: usize,
 }
 
+impl Timing {
+    fn divide_by(self, item_count: usize) -> Self {
+        Self {
+            median_ms: self.median_ms / item_count as f64,
+            max_ms: self.max_ms / item_count as f64,
+            ..self
+        }
+    }
+}
+
 impl Measurement {
     fn format_row(&self) -> String {
         let Timing {

@@ -1,268 +1,268 @@
 //! The operations that `onesum bench` times, on full-range random 32-bit values.
 
 use std::hint::black_box;
+use std::num::NonZeroUsize;
 
-use anyhow::ensure;
-use onesum_crypto::Commitment;
-use onesum_crypto::baseline::{PlainPedersen, add_aes_mask};
-use onesum_crypto::v1::{
-    Blinding, KeySum, Layout, MaskSeed, add_masked, commit_update, mask_update, unmask_sum,
-    verify_opening,
+use anyhow::{Context, ensure};
+use onesum_crypto::baseline::{Blinding, PlainPedersen, add_aes_mask};
+use onesum_crypto::testing::{MemoryUpload, prepare_with_restarts};
+use onesum_crypto::{
+    CertifiedSum, Challenge, ClippedUpdate, Commitment, Header, KeySum, ProvenUpload, Reply,
+    Responder, RoundParameters, RunningSum, Seed, UploadClaim, Validator, check_batch,
 };
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Digest, Document, MemberList, RoundNumber, VerifiedOutcome, prepare_submission,
+    Digest, Document, MemberList, Round, RoundNumber, VerifiedOutcome, prepare_submission,
 };
 use rand::prelude::*;
 use rayon::prelude::*;
 
 use super::{Measurement, time_operation};
 
-const CONTEXT: [u8; 32] = [0; 32];
-/// Uploads of this total size exceed a last-level cache, so each is read from memory.
-const UNCACHED_BYTES: usize = 256 << 20;
+const UPLOAD_ID: &[u8] = b"device";
+const CHALLENGE_SEED: [u8; 32] = [1; 32];
+/// What one of three aggregators commits at once, with 28,000 uploads in 180 s. At the default
+/// dimension they exceed a last-level cache, so each is read from memory.
+const BATCH_LENGTH: usize = 26;
+/// Shortens a batch of larger uploads.
+const MAX_BATCH_BYTES: usize = 512 << 20;
 
 type Operation = fn(&Workload) -> anyhow::Result<Measurement>;
 
 pub(super) const OPERATIONS: [Operation; 8] = [
-    measure_submission,
-    measure_mask,
-    measure_commitment,
-    measure_opening,
-    measure_audit,
-    measure_addition,
-    measure_unmasking,
-    measure_key_sum,
+    Workload::measure_submission,
+    Workload::measure_sum_check,
+    Workload::measure_audit,
+    Workload::measure_validation,
+    Workload::measure_addition,
+    Workload::measure_unmasking,
+    Workload::measure_reply,
+    Workload::measure_key_sum,
 ];
 
+/// One upload, and a published round in which it is the only member with a body. The time to check
+/// a sum or an entry does not depend on the other members' updates.
 pub(super) struct Workload {
     fixture: Fixture,
-    layout: Layout,
-    member_count: u32,
+    round: Round,
+    parameters: RoundParameters,
     update: Vec<i32>,
-    upload: Vec<u8>,
-    seed: MaskSeed,
-    blinding: Blinding,
+    body: Vec<u8>,
+    seed: Seed,
+    claim: UploadClaim,
+    responder: Responder,
+    members: MemberList,
+    outcome: VerifiedOutcome,
+    result: Vec<u8>,
     pedersen: PlainPedersen,
 }
 
 impl Workload {
     pub fn generate(dimension: u32, member_count: u32) -> anyhow::Result<Self> {
         let fixture = Fixture::new(dimension);
-        let layout = *fixture.trust.task.layout();
-        let mut rng = rand::rng();
-        let (seed, blinding) = (
-            MaskSeed::from_bytes(rng.random()),
-            Blinding::from_uniform_bytes(&rng.random()),
-        );
-        let update: Vec<i32> = rng.random_iter().take(layout.dimension()).collect();
-        let mut upload = vec![0; layout.upload_size()];
-        mask_update(&layout, &CONTEXT, &seed, &update, &mut upload)?;
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let (layout, parameters) = (*round.task().layout(), round.to_parameters());
+        let update: Vec<i32> = rand::rng().random_iter().take(layout.dimension()).collect();
+        let mut body = vec![0; layout.upload_size()];
+        let clipped = ClippedUpdate::new(&layout, &update)?;
+        let (seed, claim) = prepare_with_restarts(&parameters, UPLOAD_ID, &clipped, &mut body);
+        drop(clipped);
+
+        let submission = fixture.prepare(&round, 0, &update);
+        let mut entries = vec![submission.entry];
+        let indexes = (1..u64::from(member_count)).into_par_iter();
+        entries.par_extend(indexes.map(|index| fixture.sign_cheap_entry(&round, index)));
+        let mut members = MemberList::default();
+        entries
+            .into_iter()
+            .try_for_each(|entry| members.push(entry))?;
+        let (outcome, result) =
+            fixture.publish_sum(&round, Digest::default(), &members, &[submission]);
         Ok(Self {
+            outcome: VerifiedOutcome::new(fixture.certify(outcome), round.task(), round.number())?,
+            responder: Responder::new(NonZeroUsize::MIN),
             pedersen: PlainPedersen::new_packed(&layout),
             fixture,
-            layout,
-            member_count,
+            round,
+            parameters,
             update,
-            upload,
+            body,
             seed,
-            blinding,
+            claim,
+            members,
+            result,
         })
     }
-}
 
-fn measure_submission(
-    Workload {
-        fixture, update, ..
-    }: &Workload,
-) -> anyhow::Result<Measurement> {
-    let (round, device) = (
-        fixture.derive_round(RoundNumber::FIRST),
-        fixture.derive_device(0),
-    );
-    let timing = time_operation("client: mask, commit and sign", || {
-        Ok(prepare_submission(
-            &round,
-            &device,
-            update,
-            &mut rand::rng(),
-        )?)
-    })?;
-    Ok(Measurement {
-        timing,
-        baseline: None,
-    })
-}
-
-fn measure_mask(
-    Workload {
-        layout,
-        seed,
-        update,
-        upload,
-        ..
-    }: &Workload,
-) -> anyhow::Result<Measurement> {
-    let mut output = upload.clone();
-    let timing = time_operation("client: mask", || {
-        Ok(mask_update(layout, &CONTEXT, seed, update, &mut output)?)
-    })?;
-    Ok(Measurement {
-        timing,
-        baseline: None,
-    })
-}
-
-fn measure_commitment(
-    Workload {
-        layout,
-        update,
-        blinding,
-        pedersen,
-        ..
-    }: &Workload,
-) -> anyhow::Result<Measurement> {
-    Ok(Measurement {
-        timing: time_operation("client: commit", || {
-            Ok(commit_update(layout, update, blinding)?)
-        })?,
-        baseline: Some(time_operation("packed Pedersen", || {
-            Ok(pedersen.commit_update(update, blinding))
-        })?),
-    })
-}
-
-/// Every member has the same update, so linearity gives the round's sum and commitment.
-fn measure_opening(workload: &Workload) -> anyhow::Result<Measurement> {
-    let Workload {
-        layout,
-        update,
-        blinding,
-        pedersen,
-        member_count,
-        ..
-    } = workload;
-    let sum: Vec<_> = update
-        .iter()
-        .map(|&value| i64::from(value) * i64::from(*member_count))
-        .collect();
-    let mut blinding_sum = Blinding::default();
-    (0..*member_count).for_each(|_| blinding_sum += blinding);
-    let multiply =
-        |commitment| std::iter::repeat_n(commitment, *member_count as usize).sum::<Commitment>();
-    let commitment = multiply(commit_update(layout, update, blinding)?);
-    let baseline_commitment = multiply(pedersen.commit_update(update, blinding));
-    Ok(Measurement {
-        timing: time_operation("verifier: check the sum", || {
-            Ok(verify_opening(
-                layout,
-                *member_count,
-                &sum,
-                &blinding_sum,
-                &commitment,
-            )?)
-        })?,
-        baseline: Some(time_operation("packed Pedersen", || {
-            ensure!(
-                pedersen.verify_opening(&sum, &blinding_sum, &baseline_commitment),
-                "the baseline rejected a correct sum"
-            );
-            Ok(())
-        })?),
-    })
-}
-
-/// An entry's size and checks do not depend on the dimension, so the members send one value each.
-fn measure_audit(&Workload { member_count, .. }: &Workload) -> anyhow::Result<Measurement> {
-    let fixture = Fixture::new(1);
-    let round = fixture.derive_round(RoundNumber::FIRST);
-    let indexes = (0..u64::from(member_count)).into_par_iter();
-    let entries: Vec<_> = indexes
-        .map(|index| fixture.prepare(&round, index, &[1]).entry)
-        .collect();
-    let mut members = MemberList::default();
-    entries
-        .into_iter()
-        .try_for_each(|entry| members.push(entry))?;
-    let outcome = fixture.build_published_outcome(
-        &round,
-        Digest::default(),
-        &members,
-        &[member_count.into()],
-    );
-    let outcome = VerifiedOutcome::new(
-        fixture.certify(outcome),
-        &fixture.trust.task,
-        round.number(),
-    )?;
-    let encoded_members = members.to_bytes();
-    let timing = time_operation("verifier: audit the member list", || {
-        Ok(outcome.audit_members(&encoded_members)?)
-    })?;
-    Ok(Measurement {
-        timing,
-        baseline: None,
-    })
-}
-
-fn measure_addition(Workload { upload, .. }: &Workload) -> anyhow::Result<Measurement> {
-    let uploads = upload.repeat(UNCACHED_BYTES.div_ceil(upload.len()));
-    let mut uploads = uploads.chunks_exact(upload.len()).cycle();
-    let mut sum = upload.clone();
-    let mut time_kernel = |name, kernel: fn(&mut [u8], &[u8])| {
-        time_operation(name, || {
-            kernel(
-                black_box(&mut sum),
-                uploads.next().expect("the cycle is not empty"),
-            );
-            Ok(())
+    fn measure_submission(&self) -> anyhow::Result<Measurement> {
+        let device = self.fixture.derive_device(0);
+        Ok(Measurement {
+            timing: time_operation("client: mask, prove and sign", || {
+                Ok(prepare_submission(
+                    &self.round,
+                    &device,
+                    &self.update,
+                    &mut rand::rng(),
+                )?)
+            })?,
+            baseline: Some(time_operation("packed Pedersen alone", || {
+                Ok(self.commit_with_baseline())
+            })?),
         })
-    };
-    Ok(Measurement {
-        timing: time_kernel("aggregator: add one upload", add_masked)?,
-        baseline: Some(time_kernel("XOR (memory roofline)", |sum, addend| {
-            sum.iter_mut()
-                .zip(addend)
-                .for_each(|(sum, addend)| *sum ^= addend);
-        })?),
-    })
-}
+    }
 
-fn measure_unmasking(
-    Workload {
-        layout,
-        seed,
-        update,
-        upload,
-        ..
-    }: &Workload,
-) -> anyhow::Result<Measurement> {
-    let mut key_sum = KeySum::default();
-    key_sum.add_seed(seed);
-    let unmask = || Ok(unmask_sum(layout, &CONTEXT, &key_sum, 1, upload)?);
-    let timing = time_operation("aggregator: unmask one round", unmask)?;
-    ensure!(
-        unmask()?
-            .into_iter()
-            .eq(update.iter().copied().map(i64::from)),
-        "unmasking gave a wrong sum"
-    );
-    Ok(Measurement {
-        timing,
-        baseline: None,
-    })
-}
+    /// The baseline's time depends on the size of the sum, so its members all have the same update.
+    fn measure_sum_check(&self) -> anyhow::Result<Measurement> {
+        let member_count = self.members.count();
+        let scale_value = |&value| i64::from(value) * i64::from(member_count);
+        let sum: Vec<_> = self.update.iter().map(scale_value).collect();
+        let commitment =
+            std::iter::repeat_n(self.commit_with_baseline(), member_count as usize).sum();
+        Ok(Measurement {
+            timing: time_operation("verifier: check the sum", || {
+                Ok(self.outcome.verify_sum(&self.result)?)
+            })?,
+            baseline: Some(time_operation("packed Pedersen", || {
+                let is_valid =
+                    self.pedersen
+                        .verify_opening(&sum, &Blinding::default(), &commitment);
+                ensure!(is_valid, "the baseline rejected a correct sum");
+                Ok(())
+            })?),
+        })
+    }
 
-fn measure_key_sum(Workload { layout, seed, .. }: &Workload) -> anyhow::Result<Measurement> {
-    let (mut key_sum, mut mask_sum) = (KeySum::default(), vec![0; layout.dimension()]);
-    Ok(Measurement {
-        timing: time_operation("enclave: add one member's key", || {
-            black_box(&mut key_sum).add_seed(seed);
+    fn measure_audit(&self) -> anyhow::Result<Measurement> {
+        let members = self.members.to_bytes();
+        Ok(Measurement {
+            timing: time_operation("verifier: audit the member list", || {
+                Ok(self.outcome.audit_members(&members)?)
+            })?,
+            baseline: None,
+        })
+    }
+
+    fn measure_validation(&self) -> anyhow::Result<Measurement> {
+        Ok(Measurement {
+            timing: time_operation("aggregator: validate one upload", self.build_validation()?)?,
+            baseline: Some(time_operation("BLAKE3 (hash roofline)", || {
+                Ok(Digest::hash_bytes(&self.body))
+            })?),
+        })
+    }
+
+    fn measure_addition(&self) -> anyhow::Result<Measurement> {
+        let proven = self.build_validation()?()?;
+        let batch_length = BATCH_LENGTH.min(MAX_BATCH_BYTES.div_ceil(self.body.len()));
+        let (bodies, mut sum) = (vec![self.body.clone(); batch_length], self.body.clone());
+        let timing = time_operation("aggregator: add one upload", || {
+            self.add_bodies(&proven, &bodies)
+        })?;
+        let baseline = time_operation("XOR (memory roofline)", || {
+            for body in &bodies {
+                black_box(&mut sum)
+                    .iter_mut()
+                    .zip(body)
+                    .for_each(|(sum, addend)| *sum ^= addend);
+            }
             Ok(())
-        })?,
-        baseline: Some(time_operation("AES mask per member", || {
-            add_aes_mask(seed, black_box(&mut mask_sum));
-            Ok(())
-        })?),
-    })
+        })?;
+        Ok(Measurement {
+            timing: timing.divide_by(batch_length),
+            baseline: Some(baseline.divide_by(batch_length)),
+        })
+    }
+
+    fn measure_unmasking(&self) -> anyhow::Result<Measurement> {
+        let mut key_sum = KeySum::default();
+        key_sum.add_seed(&self.seed);
+        let sum = self.add_bodies(
+            &self.build_validation()?()?,
+            std::slice::from_ref(&self.body),
+        )?;
+        let sum = sum.close(1, &self.claim.commitment)?;
+        let certified = CertifiedSum {
+            member_count: 1,
+            commitment_sum: self.claim.commitment,
+            key_digest: key_sum.compute_digest(),
+            masked_sum_digest: sum.compute_digest(),
+        };
+        let values = sum.decode_result(&key_sum).verify(&certified)?;
+        ensure!(
+            values
+                .into_iter()
+                .eq(self.update.iter().copied().map(i64::from)),
+            "unmasking gave a wrong sum"
+        );
+        Ok(Measurement {
+            timing: time_operation("aggregator: unmask one round", || {
+                Ok(sum.decode_result(&key_sum))
+            })?,
+            baseline: None,
+        })
+    }
+
+    fn measure_reply(&self) -> anyhow::Result<Measurement> {
+        Ok(Measurement {
+            timing: time_operation("enclave: answer one query", || self.answer_query())?,
+            baseline: None,
+        })
+    }
+
+    fn measure_key_sum(&self) -> anyhow::Result<Measurement> {
+        let (mut key_sum, mut mask_sum) = (KeySum::default(), vec![0; self.update.len()]);
+        Ok(Measurement {
+            timing: time_operation("enclave: add one member's key", || {
+                black_box(&mut key_sum).add_seed(&self.seed);
+                Ok(())
+            })?,
+            baseline: Some(time_operation("AES mask per member", || {
+                add_aes_mask(&self.seed, black_box(&mut mask_sum));
+                Ok(())
+            })?),
+        })
+    }
+
+    fn commit_with_baseline(&self) -> Commitment {
+        self.pedersen
+            .commit_update(&self.update, &Blinding::default())
+    }
+
+    fn answer_query(&self) -> anyhow::Result<Reply> {
+        let header = Header::from_bytes(self.body.first_chunk().context("a body has a header")?);
+        Ok(self.responder.answer_query(
+            &self.parameters,
+            UPLOAD_ID,
+            &self.seed,
+            &header,
+            &CHALLENGE_SEED,
+        )?)
+    }
+
+    /// Returns the aggregator's part of validating the upload.
+    fn build_validation(&self) -> anyhow::Result<impl Fn() -> anyhow::Result<ProvenUpload>> {
+        let challenge = Challenge::new(&self.parameters, &CHALLENGE_SEED);
+        let reply = self.answer_query()?;
+        Ok(move || {
+            let mut validator = Validator::new(&challenge, UPLOAD_ID, &self.claim);
+            validator.update(&self.body);
+            Ok(validator.finalize()?.check_reply(&reply)?)
+        })
+    }
+
+    /// Checks the commitments of `bodies` as one batch, and adds them.
+    fn add_bodies(&self, proven: &ProvenUpload, bodies: &[Vec<u8>]) -> anyhow::Result<RunningSum> {
+        let uploads = bodies.iter().map(|body| MemoryUpload {
+            proven: proven.clone(),
+            body,
+        });
+        let batch = check_batch(&self.parameters, uploads.collect())?;
+        ensure!(
+            batch.refused.is_empty(),
+            "the batch check refused a valid upload"
+        );
+        let mut sum = RunningSum::new(&self.parameters);
+        sum.add_batch(batch.accepted)?;
+        Ok(sum)
+    }
 }
