@@ -2,11 +2,12 @@
 
 use curve25519_dalek::ristretto::RistrettoPoint;
 use curve25519_dalek::scalar::Scalar;
+use curve25519_dalek::traits::MultiscalarMul;
 
 use crate::buffer::Buffer;
 use crate::keystream::Keystream;
 pub use crate::pedersen::Blinding;
-use crate::pedersen::{derive_generator, multiply_public, multiply_secret};
+use crate::pedersen::{derive_generator, multiply_public};
 use crate::scalar::SCALAR_BITS;
 use crate::simd::dispatch;
 use crate::v1::commitment::{count_scalars, pack_values};
@@ -100,6 +101,34 @@ pub fn add_aes_mask(seed: &Seed, sum: &mut [i64]) {
             }
         );
     }
+}
+
+/// Computes a commitment in constant time.
+fn multiply_secret<'a>(
+    scalars: &[Scalar],
+    blinding: &Blinding,
+    get_generator: impl Fn(usize) -> &'a RistrettoPoint,
+) -> Commitment {
+    /// Points per multiplication. It bounds the memory for their tables, about 1.3 kB each.
+    const BATCH_LENGTH: usize = 256;
+
+    let get_scalar = |index: usize| {
+        index
+            .checked_sub(1)
+            .map_or(&blinding.0, |index| &scalars[index])
+    };
+    let term_count = scalars.len() + 1;
+    (0..term_count)
+        .step_by(BATCH_LENGTH)
+        .map(|start| start..term_count.min(start + BATCH_LENGTH))
+        .map(|batch| {
+            RistrettoPoint::multiscalar_mul(
+                batch.clone().map(get_scalar),
+                batch.map(&get_generator),
+            )
+        })
+        .map(Commitment)
+        .sum()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Expands a label and an input into pseudorandom integers, with AES-256 in counter mode.
 
 use aes::Aes256Enc;
-use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use aes::cipher::{KeyIvInit, StreamCipher};
 use bytemuck::Pod;
 use zeroize::Zeroizing;
 
@@ -23,11 +23,6 @@ impl Keystream {
         let mut counter_block = [0; 16];
         counter_block[..8].copy_from_slice(&nonce.to_le_bytes());
         Self(KeyIvInit::new((&*key).into(), &counter_block.into()))
-    }
-
-    /// Continues from `byte_offset` in the stream.
-    pub fn seek(&mut self, byte_offset: usize) {
-        self.0.seek(byte_offset);
     }
 
     /// Overwrites `values` with the next little-endian integers.

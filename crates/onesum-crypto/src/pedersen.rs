@@ -11,16 +11,14 @@ use curve25519_dalek::ristretto::{
     CompressedRistretto, RistrettoPoint, VartimeRistrettoPrecomputation,
 };
 use curve25519_dalek::scalar::Scalar;
-use curve25519_dalek::traits::{
-    MultiscalarMul, VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul,
-};
+use curve25519_dalek::traits::{VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul};
 use zeroize::ZeroizeOnDrop;
 
 use crate::scalar::SCALAR_BITS;
 
 /// The secret scalar that hides a commitment, or a sum of such scalars.
 #[derive(Clone, Default, ZeroizeOnDrop)]
-pub struct Blinding(Scalar);
+pub struct Blinding(pub(crate) Scalar);
 
 impl Blinding {
     /// Reduces 64 uniformly random bytes modulo the group order.
@@ -47,7 +45,7 @@ impl AddAssign<&Blinding> for Blinding {
 
 /// A commitment to one update, or a sum of commitments. The default is the empty sum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Commitment(RistrettoPoint);
+pub struct Commitment(pub(crate) RistrettoPoint);
 
 impl Commitment {
     /// Decodes a canonical ristretto255 element.
@@ -92,35 +90,7 @@ impl Sum for Commitment {
 /// The most scalars in one commitment, besides the blinding.
 pub(crate) const MAX_SCALAR_COUNT: usize = 4096;
 
-/// Computes a commitment in constant time.
-pub(crate) fn multiply_secret<'a>(
-    scalars: &[Scalar],
-    blinding: &Blinding,
-    get_generator: impl Fn(usize) -> &'a RistrettoPoint,
-) -> Commitment {
-    /// Points per multiplication. It bounds the memory for their tables, about 1.3 kB each.
-    const BATCH_LENGTH: usize = 256;
-
-    let get_scalar = |index: usize| {
-        index
-            .checked_sub(1)
-            .map_or(&blinding.0, |index| &scalars[index])
-    };
-    let term_count = scalars.len() + 1;
-    (0..term_count)
-        .step_by(BATCH_LENGTH)
-        .map(|start| start..term_count.min(start + BATCH_LENGTH))
-        .map(|batch| {
-            RistrettoPoint::multiscalar_mul(
-                batch.clone().map(get_scalar),
-                batch.map(&get_generator),
-            )
-        })
-        .map(Commitment)
-        .sum()
-}
-
-/// Computes the same value as [`multiply_secret`] in variable time, for published values.
+/// Computes a commitment in variable time, for published values.
 pub(crate) fn multiply_public<'a>(
     scalars: &[Scalar],
     blinding: &Blinding,

@@ -41,7 +41,7 @@ pub enum LayoutError {
     },
 }
 
-/// An update, or the buffer for its upload, does not fit the layout.
+/// An update does not fit the layout.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
     /// The update has the wrong number of values.
@@ -71,14 +71,6 @@ pub enum UpdateError {
         minimum: i32,
         /// The largest permitted value.
         maximum: i32,
-    },
-    /// The output buffer is not [`crate::Layout::upload_size`] bytes long.
-    #[error("the output buffer has {actual} bytes, but an upload has {expected}")]
-    OutputSize {
-        /// The size of an upload in bytes.
-        expected: usize,
-        /// The size of the buffer in bytes.
-        actual: usize,
     },
 }
 

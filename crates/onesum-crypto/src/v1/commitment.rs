@@ -1,4 +1,4 @@
-//! An additive, perfectly hiding commitment to an integer vector.
+//! Opens an additive, perfectly hiding commitment to an integer vector.
 //!
 //! The vector, or its Ring-SIS hash if that is shorter, is packed into the scalars of a Pedersen
 //! commitment. Every step is linear. Invariant: the packing is injective on the sums that pass the
@@ -7,13 +7,10 @@
 use curve25519_dalek::scalar::Scalar;
 use zeroize::Zeroizing;
 
-use crate::buffer::Buffer;
 use crate::modular::Coefficient;
-use crate::pedersen::{
-    Blinding, Commitment, MAX_SCALAR_COUNT, get_generator, multiply_public, multiply_secret,
-};
+use crate::pedersen::{Blinding, Commitment, MAX_SCALAR_COUNT, get_generator, multiply_public};
 use crate::scalar::SCALAR_BITS;
-use crate::shape::{MemberCountError, UpdateError};
+use crate::shape::MemberCountError;
 use crate::v1::hash::{HASH_DEGREE, compute_hash, get_hash_bits};
 use crate::v1::layout::Layout;
 use crate::v1::word::Word;
@@ -51,19 +48,6 @@ pub enum OpeningError {
     Mismatch,
 }
 
-/// Commits to `update`, in time independent of its values and of `blinding`.
-pub fn commit_update(
-    layout: &Layout,
-    update: &[i32],
-    blinding: &Blinding,
-) -> Result<Commitment, UpdateError> {
-    layout.check_update(update)?;
-    let scalars = encode_scalars(layout, update, || {
-        compute_hash(update, layout.value_bits(), 0)
-    });
-    Ok(multiply_secret(&scalars, blinding, get_generator))
-}
-
 /// Checks that `sum` is a possible sum of `member_count` updates and that it opens `commitment`.
 ///
 /// It runs in variable time. `blinding` must come from a trusted source: with a blinding of its
@@ -74,19 +58,6 @@ pub fn verify_opening(
     sum: &[i64],
     blinding: &Blinding,
     commitment: &Commitment,
-) -> Result<(), OpeningError> {
-    let hash_sum = || compute_hash(sum, layout.shape.sum_bits(), 0);
-    verify_with_hash(layout, member_count, sum, blinding, commitment, hash_sum)
-}
-
-/// [`verify_opening`], with a function that hashes `sum` once it has passed the range check.
-pub(crate) fn verify_with_hash(
-    layout: &Layout,
-    member_count: u32,
-    sum: &[i64],
-    blinding: &Blinding,
-    commitment: &Commitment,
-    hash_sum: impl FnOnce() -> Buffer<Word>,
 ) -> Result<(), OpeningError> {
     if sum.len() != layout.dimension() {
         return Err(OpeningError::Length {
@@ -108,7 +79,7 @@ pub(crate) fn verify_with_hash(
             maximum,
         });
     }
-    let scalars = encode_scalars(layout, sum, hash_sum);
+    let scalars = encode_scalars(layout, sum);
     if multiply_public(&scalars, blinding, get_generator) != *commitment {
         return Err(OpeningError::Mismatch);
     }
@@ -121,17 +92,17 @@ const GROUP_ORDER: Word = Word([0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0,
 const _: () = assert!(HASH_DEGREE <= MAX_SCALAR_COUNT);
 
 /// Maps `values`, or else their hash, to scalars. The map depends only on `layout`.
-fn encode_scalars<C: Coefficient>(
-    layout: &Layout,
-    values: &[C],
-    hash_values: impl FnOnce() -> Buffer<Word>,
-) -> Zeroizing<Vec<Scalar>> {
+fn encode_scalars(layout: &Layout, values: &[i64]) -> Zeroizing<Vec<Scalar>> {
     let hash_bits = get_hash_bits(layout.dimension(), layout.shape.sum_bits());
     if count_scalars(values.len(), layout.shape.sum_bits()) <= count_scalars(HASH_DEGREE, hash_bits)
     {
         pack_values(values, layout.shape.sum_bits())
     } else {
-        pack_scalars(&hash_values(), hash_bits, |word| word)
+        pack_scalars(
+            &compute_hash(values, layout.shape.sum_bits()),
+            hash_bits,
+            |word| word,
+        )
     }
 }
 

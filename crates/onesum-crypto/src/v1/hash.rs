@@ -1,4 +1,4 @@
-//! The linear Ring-SIS hash `h = sum(g_b * x_b)` in `Z[X] / (X^4096 + 1)`, in constant time in x.
+//! The linear Ring-SIS hash `h = sum(g_b * x_b)` in `Z[X] / (X^4096 + 1)`.
 //!
 //! `x_b` is block b of the input, and `g_b` is a public polynomial with uniform signed 58-bit
 //! coefficients. Invariant: h is exact over the integers, so it adds across inputs. It hides
@@ -21,28 +21,23 @@ pub(crate) fn get_hash_bits(length: usize, value_bits: u32) -> u32 {
     MULTIPLIER_BITS - 1 + value_bits + length.next_power_of_two().ilog2()
 }
 
-/// Hashes signed `value_bits`-bit values that start at block `first_block_index` of an otherwise
-/// zero input. The coefficients are in two's complement.
-pub(crate) fn compute_hash<C: Coefficient>(
-    values: &[C],
-    value_bits: u32,
-    first_block_index: usize,
-) -> Buffer<Word> {
+/// Hashes signed `value_bits`-bit values. The coefficients are in two's complement.
+pub(crate) fn compute_hash(values: &[i64], value_bits: u32) -> Buffer<Word> {
     let basis = select_basis(get_hash_bits(values.len(), value_bits));
     let mut terms: Vec<Buffer<u32>> = basis.iter().map(|_| Buffer::new(HASH_DEGREE)).collect();
-    let mut block = Buffer::<C>::new(HASH_DEGREE);
+    let mut block = Buffer::<i64>::new(HASH_DEGREE);
     let mut multiplier = Buffer::<i64>::new(HASH_DEGREE);
     let mut block_residues = Buffer::new(HASH_DEGREE);
     let mut multiplier_residues = Buffer::new(HASH_DEGREE);
-    let mut multipliers = Multipliers::new(first_block_index);
+    let mut multipliers = Keystream::new("onesum v1 commitment polynomial", &[], 0);
 
     for values in values.chunks(HASH_DEGREE) {
         let (prefix, padding) = block.split_at_mut(values.len());
         prefix.copy_from_slice(values);
-        padding.fill(C::zeroed());
-        multipliers.sample(&mut multiplier);
+        padding.fill(0);
+        sample_multiplier(&mut multipliers, &mut multiplier);
         for (&prime, terms) in basis.iter().zip(&mut terms) {
-            C::write_residues(prime, &block, &mut block_residues);
+            i64::write_residues(prime, &block, &mut block_residues);
             transform_forward(prime, &mut block_residues);
             i64::write_residues(prime, &multiplier, &mut multiplier_residues);
             transform_forward(prime, &mut multiplier_residues);
@@ -51,30 +46,19 @@ pub(crate) fn compute_hash<C: Coefficient>(
     }
     for (&prime, terms) in basis.iter().zip(&mut terms) {
         let factor =
-            prime.compute_crt_factor(basis, HASH_DEGREE, C::RADIX_POWER + i64::RADIX_POWER);
+            prime.compute_crt_factor(basis, HASH_DEGREE, i64::RADIX_POWER + i64::RADIX_POWER);
         scale_residues(prime, terms, factor);
         transform_inverse(prime, terms);
     }
     reconstruct_integers(basis, &terms)
 }
 
-/// The coefficients of `g_0`, `g_1` and so on, in order.
-pub(crate) struct Multipliers(Keystream);
-
-impl Multipliers {
-    /// Starts at the first coefficient of block `first_block_index`.
-    pub fn new(first_block_index: usize) -> Self {
-        let mut keystream = Keystream::new("onesum v1 commitment polynomial", &[], 0);
-        keystream.seek(first_block_index * HASH_DEGREE * size_of::<i64>());
-        Self(keystream)
-    }
-
-    pub fn sample(&mut self, coefficients: &mut [i64]) {
-        self.0.fill(coefficients);
-        dispatch!(|_simd| for coefficient in coefficients {
-            *coefficient >>= i64::BITS - MULTIPLIER_BITS;
-        });
-    }
+/// Reads the next `g_b`.
+fn sample_multiplier(keystream: &mut Keystream, coefficients: &mut [i64]) {
+    keystream.fill(coefficients);
+    dispatch!(|_simd| for coefficient in coefficients {
+        *coefficient >>= i64::BITS - MULTIPLIER_BITS;
+    });
 }
 
 /// The largest width at which two coefficients fit one scalar for 65,535 sums of 2^21 `i32` values.

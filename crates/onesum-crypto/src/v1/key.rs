@@ -25,7 +25,7 @@ const CHUNK_LENGTH: usize = 2048;
 const COEFFICIENT_RANGE: RangeInclusive<i64> =
     MAX_CLIENTS as i64 * i16::MIN as i64..=MAX_CLIENTS as i64 * i16::MAX as i64;
 
-/// The secret from which one client's mask key is expanded. Use it for one update only.
+/// The secret from which one client's mask key is expanded.
 #[derive(ZeroizeOnDrop)]
 pub struct MaskSeed([u8; 32]);
 
@@ -33,10 +33,6 @@ impl MaskSeed {
     /// Wraps 32 uniformly random bytes.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         Self(bytes)
-    }
-
-    pub(crate) fn open_keystream(&self, label: &str) -> Keystream {
-        Keystream::new(label, &self.0, 0)
     }
 }
 
@@ -56,7 +52,7 @@ impl KeySum {
 
     /// Adds the key that `seed` expands to.
     pub fn add_seed(&mut self, seed: &MaskSeed) {
-        let mut keystream = seed.open_keystream(KEY_LABEL);
+        let mut keystream = Keystream::new(KEY_LABEL, &seed.0, 0);
         let mut chunk = Buffer::<i16>::new(CHUNK_LENGTH);
         for sums in self.0.chunks_exact_mut(CHUNK_LENGTH) {
             keystream.fill(&mut chunk);

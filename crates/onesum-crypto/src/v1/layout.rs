@@ -1,6 +1,6 @@
 //! The packing of a version 1 task.
 
-use crate::shape::{LayoutError, Shape, UpdateError};
+use crate::shape::{LayoutError, Shape};
 use crate::v1::packing::Packing;
 use crate::v1::word::WORD_SIZE;
 
@@ -34,11 +34,6 @@ impl Layout {
     /// The size of a masked update in bytes, a multiple of [`WORD_SIZE`].
     pub fn upload_size(&self) -> usize {
         self.dimension().div_ceil(self.get_packing().slot_count) * WORD_SIZE
-    }
-
-    /// Checks the length and the range of `update`. The time does not depend on valid values.
-    pub fn check_update(&self, update: &[i32]) -> Result<(), UpdateError> {
-        self.shape.check_update(update)
     }
 
     pub(crate) fn get_packing(&self) -> Packing {

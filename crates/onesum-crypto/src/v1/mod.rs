@@ -6,20 +6,16 @@ pub(crate) mod commitment;
 mod hash;
 mod key;
 mod layout;
-mod mask;
 mod packing;
-#[cfg(feature = "parallel")]
-pub mod parallel;
 mod prf;
 mod tile;
 mod unmask;
 mod word;
 
-pub use commitment::{OpeningError, commit_update, verify_opening};
+pub use commitment::{OpeningError, verify_opening};
 pub use key::{KeySum, MaskSeed};
 pub use layout::Layout;
-pub use mask::mask_update;
 pub use unmask::{UnmaskError, unmask_sum};
-pub use word::{WORD_SIZE, add_masked, add_masked_batch};
+pub use word::{WORD_SIZE, add_masked};
 
 pub use crate::pedersen::Blinding;

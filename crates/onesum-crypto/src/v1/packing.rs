@@ -1,9 +1,9 @@
-//! Packs values into the 256-bit words of an upload, a tile at a time.
+//! Unpacks values from the 256-bit words of an upload, a tile at a time.
 //!
 //! From the least significant bit, a word holds guard bits, which absorb the rounding error of the
 //! masks, and then slots of `value - min_value`. Unused bits are zero.
 
-use crate::v1::tile::{Field, Row, Tile};
+use crate::v1::tile::{Field, Tile};
 use crate::v1::word::{WORD_BITS, WORD_SIZE, Word};
 
 #[derive(Clone, Copy, Debug)]
@@ -23,24 +23,6 @@ impl Packing {
             guard_bits,
             slot_bits,
             min_value,
-        }
-    }
-
-    /// Writes `pack(values) + masks` to `words`.
-    #[inline(always)]
-    pub fn pack_masked(self, values: &[i32], masks: &Tile, words: &mut [[u8; WORD_SIZE]]) {
-        let mut tile = Tile::ZERO;
-        for slot_index in 0..self.slot_count.min(values.len()) {
-            let mut slots = Row::ZERO;
-            let value_count = (values.len() - slot_index).div_ceil(self.slot_count);
-            for (index, slot) in slots.0[..value_count].iter_mut().enumerate() {
-                let value = values[index * self.slot_count + slot_index];
-                *slot = value.wrapping_sub(self.min_value).cast_unsigned().into();
-            }
-            tile.insert_field(self.get_slot(slot_index), &slots);
-        }
-        for (index, word) in words.iter_mut().enumerate() {
-            *word = (tile.get_word(index) + masks.get_word(index)).to_bytes();
         }
     }
 

@@ -34,8 +34,7 @@ struct State {
 }
 
 impl<'a> Prf<'a> {
-    /// Starts at the first word of block `first_block_index`.
-    pub fn new(context: &'a [u8; 32], key: &KeySum, first_block_index: usize) -> Self {
+    pub fn new(context: &'a [u8; 32], key: &KeySum) -> Self {
         let mut state = Buffer::<State>::new(1);
         for (prime, residues) in PRIMES.into_iter().zip(&mut state[0].transformed_key) {
             transform_key(prime, key, residues);
@@ -43,7 +42,7 @@ impl<'a> Prf<'a> {
         Self {
             context,
             state,
-            word_index: first_block_index * KEY_DEGREE,
+            word_index: 0,
         }
     }
 
@@ -203,9 +202,15 @@ mod tests {
                     let layout = Layout::new(3, value_bits, max_clients).unwrap();
                     for value in [layout.shape.min_value(), layout.shape.max_value()] {
                         let packing = layout.get_packing();
-                        let (mut words, mut sums) = ([[0; 32]], vec![0; packing.slot_count]);
-                        packing.pack_masked(&vec![value; packing.slot_count], &mask, &mut words);
-                        words[0] = (Word::from_bytes(&words[0]) * max_clients.into()).to_bytes();
+                        let slot = Word::from_signed(
+                            i64::from(value) - i64::from(layout.shape.min_value()),
+                        );
+                        let slots = (0..packing.slot_count).fold(Word::default(), |word, _| {
+                            word * (1 << layout.shape.sum_bits()) + slot
+                        });
+                        let upload = slots * (2 << max_clients.ilog2()) + mask.get_word(0);
+                        let words = [(upload * max_clients.into()).to_bytes()];
+                        let mut sums = vec![0; packing.slot_count];
                         packing.unpack_masked(&words, &sum_mask, max_clients, &mut sums);
                         let expected = i64::from(value) * i64::from(max_clients);
                         assert_eq!(sums, vec![expected; packing.slot_count], "{layout:?}");

@@ -36,18 +36,6 @@ impl Tile {
         }
     }
 
-    /// Sets the bits of each word's `field` to the low bits of its value. They must be zero before.
-    #[inline(always)]
-    pub fn insert_field(&mut self, field: Field, values: &Row) {
-        for (limb_index, limbs) in self.0.iter_mut().enumerate() {
-            if let Some((limb_offset, field_offset)) = field.find_overlap(limb_index) {
-                for (limb, value) in limbs.0.iter_mut().zip(&values.0) {
-                    *limb |= (value & field.get_mask()) >> field_offset << limb_offset;
-                }
-            }
-        }
-    }
-
     #[inline(always)]
     pub fn extract_field(&self, field: Field) -> Row {
         let mut values = Row::ZERO;
@@ -70,7 +58,7 @@ pub(crate) struct Field {
 }
 
 impl Field {
-    /// [`Tile::insert_field`] for one word.
+    /// Sets these bits of `word`, which must be zero, to the low bits of `value`.
     #[inline(always)]
     pub fn insert(self, word: &mut Word, value: u64) {
         for (limb_index, limb) in word.0.iter_mut().enumerate() {

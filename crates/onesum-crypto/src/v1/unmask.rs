@@ -37,18 +37,6 @@ pub fn unmask_sum(
     member_count: u32,
     masked_sum: &[u8],
 ) -> Result<Vec<i64>, UnmaskError> {
-    let mut sum = allocate_sum(layout, member_count, masked_sum)?;
-    let prf = Prf::new(context, key_sum, 0);
-    unmask_blocks(layout, prf, member_count, masked_sum, &mut sum);
-    Ok(sum)
-}
-
-/// Checks the arguments of [`unmask_sum`], and returns zeros for its result.
-pub(crate) fn allocate_sum(
-    layout: &Layout,
-    member_count: u32,
-    masked_sum: &[u8],
-) -> Result<Vec<i64>, UnmaskError> {
     if masked_sum.len() != layout.upload_size() {
         return Err(UnmaskError::Length {
             expected: layout.upload_size(),
@@ -56,21 +44,12 @@ pub(crate) fn allocate_sum(
         });
     }
     layout.shape.check_member_count(member_count)?;
-    Ok(vec![0; layout.dimension()])
-}
-
-/// Unmasks the part of a sum that starts at the next word of `prf`.
-pub(crate) fn unmask_blocks(
-    layout: &Layout,
-    mut prf: Prf,
-    member_count: u32,
-    masked_sum: &[u8],
-    sum: &mut [i64],
-) {
+    let (mut sum, mut prf) = (vec![0; layout.dimension()], Prf::new(context, key_sum));
     let packing = layout.get_packing();
     let words = masked_sum.as_chunks().0.chunks(TILE_LENGTH);
     for (words, sums) in words.zip(sum.chunks_mut(TILE_LENGTH * packing.slot_count)) {
         let masks = prf.compute_next_tile();
         dispatch!(|_simd| packing.unpack_masked(words, masks, member_count, sums));
     }
+    Ok(sum)
 }

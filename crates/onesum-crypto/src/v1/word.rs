@@ -15,40 +15,14 @@ pub(crate) const WORD_BITS: u32 = 256;
 ///
 /// If the lengths differ or are not a multiple of [`WORD_SIZE`].
 pub fn add_masked(sum: &mut [u8], addend: &[u8]) {
-    add_in_one_pass(sum, [addend]);
-}
-
-/// Adds each of `addends` as [`add_masked`] does, but faster if they are not in cache.
-pub fn add_masked_batch(sum: &mut [u8], addends: &[&[u8]]) {
-    /// One sequential read leaves half of a core's memory bandwidth unused. Many more than four
-    /// aligned reads evict each other from the first-level cache. See journal/masked-addition.md.
-    const ADDENDS_PER_PASS: usize = 4;
-
-    let (groups, remainder) = addends.as_chunks::<ADDENDS_PER_PASS>();
-    for group in groups {
-        add_in_one_pass(sum, *group);
-    }
-    match *remainder {
-        [first, second, third] => add_in_one_pass(sum, [first, second, third]),
-        [first, second] => add_in_one_pass(sum, [first, second]),
-        _ => remainder.iter().for_each(|addend| add_masked(sum, addend)),
-    }
-}
-
-fn add_in_one_pass<const ADDEND_COUNT: usize>(sum: &mut [u8], addends: [&[u8]; ADDEND_COUNT]) {
-    for addend in addends {
-        assert!(
-            sum.len() == addend.len() && sum.len().is_multiple_of(WORD_SIZE),
-            "sum has {} bytes and addend has {}; expected the same multiple of {WORD_SIZE}",
-            sum.len(),
-            addend.len(),
-        );
-    }
-    let sums = sum.as_chunks_mut().0;
-    let addends = addends.map(|addend| &addend.as_chunks().0[..sums.len()]);
-    for (index, sum) in sums.iter_mut().enumerate() {
-        let words = addends.iter().map(|words| Word::from_bytes(&words[index]));
-        *sum = words.fold(Word::from_bytes(sum), Add::add).to_bytes();
+    assert!(
+        sum.len() == addend.len() && sum.len().is_multiple_of(WORD_SIZE),
+        "sum has {} bytes and addend has {}; expected the same multiple of {WORD_SIZE}",
+        sum.len(),
+        addend.len()
+    );
+    for (sum, addend) in sum.as_chunks_mut().0.iter_mut().zip(addend.as_chunks().0) {
+        *sum = (Word::from_bytes(sum) + Word::from_bytes(addend)).to_bytes();
     }
 }
 
@@ -117,27 +91,5 @@ impl Sub for Word {
             (*limb, borrow) = limb.borrowing_sub(other, borrow);
         }
         self
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::prelude::*;
-
-    use super::*;
-
-    #[test]
-    fn batch_of_any_length_equals_single_additions() {
-        let mut rng = StdRng::seed_from_u64(1);
-        let mut bodies: [[u8; 3 * WORD_SIZE]; 11] = rng.random();
-        bodies[1].fill(0xff);
-        let addends = bodies.each_ref().map(|body| body.as_slice());
-        let mut expected = [1; 3 * WORD_SIZE];
-        for (count, next_addend) in addends.iter().enumerate() {
-            let mut sum = [1; 3 * WORD_SIZE];
-            add_masked_batch(&mut sum, &addends[..count]);
-            assert_eq!(sum, expected, "{count} addends");
-            add_masked(&mut expected, next_addend);
-        }
     }
 }

@@ -1,11 +1,10 @@
-//! Committing and verifying.
+//! Opening the commitments of the reference.
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use hex::FromHex;
 use num_bigint::BigInt;
 use onesum_crypto::v1::*;
-use onesum_crypto::{
-    Backend, Commitment, MAX_CLIENTS, MAX_DIMENSION, MemberCountError, UpdateError,
-};
+use onesum_crypto::{Backend, Commitment, MAX_CLIENTS, MAX_DIMENSION, MemberCountError};
 use rand::prelude::*;
 
 use crate::reference::{self, HASH_DEGREE};
@@ -31,11 +30,9 @@ fn commitment_matches_big_integer_reference_on_every_backend() {
         let layout = Layout::new(dimension, value_bits, max_clients).unwrap();
         let (update, blinding) = (sample_update(&layout, &mut rng), sample_blinding(&mut rng));
         let sum = scale_update(&update, 1);
-        let expected = reference::commit(&layout, &sum, blinding.to_bytes());
+        let commitment = commit_update(&layout, &update, &blinding);
         for backend in Backend::list_supported() {
             backend.run_scoped(|| {
-                let commitment = commit_update(&layout, &update, &blinding).unwrap();
-                assert_eq!(commitment.to_bytes(), expected, "{layout:?}, {backend:?}");
                 assert_eq!(
                     verify_opening(&layout, 1, &sum, &blinding, &commitment),
                     Ok(())
@@ -58,7 +55,7 @@ fn sum_of_commitments_opens_only_to_the_sum() {
         );
         for _ in 0..member_count {
             let (update, blinding) = (sample_update(&layout, &mut rng), sample_blinding(&mut rng));
-            commitment += commit_update(&layout, &update, &blinding).unwrap();
+            commitment += commit_update(&layout, &update, &blinding);
             blinding_sum += &blinding;
             for (sum, value) in sum.iter_mut().zip(update) {
                 *sum += i64::from(value);
@@ -111,24 +108,49 @@ fn commitment_equals_plain_pedersen_on_derived_generators() {
         update[index] = value;
         expected += derive_value_generator(index) * reference::convert_to_scalar(&value.into());
     }
+    let commitment = Commitment::from_bytes(expected.compress().as_bytes()).unwrap();
     assert_eq!(
-        commit_update(&layout, &update, &blinding)
-            .unwrap()
-            .to_bytes(),
-        expected.compress().to_bytes()
+        verify_opening(
+            &layout,
+            1,
+            &scale_update(&update, 1),
+            &blinding,
+            &commitment
+        ),
+        Ok(())
     );
 }
 
-/// The client and the verifier use different numbers of primes, so a wrap in either is a mismatch.
+/// The commitments are from a version 1 device, which used fewer primes than a verifier.
 #[test]
 fn largest_possible_hash_does_not_wrap() {
     let shapes = [
-        (1 << 14, 31, 1 << 16),
-        (1 << 21, 32, 1 << 16),
-        (1 << 17, 14, 1 << 16),
-        (MAX_DIMENSION, 32, MAX_CLIENTS),
+        (
+            1 << 14,
+            31,
+            1 << 16,
+            "4c83f3a4d2f5d84a042d0a8ea794c5aa9ad5871b68f0ff99e66f75373080ec3f",
+        ),
+        (
+            1 << 21,
+            32,
+            1 << 16,
+            "f07fd110bdeb4ff8f473ef627206a450d68c31053e7b84fab33b69a8172f5d43",
+        ),
+        (
+            1 << 17,
+            14,
+            1 << 16,
+            "14578a3296bf2fefdac2bf04311921a1bb75b7bbf64e4c335134247aed93554e",
+        ),
+        (
+            MAX_DIMENSION,
+            32,
+            MAX_CLIENTS,
+            "ac32f8a26c3a2bdf48ee2cbfe351560a7dfac1b706367fee1a4e1c8394c26c3f",
+        ),
     ];
-    for (dimension, value_bits, max_clients) in shapes {
+    for (dimension, value_bits, max_clients, commitment) in shapes {
         let layout = Layout::new(dimension, value_bits, max_clients).unwrap();
         let (minimum, maximum) = get_value_range(&layout);
         let update: Vec<i32> = reference::sample_multipliers(dimension)
@@ -139,7 +161,7 @@ fn largest_possible_hash_does_not_wrap() {
             .map(|multiplier| if multiplier < 0 { minimum } else { maximum })
             .collect();
         let blinding = Blinding::default();
-        let commitment = commit_update(&layout, &update, &blinding).unwrap();
+        let commitment = Commitment::from_bytes(&FromHex::from_hex(commitment).unwrap()).unwrap();
         let commitment_sum = std::iter::repeat_n(commitment, max_clients as usize).sum();
         let sum = scale_update(&update, max_clients);
         assert_eq!(
@@ -155,7 +177,7 @@ fn range_check_rejects_a_kernel_vector_of_the_hash() {
     let layout = Layout::new(3 * HASH_DEGREE, 32, 65_535).unwrap();
     let mut rng = StdRng::seed_from_u64(4);
     let (update, blinding) = (sample_update(&layout, &mut rng), sample_blinding(&mut rng));
-    let commitment = commit_update(&layout, &update, &blinding).unwrap();
+    let commitment = commit_update(&layout, &update, &blinding);
 
     // Add (g_1, -g_0) to the first two blocks.
     let multipliers = reference::sample_multipliers(2 * HASH_DEGREE);
@@ -171,7 +193,7 @@ fn range_check_rejects_a_kernel_vector_of_the_hash() {
 fn range_check_rejects_a_carry_between_packed_values() {
     let layout = Layout::new(2, 32, 65_535).unwrap();
     let blinding = Blinding::default();
-    let commitment = commit_update(&layout, &[0, 1], &blinding).unwrap();
+    let commitment = commit_update(&layout, &[0, 1], &blinding);
     assert_only_range_check_rejects(&layout, &[1 << 48, 0], &blinding, &commitment);
 }
 
@@ -215,18 +237,12 @@ fn invalid_arguments_are_rejected() {
             })
         );
     }
-    let expected = UpdateError::Range {
-        index: 0,
-        minimum: -128,
-        maximum: 127,
-    };
-    assert_eq!(commit_update(&layout, &[128, 0], &blinding), Err(expected));
 }
 
 #[test]
 fn encodings_round_trip_and_must_be_canonical() {
     let blinding = sample_blinding(&mut StdRng::seed_from_u64(5));
-    let commitment = commit_update(&Layout::new(1, 8, 1).unwrap(), &[1], &blinding).unwrap();
+    let commitment = commit_update(&Layout::new(1, 8, 1).unwrap(), &[1], &blinding);
     assert_eq!(
         Blinding::from_bytes(&blinding.to_bytes())
             .unwrap()
@@ -257,6 +273,15 @@ fn assert_only_range_check_rejects(
         matches!(result, Err(OpeningError::Range { index: 0, .. })),
         "{result:?}"
     );
+}
+
+fn commit_update(layout: &Layout, update: &[i32], blinding: &Blinding) -> Commitment {
+    Commitment::from_bytes(&reference::commit(
+        layout,
+        &scale_update(update, 1),
+        blinding.to_bytes(),
+    ))
+    .unwrap()
 }
 
 fn sample_blinding(rng: &mut StdRng) -> Blinding {

@@ -1,8 +1,8 @@
 //! Tests the public API against a big-integer reference and against its own promises.
 
 mod commitment;
-mod mask;
 mod reference;
+mod unmask;
 mod vectors;
 
 use onesum_crypto::v1::Layout;

@@ -1,4 +1,6 @@
-//! docs/cryptography-v1.md in big integers and schoolbook products. It shares no code with the crate.
+//! docs/cryptography-v1.md in big integers. It shares no code with the crate.
+
+use std::sync::LazyLock;
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -38,8 +40,10 @@ fn raise_to_power(base: u64, exponent: u64, prime: u64) -> u64 {
     })
 }
 
+pub static PRIMES: LazyLock<Vec<(u64, u64)>> = LazyLock::new(find_primes);
+
 /// Searches for each prime and its root.
-pub fn find_primes() -> Vec<(u64, u64)> {
+fn find_primes() -> Vec<(u64, u64)> {
     let candidates = (1..1u64 << 15).rev().map(|index| (index << 15) + 1);
     let primes = candidates.filter(|number| (2..1 << 15).all(|divisor| number % divisor != 0));
     let find_root = |prime| {
@@ -90,6 +94,20 @@ fn interpolate(evaluations: &[u64], exponent: u64, prime: u64, root: u64) -> Vec
     low.chain(high).collect()
 }
 
+/// The inverse of [`interpolate`].
+fn evaluate(polynomial: &[u64], exponent: u64, prime: u64, root: u64) -> Vec<u64> {
+    if polynomial.len() == 1 {
+        return polynomial.to_vec();
+    }
+    let (low, high) = polynomial.split_at(polynomial.len() / 2);
+    let halves = [exponent / 2, exponent / 2 + KEY_DEGREE as u64].map(|exponent| {
+        let power = raise_to_power(root, exponent, prime);
+        let remainder = low.iter().zip(high).map(|(x, y)| (x + y * power) % prime);
+        evaluate(&remainder.collect::<Vec<_>>(), exponent, prime, root)
+    });
+    halves.concat()
+}
+
 /// Returns one coefficient of a product modulo `X^n + 1`. `right` may omit trailing zeros.
 fn multiply_at(left: &[i64], right: &[i64], index: usize) -> i128 {
     let products = right.iter().enumerate().map(|(position, value)| {
@@ -113,7 +131,7 @@ pub fn evaluate_prf(
     block_index: usize,
     offsets: &[usize],
 ) -> Vec<BigUint> {
-    let primes = find_primes();
+    let primes = PRIMES.clone();
     let modulus: BigUint = primes
         .iter()
         .map(|(prime, _)| BigUint::from(*prime))
@@ -121,13 +139,17 @@ pub fn evaluate_prf(
     let mut products = vec![BigUint::ZERO; offsets.len()];
     for (prime_index, (prime, root)) in primes.into_iter().enumerate() {
         let evaluations = sample_evaluations(context, block_index, prime_index, prime);
-        let polynomial = interpolate(&evaluations, KEY_DEGREE as u64, prime, root);
-        let polynomial: Vec<i64> = polynomial.into_iter().map(u64::cast_signed).collect();
+        let reduce = |value: &i64| value.rem_euclid(prime.cast_signed()).cast_unsigned();
+        let key: Vec<u64> = key.iter().map(reduce).collect();
+        let pairs = evaluate(&key, KEY_DEGREE as u64, prime, root)
+            .into_iter()
+            .zip(evaluations);
+        let evaluations: Vec<u64> = pairs.map(|(x, y)| x * y % prime).collect();
+        let residues = interpolate(&evaluations, KEY_DEGREE as u64, prime, root);
         let cofactor = &modulus / prime;
         let idempotent = cofactor.modinv(&prime.into()).unwrap() * cofactor;
         for (product, offset) in products.iter_mut().zip(offsets) {
-            let residue = multiply_at(&polynomial, key, *offset).rem_euclid(prime.into());
-            *product += &idempotent * residue.cast_unsigned();
+            *product += &idempotent * residues[*offset];
         }
     }
     products
@@ -144,7 +166,27 @@ fn get_sum_bits(layout: &Layout) -> usize {
     layout.value_bits() as usize + compute_ceiling_log2(layout.max_clients() as usize)
 }
 
-pub fn pack_word(layout: &Layout, update: &[i32], word_index: usize) -> BigUint {
+/// Returns the upload that a version 1 device made.
+pub fn mask_update(layout: &Layout, context: &[u8; 32], key: &[i64], update: &[i32]) -> Vec<u8> {
+    let word_count = layout.upload_size() / 32;
+    let masks = (0..word_count.div_ceil(KEY_DEGREE)).flat_map(|block_index| {
+        let offsets = Vec::from_iter(0..KEY_DEGREE.min(word_count - block_index * KEY_DEGREE));
+        evaluate_prf(context, key, block_index, &offsets)
+    });
+    apply_masks(layout, update, &masks.collect::<Vec<_>>())
+}
+
+/// `masks` may be longer than the upload.
+pub fn apply_masks(layout: &Layout, update: &[i32], masks: &[BigUint]) -> Vec<u8> {
+    let mut upload = Vec::new();
+    for (index, mask) in masks[..layout.upload_size() / 32].iter().enumerate() {
+        upload.extend((pack_word(layout, update, index) + mask).to_bytes_le());
+        upload.resize((index + 1) * 32, 0);
+    }
+    upload
+}
+
+fn pack_word(layout: &Layout, update: &[i32], word_index: usize) -> BigUint {
     let guard_bits = compute_ceiling_log2(layout.max_clients() as usize + 1);
     let slot_bits = get_sum_bits(layout);
     let values = update

@@ -1,11 +1,12 @@
-//! Pins `test-vectors/crypto-v1.json`. After a deliberate change of format, run this test with
-//! `ONESUM_WRITE_VECTORS=1`. docs/cryptography-v1.md describes the fields.
+//! Finalizes and verifies the rounds of `test-vectors/crypto-v1.json`, which version 1 wrote. The file
+//! has only the digest of each upload, so the reference rebuilds its bytes.
 
-use onesum_crypto::Commitment;
+use hex::FromHex;
 use onesum_crypto::v1::*;
+use onesum_crypto::{Backend, Commitment};
 use serde_json::{Value, json};
 
-use crate::mask::{Total, create_upload};
+use crate::unmask::Total;
 use crate::{CONTEXT, get_value_range, reference};
 
 const PATH: &str = concat!(
@@ -14,39 +15,19 @@ const PATH: &str = concat!(
 );
 
 #[test]
-fn known_answers_are_unchanged() {
-    let shapes = [
-        (1, 32, 65_535),
-        (7, 32, 65_535),
-        (130, 2, 2),
-        (23, 16, 1024),
-        (9, 32, 500_000),
-        (10_240, 32, 65_535),
-        (10_241, 32, 65_535),
-        (90_001, 32, 65_535),
-        (86_101, 3, 2),
-        (300_001, 32, 500_000),
-    ];
-    let vectors = json!({
-        "version": 1,
-        "context": hex::encode(CONTEXT),
-        "steps": describe_steps(),
-        "rounds": shapes.map(|(dimension, value_bits, max_clients)| {
-            describe_round(&Layout::new(dimension, value_bits, max_clients).unwrap())
-        }),
-    });
-    if std::env::var_os("ONESUM_WRITE_VECTORS").is_some() {
-        std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
-    }
-    let expected: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
-    assert_eq!(vectors, expected);
+fn stored_rounds_finalize_and_verify_on_every_backend() {
+    let vectors: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
+    assert_eq!(vectors["steps"], describe_steps());
+    let rounds = vectors["rounds"].as_array().unwrap();
+    assert_eq!(rounds.len(), 10);
+    rounds.iter().for_each(check_round);
 }
 
 /// Intermediate values, which help to locate the first difference in another implementation.
 fn describe_steps() -> Value {
     let seed = [1; 32];
     let key = reference::expand_key(&seed);
-    let evaluations = reference::sample_evaluations(&CONTEXT, 1, 9, reference::find_primes()[9].0);
+    let evaluations = reference::sample_evaluations(&CONTEXT, 1, 9, reference::PRIMES[9].0);
     let evaluation_bytes: Vec<u8> = evaluations
         .iter()
         .flat_map(|value| (*value as u32).to_le_bytes())
@@ -65,50 +46,47 @@ fn describe_steps() -> Value {
     })
 }
 
-fn describe_round(layout: &Layout) -> Value {
-    let mut total = Total::new(layout);
+fn check_round(round: &Value) {
+    let [dimension, value_bits, max_clients] =
+        ["dimension", "value_bits", "max_clients"].map(|key| round[key].as_u64().unwrap());
+    let layout = Layout::new(dimension as usize, value_bits as u32, max_clients as u32).unwrap();
+    let mut total = Total::new(&layout);
     let (mut blinding_sum, mut commitment_sum) = (Blinding::default(), Commitment::default());
-    let clients = [
-        (1, 2_654_435_761u64, 0u64),
-        (2, 2_246_822_519, 4_294_967_295),
-    ]
-    .map(|(id, step, start)| {
-        let get_value = |index: u64| ((start + index * step) % (1 << layout.value_bits())) as i32;
-        let update: Vec<i32> = (0..layout.dimension() as u64)
-            .map(|index| get_value(index).wrapping_add(get_value_range(layout).0))
+    for client in round["clients"].as_array().unwrap() {
+        let read_bytes = |key| <[u8; 32]>::from_hex(client[key].as_str().unwrap()).unwrap();
+        let [start, step] =
+            ["update_start", "update_step"].map(|key| client[key].as_u64().unwrap());
+        let update: Vec<i32> = (0..dimension)
+            .map(|index| ((start + index * step) % (1 << value_bits)) as i32)
+            .map(|value| value.wrapping_add(get_value_range(&layout).0))
             .collect();
-        let (seed, blinding) = ([id; 32], Blinding::from_uniform_bytes(&[id; 64]));
-        let upload = create_upload(layout, seed, &update);
-        let commitment = commit_update(layout, &update, &blinding).unwrap();
-        total.add_upload(seed, &upload);
-        blinding_sum += &blinding;
-        commitment_sum += commitment;
-        json!({
-            "seed": hex::encode(seed),
-            "blinding": hex::encode(blinding.to_bytes()),
-            "update_start": start,
-            "update_step": step,
-            "upload_first_word": hex::encode(&upload[..WORD_SIZE]),
-            "upload_blake3": format_digest(&upload),
-            "commitment": hex::encode(commitment.to_bytes()),
-        })
-    });
-    let sum = total.unmask(layout);
-    verify_opening(layout, 2, &sum, &blinding_sum, &commitment_sum).unwrap();
-    let sum_bytes: Vec<u8> = sum.iter().flat_map(|value| value.to_le_bytes()).collect();
-    json!({
-        "dimension": layout.dimension(),
-        "value_bits": layout.value_bits(),
-        "max_clients": layout.max_clients(),
-        "upload_size": layout.upload_size(),
-        "is_hashed": reference::get_hash_bits(layout).is_some(),
-        "clients": clients,
-        "masked_sum_blake3": format_digest(&total.masked_sum),
-        "key_sum_blake3": format_digest(&total.key_sum.to_bytes()),
-        "sum_blake3": format_digest(&sum_bytes),
-        "blinding_sum": hex::encode(blinding_sum.to_bytes()),
-        "commitment_sum": hex::encode(commitment_sum.to_bytes()),
-    })
+        let key = reference::expand_key(&read_bytes("seed"));
+        let upload = reference::mask_update(&layout, &CONTEXT, &key, &update);
+        assert_eq!(client["upload_blake3"], format_digest(&upload));
+        total.add_upload(read_bytes("seed"), &upload);
+        blinding_sum += &Blinding::from_bytes(&read_bytes("blinding")).unwrap();
+        commitment_sum += Commitment::from_bytes(&read_bytes("commitment")).unwrap();
+    }
+    assert_eq!(round["masked_sum_blake3"], format_digest(&total.masked_sum));
+    assert_eq!(
+        round["key_sum_blake3"],
+        format_digest(&total.key_sum.to_bytes())
+    );
+    assert_eq!(round["blinding_sum"], hex::encode(blinding_sum.to_bytes()));
+    assert_eq!(
+        round["commitment_sum"],
+        hex::encode(commitment_sum.to_bytes())
+    );
+    for backend in Backend::list_supported() {
+        backend.run_scoped(|| {
+            let sum = total.unmask(&layout);
+            assert_eq!(
+                round["sum_blake3"],
+                format_digest(bytemuck::cast_slice(&sum))
+            );
+            verify_opening(&layout, 2, &sum, &blinding_sum, &commitment_sum).unwrap();
+        });
+    }
 }
 
 fn format_digest(bytes: &[u8]) -> String {

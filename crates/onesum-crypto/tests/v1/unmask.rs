@@ -1,10 +1,8 @@
-//! Masking, adding and unmasking.
+//! Adding and unmasking the uploads of the reference.
 
 use num_bigint::BigUint;
 use onesum_crypto::v1::*;
-use onesum_crypto::{
-    Backend, LayoutError, MAX_CLIENTS, MAX_DIMENSION, MemberCountError, UpdateError,
-};
+use onesum_crypto::{Backend, LayoutError, MAX_CLIENTS, MAX_DIMENSION, MemberCountError};
 use rand::prelude::*;
 
 use crate::reference::{self, KEY_DEGREE};
@@ -12,47 +10,6 @@ use crate::{CONTEXT, get_value_range, sample_update, scale_update};
 
 /// The smallest and the largest coefficient of a sum of [`MAX_CLIENTS`] keys.
 const KEY_SUM_BOUNDS: [i64; 2] = [-16_384_000_000, 16_383_500_000];
-
-#[test]
-fn upload_matches_big_integer_reference_on_every_backend() {
-    let mut rng = StdRng::seed_from_u64(1);
-    for (dimension, value_bits, max_clients) in
-        [(82_561, 32, 65_535), (1000, 2, 1), (70_001, 31, 500_000)]
-    {
-        let layout = Layout::new(dimension, value_bits, max_clients).unwrap();
-        let (seed, update) = (rng.random(), sample_update(&layout, &mut rng));
-        let upload = create_upload(&layout, seed, &update);
-        for backend in Backend::list_supported() {
-            assert!(
-                backend.run_scoped(|| create_upload(&layout, seed, &update)) == upload,
-                "{backend:?}"
-            );
-        }
-        let key = reference::expand_key(&seed);
-        for (block_index, words) in upload
-            .as_chunks::<WORD_SIZE>()
-            .0
-            .chunks(KEY_DEGREE)
-            .enumerate()
-        {
-            let offsets: Vec<usize> = (0..words.len())
-                .step_by(251)
-                .chain([1, words.len() - 1])
-                .collect();
-            let masks = reference::evaluate_prf(&CONTEXT, &key, block_index, &offsets);
-            for (offset, mask) in offsets.into_iter().zip(masks) {
-                let packed =
-                    reference::pack_word(&layout, &update, block_index * KEY_DEGREE + offset);
-                let expected = (packed + mask) % (BigUint::from(1u8) << 256);
-                assert_eq!(
-                    BigUint::from_bytes_le(&words[offset]),
-                    expected,
-                    "{layout:?}, offset {offset}"
-                );
-            }
-        }
-    }
-}
 
 #[test]
 fn sums_are_exact_for_every_value_width_and_at_block_boundaries() {
@@ -64,14 +21,20 @@ fn sums_are_exact_for_every_value_width_and_at_block_boundaries() {
             shapes.push((rng.random_range(1..10_000), value_bits, max_clients));
         }
     }
+    let offsets = Vec::from_iter(0..KEY_DEGREE);
+    let clients = rng.random::<[[u8; 32]; 4]>().map(|seed| {
+        let key = reference::expand_key(&seed);
+        let masks =
+            (0..3).flat_map(|index| reference::evaluate_prf(&CONTEXT, &key, index, &offsets));
+        (seed, Vec::from_iter(masks))
+    });
     for (dimension, value_bits, max_clients) in shapes {
         let layout = Layout::new(dimension, value_bits, max_clients).unwrap();
         let mut total = Total::new(&layout);
         let mut expected = vec![0; dimension];
-        for _ in 0..max_clients.min(4) {
+        for (seed, masks) in clients.iter().take(max_clients as usize) {
             let update = sample_update(&layout, &mut rng);
-            let seed = rng.random();
-            total.add_upload(seed, &create_upload(&layout, seed, &update));
+            total.add_upload(*seed, &reference::apply_masks(&layout, &update, masks));
             for (sum, value) in expected.iter_mut().zip(update) {
                 *sum += i64::from(value);
             }
@@ -82,15 +45,15 @@ fn sums_are_exact_for_every_value_width_and_at_block_boundaries() {
 
 #[test]
 fn extreme_values_are_exact_at_max_clients() {
-    for (value_bits, max_clients) in [(2, 1023), (16, 1024), (32, 1025), (32, 65_535)] {
+    for (value_bits, max_clients) in [
+        (2, 1023),
+        (16, 1024),
+        (32, 1025),
+        (32, 65_535),
+        (32, MAX_CLIENTS),
+    ] {
         check_extreme_values(value_bits, max_clients);
     }
-}
-
-#[test]
-#[ignore = "takes about four core-minutes"]
-fn extreme_values_are_exact_at_the_largest_max_clients() {
-    check_extreme_values(32, MAX_CLIENTS);
 }
 
 #[test]
@@ -163,13 +126,7 @@ fn extreme_key_sum_matches_big_integer_reference_on_every_backend() {
     let key: Vec<_> = (0..KEY_DEGREE)
         .map(|_| *KEY_SUM_BOUNDS.choose(&mut rng).unwrap())
         .collect();
-    let offsets: Vec<_> = (0..layout.upload_size() / WORD_SIZE).collect();
-    let masks = reference::evaluate_prf(&CONTEXT, &key, 0, &offsets);
-    let mut upload = Vec::new();
-    for (offset, mask) in masks.into_iter().enumerate() {
-        upload.extend((reference::pack_word(&layout, &update, offset) + mask).to_bytes_le());
-        upload.resize((offset + 1) * WORD_SIZE, 0);
-    }
+    let upload = reference::mask_update(&layout, &CONTEXT, &key, &update);
     let key_sum = decode_key_sum(&key).unwrap();
     for backend in Backend::list_supported() {
         let sum = backend.run_scoped(|| unmask_sum(&layout, &CONTEXT, &key_sum, 1, &upload));
@@ -211,44 +168,8 @@ fn invalid_layouts_are_rejected() {
 }
 
 #[test]
-fn invalid_arguments_are_rejected_before_any_output() {
+fn invalid_arguments_are_rejected() {
     let layout = Layout::new(2, 8, 10).unwrap();
-    let mask = |update: &[i32], size| {
-        let mut output = vec![9; size];
-        let result = mask_update(
-            &layout,
-            &CONTEXT,
-            &MaskSeed::from_bytes([1; 32]),
-            update,
-            &mut output,
-        );
-        assert_eq!(output, vec![9; size]);
-        result.unwrap_err()
-    };
-    assert_eq!(
-        mask(&[0], 32),
-        UpdateError::Length {
-            expected: 2,
-            actual: 1
-        }
-    );
-    assert_eq!(
-        mask(&[0, 0], 64),
-        UpdateError::OutputSize {
-            expected: 32,
-            actual: 64
-        }
-    );
-    for value in [i32::MIN, -129, 128, i32::MAX] {
-        assert_eq!(
-            mask(&[-128, value], 32),
-            UpdateError::Range {
-                index: 1,
-                minimum: -128,
-                maximum: 127
-            }
-        );
-    }
     let unmask = |count, size| {
         unmask_sum(&layout, &CONTEXT, &KeySum::default(), count, &vec![0; size]).unwrap_err()
     };
@@ -268,9 +189,8 @@ fn invalid_arguments_are_rejected_before_any_output() {
     );
 }
 
-/// Sums `max_clients` uploads under distinct keys. Whole words hold only minima, only maxima, or both.
+/// Sums `max_clients` copies of one upload. Whole words hold only minima, only maxima, or both.
 fn check_extreme_values(value_bits: u32, max_clients: u32) {
-    const THREAD_COUNT: u32 = 4;
     let layout = Layout::new(300, value_bits, max_clients).unwrap();
     let (minimum, maximum) = get_value_range(&layout);
     let update = [
@@ -279,36 +199,19 @@ fn check_extreme_values(value_bits: u32, max_clients: u32) {
         [minimum, maximum].repeat(50),
     ]
     .concat();
-    let total = std::sync::Mutex::new(Total::new(&layout));
-    std::thread::scope(|scope| {
-        for first_client in 0..THREAD_COUNT {
-            let (total, update) = (&total, &update);
-            scope.spawn(move || {
-                for client in (first_client..max_clients).step_by(THREAD_COUNT as usize) {
-                    let seed = blake3::hash(&client.to_le_bytes()).into();
-                    let upload = create_upload(&layout, seed, update);
-                    total.lock().unwrap().add_upload(seed, &upload);
-                }
-            });
-        }
-    });
+    let key = reference::expand_key(&[1; 32]);
+    let mut masked_sum = reference::mask_update(&layout, &CONTEXT, &key, &update);
+    for word in masked_sum.chunks_mut(WORD_SIZE) {
+        let mut product = (BigUint::from_bytes_le(word) * max_clients).to_bytes_le();
+        product.resize(WORD_SIZE, 0);
+        word.copy_from_slice(&product);
+    }
+    let key_sum = Vec::from_iter(key.iter().map(|value| value * i64::from(max_clients)));
+    let key_sum = decode_key_sum(&key_sum).unwrap();
     assert_eq!(
-        total.lock().unwrap().unmask(&layout),
-        scale_update(&update, max_clients)
+        unmask_sum(&layout, &CONTEXT, &key_sum, max_clients, &masked_sum),
+        Ok(scale_update(&update, max_clients))
     );
-}
-
-pub fn create_upload(layout: &Layout, seed: [u8; 32], update: &[i32]) -> Vec<u8> {
-    let mut upload = vec![0xff; layout.upload_size()];
-    mask_update(
-        layout,
-        &CONTEXT,
-        &MaskSeed::from_bytes(seed),
-        update,
-        &mut upload,
-    )
-    .unwrap();
-    upload
 }
 
 /// What the aggregator and the trusted component accumulate.
