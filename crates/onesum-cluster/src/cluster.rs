@@ -48,14 +48,10 @@ impl Cluster {
         let trust = files::read_trust(directory)?;
         let base_path = (trust.build_base_path())
             .map_err(|_| ClusterError::MigrationRequired(directory.to_owned()))?;
-        let _lock = files::try_lock(&directory.join(layout::LOCK_FILE))?
-            .ok_or_else(|| ClusterError::AlreadyRunning(directory.to_owned()))?;
+        let _lock = files::lock_host_directory(directory)?;
         let uses_tls = nodes
             .iter()
             .any(|node| node.role == Role::Aggregator && node.url.scheme() == "https");
-        // Each node runs in its own working directory.
-        let make_absolute =
-            |path| std::path::absolute(path).map_err(files::map_io_error("resolve", path));
         Ok(Self {
             processes: BTreeMap::new(),
             directory: make_absolute(directory)?,
@@ -130,14 +126,9 @@ impl Cluster {
 
     /// Returns the node's config file, which may be edited between starts.
     pub fn get_config_path(&self, name: &str) -> PathBuf {
-        let is_etcd = self
-            .find_node(name)
-            .is_ok_and(|node| node.role == Role::Etcd);
-        self.directory.join(name).join(if is_etcd {
-            layout::ETCD_CONFIG_FILE
-        } else {
-            layout::CONFIG_FILE
-        })
+        let file_name =
+            (self.find_node(name)).map_or(layout::CONFIG_FILE, Node::get_config_file_name);
+        self.directory.join(name).join(file_name)
     }
 
     /// Returns the node's disk: an enclave's sealed state, a store's blobs, etcd's database or an
@@ -148,9 +139,7 @@ impl Cluster {
 
     /// Returns the file that receives the node's output.
     pub fn get_log_path(&self, name: &str) -> PathBuf {
-        self.directory
-            .join(layout::LOG_DIRECTORY)
-            .join(format!("{name}.log"))
+        get_log_path(&self.directory, name)
     }
 
     /// Returns the pid of a running node. For an enclave it is the capped process's, once the
@@ -224,11 +213,9 @@ impl Cluster {
         }
         self.kill(name)?;
         let node = self.find_node(name)?;
-        let mut command = self.build_command(node)?;
-        configure(&mut command);
-        let program = command.get_program().into();
-        let process =
-            NodeProcess::spawn(command).map_err(|cause| ClusterError::Spawn { program, cause })?;
+        let mut command = build_node_command(&self.directory, &self.program, node)?;
+        configure(command.envs(&self.environment));
+        let process = NodeProcess::spawn(command)?;
         self.processes.insert(name.to_owned(), process);
         Ok(())
     }
@@ -265,7 +252,7 @@ impl Cluster {
         let start_time = Instant::now();
         loop {
             if let Some(name) = self.processes.keys().find(|name| !self.is_running(name)) {
-                return Err(self.build_startup_error(name));
+                return Err(build_startup_error(&self.directory, name));
             }
             let started = self
                 .nodes
@@ -314,35 +301,6 @@ impl Cluster {
         Ok(())
     }
 
-    pub(crate) fn build_startup_error(&self, name: &str) -> ClusterError {
-        let log_path = self.get_log_path(name);
-        ClusterError::StartupFailed {
-            node: name.to_owned(),
-            log_tail: logs::read_log_tail(&log_path),
-            log_path,
-        }
-    }
-
-    fn build_command(&self, node: &Node) -> Result<Command, ClusterError> {
-        let mut command = Command::new(&self.program);
-        let log_path = self.get_log_path(&node.name);
-        let (stdout, stderr) = logs::open_log(&log_path)
-            .and_then(|log| Ok((log.try_clone()?, log)))
-            .map_err(files::map_io_error("open", &log_path))?;
-        let directory = self.directory.join(&node.name);
-        // Without this, the error of a missing directory would blame the program.
-        fs::metadata(&directory).map_err(files::map_io_error("read", &directory))?;
-        command
-            .args([&node.role.to_string(), "--config"])
-            .arg(self.get_config_path(&node.name))
-            .current_dir(directory)
-            .envs(&self.environment)
-            .stdin(Stdio::null())
-            .stdout(stdout)
-            .stderr(stderr);
-        Ok(command)
-    }
-
     fn get_pid_path(&self, name: &str) -> PathBuf {
         self.directory.join(name).join(layout::ENCLAVE_PID_FILE)
     }
@@ -358,4 +316,46 @@ impl Cluster {
             .get(name)
             .ok_or_else(|| ClusterError::NotRunning(name.to_owned()))
     }
+}
+
+/// Builds the command that runs `node` in its own directory, with its output in its log.
+pub(crate) fn build_node_command(
+    host_directory: &Path,
+    program: &Path,
+    node: &Node,
+) -> Result<Command, ClusterError> {
+    let log_path = get_log_path(host_directory, &node.name);
+    let (stdout, stderr) = logs::open_log(&log_path)
+        .and_then(|log| Ok((log.try_clone()?, log)))
+        .map_err(files::map_io_error("open", &log_path))?;
+    let directory = make_absolute(&host_directory.join(&node.name))?;
+    // Without this, the error of a missing directory would blame the program.
+    fs::metadata(&directory).map_err(files::map_io_error("read", &directory))?;
+    let mut command = Command::new(make_absolute(program)?);
+    command
+        .args([&node.role.to_string(), "--config"])
+        .arg(directory.join(node.get_config_file_name()))
+        .current_dir(directory)
+        .stdin(Stdio::null())
+        .stdout(stdout)
+        .stderr(stderr);
+    Ok(command)
+}
+
+pub(crate) fn build_startup_error(host_directory: &Path, name: &str) -> ClusterError {
+    let log_path = get_log_path(host_directory, name);
+    ClusterError::StartupFailed {
+        node: name.to_owned(),
+        log_tail: logs::read_log_tail(&log_path),
+        log_path,
+    }
+}
+
+fn get_log_path(host_directory: &Path, name: &str) -> PathBuf {
+    let log_directory = host_directory.join(layout::LOG_DIRECTORY);
+    log_directory.join(format!("{name}.log"))
+}
+
+fn make_absolute(path: &Path) -> Result<PathBuf, ClusterError> {
+    std::path::absolute(path).map_err(files::map_io_error("resolve", path))
 }

@@ -18,7 +18,7 @@ pub struct Deployment {
     pub(crate) authority_directory: PathBuf,
     pub(crate) spec: DeploymentSpec,
     pub(crate) trust: Trust,
-    tls_authority: Authority,
+    pub(crate) tls_authority: Authority,
     _lock: File,
 }
 

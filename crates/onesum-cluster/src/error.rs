@@ -33,6 +33,16 @@ pub enum ClusterError {
         "{0} uses protocol version 1; stop every node, and run `onesum migrate` on the directory that `onesum init` created"
     )]
     MigrationRequired(PathBuf),
+    #[error("{node} is running at {url}; stop every aggregator and enclave first")]
+    StillRunning { node: String, url: String },
+    #[error(
+        "the ledger is empty, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
+    )]
+    LostLedger,
+    #[error(
+        "{0}; on separate hosts, run `onesum etcd --config etcd-N/etcd.yaml` for each member, and let this machine reach their client ports"
+    )]
+    EtcdUnavailable(onesum_storage::LedgerError),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error("another command is changing {0}; retry when it has finished")]
@@ -61,6 +71,8 @@ pub enum ClusterError {
     },
     #[error("not ready after {timeout:?}: {reason}")]
     NotReady { timeout: Duration, reason: String },
+    #[error(transparent)]
+    Aggregator(#[from] Box<onesum_aggregator::AggregatorError>),
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error(transparent)]

@@ -3,10 +3,10 @@
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use onesum_client::{FileError, read_text_file, read_trust_file};
-use onesum_fs::get_parent_directory;
+use onesum_fs::{create_durable_directory, get_parent_directory, sync_directory};
 use onesum_protocol::{SigningKey, Trust};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -66,6 +66,28 @@ pub(crate) fn write_file(
         .map_err(map_io_error("write", path))
 }
 
+/// Durably replaces each of `paths` in turn. A crash leaves a file's old contents or the new.
+///
+/// The directories of separate hosts were deleted after `init`, so each is created again.
+pub(crate) fn replace_files(
+    paths: &[PathBuf],
+    contents: &[u8],
+    mode: Mode,
+) -> Result<(), ClusterError> {
+    paths.iter().try_for_each(|path| {
+        let directory = get_parent_directory(path);
+        create_private_directory(directory)?;
+        let replace_file = || {
+            create_durable_directory(directory)?;
+            let file = write_temporary_file(path, contents, mode)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            sync_directory(directory)
+        };
+        replace_file().map_err(map_io_error("write", path))
+    })
+}
+
 /// Creates `path` atomically, and fails if it exists.
 pub(crate) fn write_new_file(
     path: &Path,
@@ -103,6 +125,12 @@ pub(crate) fn try_lock(path: &Path) -> Result<Option<File>, ClusterError> {
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(cause)) => Err(map_io_error("lock", path)(cause)),
     }
+}
+
+/// Takes the lock of the process that runs a host's nodes.
+pub(crate) fn lock_host_directory(directory: &Path) -> Result<File, ClusterError> {
+    try_lock(&directory.join(layout::LOCK_FILE))?
+        .ok_or_else(|| ClusterError::AlreadyRunning(directory.to_owned()))
 }
 
 /// Makes everything written under `directory` durable, with one flush for any number of files.

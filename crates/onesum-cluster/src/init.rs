@@ -221,7 +221,7 @@ impl Plan {
             self.tls_authority.certificate_pem(),
             Mode::Public,
         )?;
-        self.task_keys.write_files(&authority)?;
+        self.task_keys.store_if_absent(&authority)?;
         files::write_toml(&authority.join(layout::DEPLOYMENT_FILE), &self.spec)?;
         files::write_file(
             &directory.join(layout::TRUST_FILE),

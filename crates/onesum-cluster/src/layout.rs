@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// What devices pin. Its URL key lets the holder read every sum and member list.
 pub const TRUST_FILE: &str = "trust.toml";
+/// The trust file that `onesum migrate` replaced.
+pub const VERSION_1_TRUST_FILE: &str = "trust.v1.toml";
 /// The operator's keys, which no node reads.
 pub const AUTHORITY_DIRECTORY: &str = "authority";
 /// The parent of the directories of separate hosts.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Generate keys and config files | [`create_deployment`] |
 //! | Enrol devices | [`Enroller`] |
-//! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave | [`Deployment`] |
+//! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave, migrate | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
 //! | Keep a node from the host's secrets | [`confine_node`] |
@@ -34,6 +34,7 @@ mod init;
 pub mod layout;
 mod logs;
 mod manifest;
+mod migration;
 mod node_files;
 mod ports;
 mod process;
@@ -54,6 +55,7 @@ pub use files::read_toml;
 pub use host_resources::measure_memory_share;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
+pub use migration::{MigrationOptions, MigrationReport};
 pub use node_files::Link;
 pub use ports::PortReservation;
 pub use supervisor::{ProcessEntry, supervise};

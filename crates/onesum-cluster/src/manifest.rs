@@ -27,6 +27,13 @@ impl Node {
     pub fn format_url(&self) -> String {
         self.url.origin().ascii_serialization()
     }
+
+    pub(crate) fn get_config_file_name(&self) -> &'static str {
+        match self.role {
+            Role::Etcd => layout::ETCD_CONFIG_FILE,
+            _ => layout::CONFIG_FILE,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use crate::files::{self, Mode};
 use crate::topology::{LOCAL_REPLICATION_FACTOR, Placement};
 use crate::{Backend, ClusterError, Role, layout};
 
-const ETCD_KEY_PREFIX: &str = "onesum/";
+pub(crate) const ETCD_KEY_PREFIX: &str = "onesum/";
 
 /// The connections that one node opens to another.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -247,14 +247,8 @@ impl NodeWriter<'_> {
         target.host.build_url((self.route)(&link).port(), true)
     }
 
-    fn get_node_directory(&self, node: &Placement) -> PathBuf {
-        node.host
-            .resolve_directory(self.directory)
-            .join(node.get_name())
-    }
-
     fn create_node_directory(&self, node: &Placement) -> Result<PathBuf, ClusterError> {
-        let directory = self.get_node_directory(node);
+        let directory = node.resolve_directory(self.directory);
         files::create_private_directory(&directory.join(layout::DATA_DIRECTORY))?;
         files::write_file(
             &directory.join(layout::TLS_AUTHORITY_FILE),
@@ -290,7 +284,7 @@ impl NodeWriter<'_> {
         let issued = self
             .tls_authority
             .issue(&node.host.list_certificate_names(), usage)?;
-        let directory = self.get_node_directory(node);
+        let directory = node.resolve_directory(self.directory);
         files::write_file(
             &directory.join(&tls.certificate),
             &issued.certificate_pem,

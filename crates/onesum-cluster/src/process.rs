@@ -13,6 +13,8 @@ use rustix::process::{
     set_parent_process_death_signal, waitid,
 };
 
+use crate::ClusterError;
+
 /// A child that leads its own process group, so that a signal can reach a launcher and its enclave
 /// together, and a terminal's Ctrl-C reaches only the supervisor.
 ///
@@ -23,10 +25,12 @@ pub(crate) struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub fn spawn(mut command: Command) -> io::Result<Self> {
+    pub fn spawn(mut command: Command) -> Result<Self, ClusterError> {
         command.process_group(0);
         bind_lifetime_to_parent(&mut command);
-        let child = spawn_on_permanent_thread(command)?;
+        let program = command.get_program().into();
+        let child = spawn_on_permanent_thread(command)
+            .map_err(|cause| ClusterError::Spawn { program, cause })?;
         Ok(Self {
             child,
             is_reaped: false,

@@ -1,11 +1,10 @@
 //! Asks a node whether it is ready.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use onesum_protocol::{Trust, api};
 use onesum_transport::{TransportError, format_error_chain};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::timeout;
 
 use crate::{Node, Role};
@@ -46,7 +45,9 @@ impl Prober {
     /// The error says why it does not.
     pub async fn probe_node(&self, node: &Node) -> Result<(), String> {
         for &address in &node.listen {
-            probe_port(address).await?;
+            if !is_listening(address).await {
+                return Err(format!("it is not listening on {address}"));
+            }
         }
         if node.role != Role::Aggregator {
             return Ok(());
@@ -74,9 +75,7 @@ impl Prober {
 }
 
 /// On Linux, a connection to the unspecified address reaches this host.
-async fn probe_port(address: SocketAddr) -> Result<(), String> {
-    match timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await {
-        Ok(Ok(_)) => Ok(()),
-        _ => Err(format!("it is not listening on {address}")),
-    }
+pub(crate) async fn is_listening(address: impl ToSocketAddrs) -> bool {
+    let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await;
+    matches!(connection, Ok(Ok(_)))
 }

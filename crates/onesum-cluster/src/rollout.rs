@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use onesum_launcher::measure_binary;
 use onesum_protocol::{Digest, SigningKey};
 
-use crate::files::{self, Mode};
+use crate::files::{self, Mode, replace_files};
 use crate::{ClusterError, Deployment, Role, layout};
 
 impl Deployment {
@@ -62,34 +62,36 @@ impl Deployment {
                 binary.display()
             )));
         }
+        self.install_enclave_binary(&contents)
+    }
+
+    pub(crate) fn install_enclave_binary(
+        &self,
+        contents: &[u8],
+    ) -> Result<Vec<PathBuf>, ClusterError> {
         let paths = self.list_node_paths(Role::Enclave, layout::ENCLAVE_BINARY_FILE);
-        replace_files(&paths, &contents, Mode::Executable)?;
-        files::sync_filesystem(&self.directory)?;
+        replace_files(&paths, contents, Mode::Executable)?;
         Ok(paths)
     }
 
-    fn write_trust_files(&self) -> Result<Vec<PathBuf>, ClusterError> {
+    /// Writes the deployment's own trust file last, so that it is never ahead of a host's.
+    pub(crate) fn write_trust_files(&self) -> Result<Vec<PathBuf>, ClusterError> {
         let nodes = self.spec.topology.nodes.iter();
-        let directories: BTreeSet<_> = nodes
+        let host_directories: BTreeSet<_> = nodes
             .map(|node| node.host.resolve_directory(&self.directory))
-            .chain([self.directory.clone()])
+            .filter(|directory| *directory != self.directory)
             .collect();
-        let paths: Vec<_> = directories
-            .iter()
+        let paths: Vec<_> = (host_directories.iter().chain([&self.directory]))
             .map(|directory| directory.join(layout::TRUST_FILE))
             .collect();
         replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Public)?;
-        files::sync_filesystem(&self.directory)?;
         Ok(paths)
     }
 
     fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {
         let nodes = self.spec.topology.select_nodes(role);
         nodes
-            .map(|node| {
-                let host_directory = node.host.resolve_directory(&self.directory);
-                host_directory.join(node.get_name()).join(file_name)
-            })
+            .map(|node| node.resolve_directory(&self.directory).join(file_name))
             .collect()
     }
 
@@ -97,14 +99,6 @@ impl Deployment {
         self.authority_directory
             .join(layout::STAGED_RECEIPT_KEY_FILE)
     }
-}
-
-/// The directories of separate hosts were deleted after `init`, so each is created again.
-fn replace_files(paths: &[PathBuf], contents: &[u8], mode: Mode) -> Result<(), ClusterError> {
-    paths.iter().try_for_each(|path| {
-        files::create_private_directory(onesum_fs::get_parent_directory(path))?;
-        files::write_file(path, contents, mode)
-    })
 }
 
 fn add_if_absent<T: PartialEq>(items: &mut Vec<T>, item: T) {

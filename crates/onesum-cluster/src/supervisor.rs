@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster::build_startup_error;
 use crate::files::{self, Mode};
 use crate::{Cluster, ClusterError, Node, Role, layout, logs, ports};
 
@@ -127,7 +128,10 @@ impl Supervisor {
                 .iter()
                 .find(|node| starting.iter().all(|other| other.role != node.role))
             {
-                return Err(self.cluster.build_startup_error(&node.name));
+                return Err(build_startup_error(
+                    self.cluster.get_directory(),
+                    &node.name,
+                ));
             }
             let Err(reason) = self.cluster.check_readiness(starting).await else {
                 return Ok(());

@@ -212,6 +212,11 @@ impl Placement {
         format!("{}-{}", self.role, self.index)
     }
 
+    pub fn resolve_directory(&self, deployment_directory: &Path) -> PathBuf {
+        let host_directory = self.host.resolve_directory(deployment_directory);
+        host_directory.join(self.get_name())
+    }
+
     pub fn get_listen_address(&self) -> SocketAddr {
         SocketAddr::new(self.host.listen, self.port)
     }

@@ -38,6 +38,8 @@ enum Command {
     Init(commands::init::Arguments),
     /// Start and supervise every node of a deployment on this host
     Up(commands::up::Arguments),
+    /// Upgrade a stopped deployment from protocol version 1
+    Migrate(commands::migrate::Arguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Add an aggregator to a deployment
@@ -108,6 +110,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Init(arguments) => commands::init::run(arguments),
         Command::Up(arguments) => commands::up::run(arguments),
+        Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
         Command::AddAggregator(arguments) => commands::add_aggregator::run(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),

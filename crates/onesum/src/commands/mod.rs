@@ -13,6 +13,7 @@ pub mod close;
 pub mod enroll;
 pub mod init;
 pub mod issue_certificate;
+pub mod migrate;
 pub mod node;
 pub mod repair;
 pub mod result;
