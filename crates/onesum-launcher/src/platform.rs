@@ -98,7 +98,7 @@ impl PlatformSecretFile {
         Ok(Digest::hash_in_context(HOST_ID_CONTEXT, &identity))
     }
 
-    fn lock(path: &Path) -> Result<Self, LauncherError> {
+    pub fn lock(path: &Path) -> Result<Self, LauncherError> {
         let file = File::open(path).map_err(map_file_error("open the platform secret", path))?;
         let path = path.to_owned();
         match file.try_lock() {

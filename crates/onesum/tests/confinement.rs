@@ -32,6 +32,11 @@ fn each_role_reaches_only_its_own_files() {
                 "../enclave-0/platform.key",
                 "../enclave-0/server.key",
                 "../authority/enrolment.key",
+                "../authority/owner-0.key",
+                "../authority/owner-1.key",
+                "../authority/owner-2.key",
+                "../authority/trainer.key",
+                "../authority/url.key",
                 "../authority/tls-authority.key",
                 "../aggregator-1/client.key",
             ] {
@@ -180,6 +185,29 @@ fn node_whose_directory_contains_a_secret_does_not_run() {
         );
         let command = format!("{role} --config {path} --allow-unconfined");
         workspace.expect_failure(&command, 1, "platform.key despite its confinement");
+    }
+}
+
+#[test]
+fn node_that_can_read_only_an_owner_or_trainer_key_does_not_run() {
+    let workspace = Workspace::with_deployment("--backend cluster");
+    delete_secrets(&workspace);
+    fs::create_dir(workspace.resolve("task/authority")).unwrap();
+    let config_path = "task/store-0/config.toml";
+    let config = workspace
+        .read_text(config_path)
+        .replace("\"data\"", "\"..\"");
+    workspace.write_file(config_path, config);
+    for name in ["trainer.key", "owner-0.key", "owner-1.key", "owner-2.key"] {
+        let key_path = format!("task/authority/{name}");
+        workspace.write_file(&key_path, "");
+        let expected_message = format!("{name} despite its confinement");
+        workspace.expect_failure(
+            &format!("store --config {config_path}"),
+            1,
+            &expected_message,
+        );
+        fs::remove_file(workspace.resolve(key_path)).unwrap();
     }
 }
 

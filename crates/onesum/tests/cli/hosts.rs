@@ -93,9 +93,11 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         url,
         format!("https://127.0.1.8:{}", workspace.get_base_port())
     );
+    let trust = workspace.read_trust();
+    let base_path = trust.build_base_path().unwrap();
     assert!(probe_url(
-        &workspace.read_trust(),
-        &format!("{url}{CURRENT_ROUND_PATH}")
+        &trust,
+        &format!("{url}{base_path}{CURRENT_ROUND_PATH}")
     ));
 }
 

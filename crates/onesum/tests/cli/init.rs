@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use onesum_client::read_key_file;
+use onesum_cluster::{Deployment, layout};
+
 use crate::support::{Workspace, get_mode, list_files};
 
 #[test]
@@ -20,6 +23,8 @@ fn defaults_describe_the_full_size_task() {
         ),
         (2_000_000, 32, 65_535, 1_000_000)
     );
+    assert_eq!((trust.version, task.first_round.0), (2, 1));
+    assert_eq!((task.min_member_count, task.norm_bound), (1_000, None));
     assert_eq!(trust.tls_authority, None);
     assert!(
         workspace
@@ -44,7 +49,7 @@ fn suggested_commands_quote_their_path() {
 fn options_reach_the_trust_file_and_the_configs() {
     let workspace = Workspace::with_deployment(
         "--value-bits 16 --max-clients 5000 --round-seconds 7 --selection-rate 0.0133 --tls \
-         --aggregators 1 --staging-memory-mib 3",
+         --aggregators 1 --staging-memory-mib 3 --min-member-count 1200 --norm-bound 50000",
     );
     let trust = workspace.read_trust();
     let task = trust.task.parameters();
@@ -56,6 +61,10 @@ fn options_reach_the_trust_file_and_the_configs() {
             task.selection_ppm
         ),
         (100, 16, 5000, 13_300)
+    );
+    assert_eq!(
+        (task.min_member_count, task.norm_bound),
+        (1_200, Some(50_000))
     );
     assert!(trust.tls_authority.is_some());
     let config = workspace.read_text("task/aggregator-0/config.toml");
@@ -81,12 +90,28 @@ fn a_schema_sets_the_dimension_the_value_bits_and_the_digest() {
 }
 
 #[test]
+fn trust_file_lists_the_authoritys_keys_and_a_new_url_key() {
+    let [workspace, other] = [(); 2].map(|()| Workspace::with_deployment(""));
+    let trust = workspace.read_trust();
+    assert_ne!(trust.url_key, other.read_trust().url_key);
+    let authority = workspace.resolve("task/authority");
+    let read_public_key = |name| read_key_file(authority.join(name)).unwrap().public_key();
+    assert_eq!(
+        trust.owner_keys,
+        layout::OWNER_KEY_FILES.map(read_public_key)
+    );
+    let deployment = Deployment::open(&workspace.resolve("task")).unwrap();
+    let trainer_key = deployment.read_trainer_key().unwrap();
+    assert_eq!(trust.trainer_keys, [trainer_key.public_key()]);
+}
+
+#[test]
 fn secrets_are_readable_only_by_their_owner() {
     let workspace = Workspace::with_deployment("--tls --backend cluster");
     let mut secrets = list_files(&workspace.resolve("task"));
     secrets.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
-    // The authority and each aggregator have 3, each enclave 2, and each store and etcd member 1.
-    assert_eq!(secrets.len(), 4 * 3 + 4 * 2 + 6);
+    // The authority has 8, each aggregator 3, each enclave 2, and each store and etcd member 1.
+    assert_eq!(secrets.len(), 8 + 3 * 3 + 4 * 2 + 6);
     for path in secrets {
         assert_eq!(get_mode(&path), 0o600, "{}", path.display());
     }
@@ -100,6 +125,9 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
         ("--value-bits 33", "value_bits"),
         ("--max-clients 999", "at least 1000"),
         ("--max-clients 500001", "max_clients"),
+        ("--min-member-count 999", "min_member_count is 999"),
+        ("--min-member-count 65536", "min_member_count is 65536"),
+        ("--norm-bound 0", "norm_bound"),
         ("--round-seconds 0", "round_seconds"),
         ("--base-port 65533", "65535"),
         ("--selection-rate 1.5", "selection_rate"),

@@ -118,14 +118,19 @@ async fn aggregators_recover_from_an_old_sqlite_backup() {
 #[tokio::test(flavor = "multi_thread")]
 async fn aggregators_recover_from_an_old_etcd_snapshot() {
     let save = |service: &Service| {
-        run_etcdctl(&service.cluster, "etcd-0", "snapshot save ../saved.db").unwrap();
+        run_etcdctl(
+            service.cluster.get_directory(),
+            "etcd-0",
+            "snapshot save ../saved.db",
+        )
+        .unwrap();
     };
     let restore = |service: &mut Service| {
         service.kill_nodes(&ETCD_MEMBERS);
         for name in ETCD_MEMBERS {
             fs::remove_dir_all(service.cluster.get_data_directory(name)).unwrap();
         }
-        restore_etcd_snapshot(&service.cluster);
+        restore_etcd_snapshot(service.cluster.get_directory());
     };
     check_ledger_recovery(Backend::Cluster, save, restore).await;
 }

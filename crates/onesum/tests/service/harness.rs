@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onesum_aggregator::AggregatorConfig;
 use onesum_client::{Client, ClientOptions, Wait};
-use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, read_toml};
+use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, layout, read_toml};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, Device, MIN_MEMBER_COUNT, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
@@ -275,13 +275,16 @@ pub fn empty_directory(directory: &Path) {
 
 /// Runs `etcdctl` in the directory of the etcd member `name`, against that member and with its
 /// certificate. Returns the standard output, or the standard error of a failure.
-pub fn run_etcdctl(cluster: &Cluster, name: &str, arguments: &str) -> Result<String, String> {
-    let member = cluster.get_nodes().iter().find(|node| node.name == name);
+pub fn run_etcdctl(host_directory: &Path, name: &str, arguments: &str) -> Result<String, String> {
     let output = Command::new(find_program("etcdctl"))
         .env_clear()
-        .current_dir(cluster.get_directory().join(name))
+        .current_dir(host_directory.join(name))
         .args("--cacert tls-authority.pem --cert peer.pem --key peer.key --endpoints".split(' '))
-        .arg(member.unwrap().format_url())
+        .arg(read_etcd_setting(
+            host_directory,
+            name,
+            "advertise-client-urls",
+        ))
         .args(arguments.split_whitespace())
         .output()
         .unwrap();
@@ -292,7 +295,7 @@ pub fn run_etcdctl(cluster: &Cluster, name: &str, arguments: &str) -> Result<Str
 }
 
 /// Creates each etcd member's data directory from the snapshot `saved.db` of the host's directory.
-pub fn restore_etcd_snapshot(cluster: &Cluster) {
+pub fn restore_etcd_snapshot(host_directory: &Path) {
     for name in ETCD_MEMBERS {
         let keys = [
             "name",
@@ -300,15 +303,17 @@ pub fn restore_etcd_snapshot(cluster: &Cluster) {
             "initial-cluster",
             "initial-advertise-peer-urls",
         ];
-        let options = keys.map(|key| format!("--{key} {}", read_etcd_setting(cluster, name, key)));
+        let options =
+            keys.map(|key| format!("--{key} {}", read_etcd_setting(host_directory, name, key)));
         let arguments = format!("snapshot restore ../saved.db {}", options.join(" "));
-        run_etcdctl(cluster, name, &arguments).unwrap();
+        run_etcdctl(host_directory, name, &arguments).unwrap();
     }
 }
 
 /// Returns the value of a top-level key of an etcd member's config file.
-pub fn read_etcd_setting(cluster: &Cluster, name: &str, key: &str) -> String {
-    let config = fs::read_to_string(cluster.get_config_path(name)).unwrap();
+pub fn read_etcd_setting(host_directory: &Path, name: &str, key: &str) -> String {
+    let config =
+        fs::read_to_string(host_directory.join(name).join(layout::ETCD_CONFIG_FILE)).unwrap();
     let mut lines = config.lines();
     let value = lines.find_map(|line| line.strip_prefix(key)?.strip_prefix(": "));
     value.unwrap().trim_matches('"').to_owned()

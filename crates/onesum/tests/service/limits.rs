@@ -86,7 +86,8 @@ async fn endless_requests_are_refused_under_a_memory_cap() {
     let service = start_small_service(1_000).await;
     let mut cohort = service.wait_for_round(1).await;
     let phones = service.prepare_phones(&cohort.round, 1);
-    let oversized_head = format_upload_head(&phones[0], OVERSIZED_BYTES);
+    let oversized_head =
+        format_upload_head(service.cluster.get_trust(), &phones[0], OVERSIZED_BYTES);
     let length_header = format!("Content-Length: {OVERSIZED_BYTES}");
     let chunked_head = oversized_head.replace(&length_header, "Transfer-Encoding: chunked");
     let text = vec![b'a'; 1 << 16];
@@ -156,7 +157,11 @@ async fn thousands_of_slow_and_silent_connections_do_not_starve_phones() {
     let mut silent_uploads = Vec::new();
     for phone in service.prepare_phones(&cohort.round, 200) {
         let mut socket = TcpStream::connect(url.authority()).await.unwrap();
-        let head = format_upload_head(&phone, phone.upload.body.len() as u64);
+        let head = format_upload_head(
+            service.cluster.get_trust(),
+            &phone,
+            phone.upload.body.len() as u64,
+        );
         socket.write_all(head.as_bytes()).await.unwrap();
         silent_uploads.push(socket);
     }

@@ -7,6 +7,7 @@ mod browser;
 mod crashes;
 mod harness;
 mod limits;
+mod migration;
 mod monitoring;
 mod phones;
 mod replacement;
@@ -17,4 +18,5 @@ mod s3;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
-mod upgrade;
+mod url_key;
+mod validation;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
-use onesum_protocol::{Device, Hashable, Receipt, Round};
+use onesum_protocol::{Device, Hashable, Receipt, Round, Trust};
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -56,10 +56,11 @@ pub fn stream_uploads(client: &Client, phones: &[Arc<Phone>]) -> impl Stream<Ite
 }
 
 /// Formats the request line and headers of the phone's upload, for a raw socket.
-pub fn format_upload_head(phone: &Phone, content_length: u64) -> String {
+pub fn format_upload_head(trust: &Trust, phone: &Phone, content_length: u64) -> String {
     let ticket = &phone.upload.ticket;
     format!(
-        "PUT {} HTTP/1.1\r\nHost: localhost\r\n{ENTRY_HEADER}: {}\r\nContent-Length: {content_length}\r\n\r\n",
+        "PUT {}{} HTTP/1.1\r\nHost: localhost\r\n{ENTRY_HEADER}: {}\r\nContent-Length: {content_length}\r\n\r\n",
+        trust.build_base_path().unwrap(),
         ticket.build_path(),
         encode_base64(&ticket.entry),
     )
@@ -69,7 +70,7 @@ pub fn format_upload_head(phone: &Phone, content_length: u64) -> String {
 pub struct Cohort {
     pub round: Round,
     pub receipts: Vec<Receipt>,
-    sum: Vec<i64>,
+    pub sum: Vec<i64>,
 }
 
 impl Cohort {

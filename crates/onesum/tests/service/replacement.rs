@@ -65,15 +65,19 @@ async fn etcd_member_is_replaced_during_a_round() {
         // etcd refuses a change of members until its peers have been connected for five seconds.
         let run_until_accepted = |arguments: &str| {
             wait_until(arguments, || {
-                run_etcdctl(cluster, "etcd-0", arguments).is_ok()
+                run_etcdctl(cluster.get_directory(), "etcd-0", arguments).is_ok()
             });
         };
         run_until_accepted("endpoint health");
-        let members = run_etcdctl(cluster, "etcd-0", "member list").unwrap();
+        let members = run_etcdctl(cluster.get_directory(), "etcd-0", "member list").unwrap();
         let line = members.lines().find(|line| line.contains(", etcd-2, "));
         let (member_id, _) = line.unwrap().split_once(',').unwrap();
         run_until_accepted(&format!("member remove {member_id}"));
-        let peer_url = read_etcd_setting(cluster, "etcd-2", "initial-advertise-peer-urls");
+        let peer_url = read_etcd_setting(
+            cluster.get_directory(),
+            "etcd-2",
+            "initial-advertise-peer-urls",
+        );
         run_until_accepted(&format!("member add etcd-2 --peer-urls {peer_url}"));
         let path = cluster.get_config_path("etcd-2");
         let config = fs::read_to_string(&path).unwrap();
@@ -84,11 +88,11 @@ async fn etcd_member_is_replaced_during_a_round() {
 
     // From here on, the ledger has a quorum only with the new member.
     wait_until("the new member is healthy", || {
-        run_etcdctl(&service.cluster, "etcd-2", "endpoint health").is_ok()
+        run_etcdctl(service.cluster.get_directory(), "etcd-2", "endpoint health").is_ok()
     });
     service.kill_nodes(&["etcd-0"]);
     wait_until("a leader is elected", || {
-        run_etcdctl(&service.cluster, "etcd-2", "endpoint health").is_ok()
+        run_etcdctl(service.cluster.get_directory(), "etcd-2", "endpoint health").is_ok()
     });
     service.publish_round(&cohort).await;
 }
