@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use onesum_client::{npy, read_key_file};
-use onesum_cluster::{Backend, Cluster, PortReservation};
+use onesum_cluster::{Cluster, PortReservation};
 use onesum_protocol::{AbortReason, Digest, RoundNumber, Trust};
 use onesum_testing::extract_fixture;
 
@@ -41,17 +41,17 @@ const WRITTEN_FILES: [&str; 11] = [
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deployment_on_sqlite_keeps_its_data_and_continues_in_version_2() {
-    check_migrated_deployment(Backend::Local, LOCAL_ROUND_1_SUM).await;
+    check_migrated_deployment("local", LOCAL_ROUND_1_SUM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deployment_on_etcd_keeps_its_data_and_continues_in_version_2() {
-    check_migrated_deployment(Backend::Cluster, CLUSTER_ROUND_1_SUM).await;
+    check_migrated_deployment("cluster", CLUSTER_ROUND_1_SUM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn released_round_is_published_and_an_open_round_below_the_floor_is_aborted() {
-    let workspace = extract_deployment(Backend::Local, "task-released");
+    let workspace = extract_deployment("local", "task-released");
     let output = workspace.expect_success("migrate task");
     assert!(
         output.contains("Round 3 will be publicly aborted: it has 0 of the 1000"),
@@ -66,7 +66,7 @@ async fn released_round_is_published_and_an_open_round_below_the_floor_is_aborte
 
 #[tokio::test(flavor = "multi_thread")]
 async fn options_apply_only_to_version_2_rounds() {
-    let workspace = extract_deployment(Backend::Local, "task");
+    let workspace = extract_deployment("local", "task");
     let command = "migrate task --min-member-count 1200 --norm-bound 4294967296";
     workspace.expect_success(command);
     assert!(workspace.expect_success(command).contains("already uses"));
@@ -88,7 +88,7 @@ async fn options_apply_only_to_version_2_rounds() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn version_1_backup_restores_results_and_revocations() {
-    let workspace = extract_deployment(Backend::Local, "task");
+    let workspace = extract_deployment("local", "task");
     workspace.expect_success("migrate task");
     empty_directory(&workspace.resolve("task/storage"));
     let service = start_service(workspace).await;
@@ -99,11 +99,8 @@ async fn version_1_backup_restores_results_and_revocations() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn open_round_with_too_few_receipts_is_publicly_aborted() {
-    for (name, member_count) in [("unused", 0), ("three-receipts", 3)] {
-        let workspace = Workspace::new();
-        extract_fixture("v1/first-round", &workspace.resolve(""));
-        fs::rename(workspace.resolve(name), workspace.resolve("task")).unwrap();
-        relocate_ports(&workspace.resolve("task"), workspace.get_base_port());
+    for (name, member_count) in [("task-unused", 0), ("task", 3)] {
+        let workspace = extract_deployment("first-round", name);
         let output = workspace.expect_success("migrate task");
         let expected =
             format!("Round 1 will be publicly aborted: it has {member_count} of the 1000");
@@ -121,7 +118,7 @@ async fn open_round_with_too_few_receipts_is_publicly_aborted() {
 /// `ceremony` is the directory from `init`, and `task` that of its only separate host.
 #[tokio::test(flavor = "multi_thread")]
 async fn separate_host_runs_with_the_files_that_migrate_names() {
-    let workspace = extract_deployment(Backend::Cluster, "task");
+    let workspace = extract_deployment("cluster", "task");
     let [task, ceremony] = ["task", "ceremony"].map(|name| workspace.resolve(name));
     fs::create_dir_all(ceremony.join("authority")).unwrap();
     for path in [
@@ -136,7 +133,7 @@ async fn separate_host_runs_with_the_files_that_migrate_names() {
     let text = workspace.read_text(path);
     workspace.write_file(
         path,
-        text.replace(r#"directory = ".""#, r#"directory = "hosts/a""#),
+        text.replace(r#"directory = """#, r#"directory = "hosts/a""#),
     );
 
     let members = ETCD_MEMBERS.map(|name| {
@@ -159,7 +156,7 @@ async fn separate_host_runs_with_the_files_that_migrate_names() {
 #[test]
 fn migration_resumes_after_each_write_with_the_same_keys_and_is_then_a_no_op() {
     for written_count in 0..WRITTEN_FILES.len() {
-        let workspace = extract_deployment(Backend::Local, "task");
+        let workspace = extract_deployment("local", "task");
         let old_trust = workspace.read_text("task/trust.toml");
         let paths = WRITTEN_FILES.map(|name| workspace.resolve("task").join(name));
         let next_path = &paths[written_count];
@@ -195,7 +192,7 @@ fn migration_resumes_after_each_write_with_the_same_keys_and_is_then_a_no_op() {
 
 #[test]
 fn refused_migration_writes_no_file() {
-    let workspace = extract_deployment(Backend::Local, "task");
+    let workspace = extract_deployment("local", "task");
     let old_trust = workspace.read_trust();
     let expect_refusal = |options: &str, expected_code, expected_message| {
         workspace.expect_failure(
@@ -227,8 +224,8 @@ fn refused_migration_writes_no_file() {
     expect_refusal("", 1, "aggregator-1 is running");
 }
 
-async fn check_migrated_deployment(backend: Backend, round_1_sum: Sum) {
-    let workspace = extract_deployment(backend, "task");
+async fn check_migrated_deployment(archive: &str, round_1_sum: Sum) {
+    let workspace = extract_deployment(archive, "task");
     let output = workspace.expect_success("migrate task");
     assert!(
         output.contains("Round 2 will be finalized with its 1000 members"),
@@ -259,16 +256,16 @@ async fn check_migrated_deployment(backend: Backend, round_1_sum: Sum) {
 }
 
 /// Extracts the stopped deployment `name` as `task`, on the workspace's ports.
-fn extract_deployment(backend: Backend, name: &str) -> Workspace {
+fn extract_deployment(archive: &str, name: &str) -> Workspace {
     let workspace = Workspace::new();
-    extract_fixture(&format!("v1/{backend}"), &workspace.resolve(""));
+    extract_fixture(&format!("v1/{archive}"), &workspace.resolve(""));
     let directory = workspace.resolve("task");
     if name != "task" {
         fs::remove_dir_all(&directory).unwrap();
         fs::rename(workspace.resolve(name), &directory).unwrap();
     }
     relocate_ports(&directory, workspace.get_base_port());
-    if backend == Backend::Cluster {
+    if archive == "cluster" {
         restore_etcd_snapshot(&directory);
     }
     workspace
