@@ -13,7 +13,7 @@ later rounds stop verifying. So the command must learn the last version 1 round 
 
 An empty ledger is either unused or lost. The first design refused both, which would have stranded a deployment that had
 enrolled devices but never run. The sealed states tell the two apart: the command accepts an empty ledger only if no replica has
-an outcome. A ledger that was lost before the first outcome, after round 2 had opened, still passes for an unused one.
+an outcome, and refuses a ledger whose open round already has one. A ledger that was lost before the first outcome, after round 2 had opened, still passes for an unused one.
 
 ## Crash safety
 

@@ -10,7 +10,7 @@ use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transacti
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head, keys, read_revoked_devices};
+use crate::ledger::{Clock, Head, RoundLog, keys, read_revoked_devices};
 
 /// An operator's connection to the ledger. Every command can be repeated after an error.
 pub struct Admin {
@@ -95,6 +95,17 @@ impl Admin {
     pub async fn read_open_round(&self) -> Result<RoundNumber, AggregatorError> {
         let head = self.read_head().await?;
         Ok(head.ok_or(AggregatorError::EmptyLedger)?.open_round())
+    }
+
+    /// Counts the members of a round without an outcome, in a task with `max_clients`.
+    pub async fn count_members(
+        &self,
+        round: RoundNumber,
+        max_clients: u32,
+    ) -> Result<u32, AggregatorError> {
+        let log = RoundLog::new(round, max_clients);
+        log.catch_up(&*self.ledger).await?;
+        Ok(log.count_members())
     }
 
     /// Fails if the ledger belongs to another task.

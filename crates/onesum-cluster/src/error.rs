@@ -36,9 +36,9 @@ pub enum ClusterError {
     #[error("{node} is running at {url}; stop every aggregator and enclave first")]
     StillRunning { node: String, url: String },
     #[error(
-        "the ledger is empty, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
+        "the ledger is empty or behind the replicas, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
     )]
-    LostLedger,
+    StaleLedger,
     #[error(
         "{0}; on separate hosts, run `onesum etcd --config etcd-N/etcd.yaml` for each member, and let this machine reach their client ports"
     )]

@@ -5,8 +5,7 @@ use std::{fs, io};
 
 use onesum_protocol::{OWNER_KEY_COUNT, PublicKey, SigningKey, UrlKey};
 
-use crate::files::{self, Mode};
-use crate::{ClusterError, layout};
+use crate::{ClusterError, files, layout};
 
 pub(crate) struct TaskKeys {
     pub url_key: UrlKey,

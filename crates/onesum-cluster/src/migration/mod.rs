@@ -9,9 +9,7 @@ mod open_round;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use onesum_protocol::{
-    Digest, MIN_MEMBER_COUNT, RoundNumber, Task, TaskParameters, Trust, Version,
-};
+use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version};
 
 use crate::files::{self, Mode};
 use crate::readiness::is_listening;
@@ -21,7 +19,7 @@ use crate::{ClusterError, Deployment, Role, layout};
 /// The choices of a migration.
 #[derive(Clone, Debug, Default)]
 pub struct MigrationOptions {
-    /// The fewest members of a version 2 round. The default is [`MIN_MEMBER_COUNT`].
+    /// The fewest members of a version 2 round. The default is [`onesum_protocol::MIN_MEMBER_COUNT`].
     pub min_member_count: Option<u32>,
     /// The Euclidean norm to which devices clip their updates, if any.
     pub norm_bound: Option<u64>,

@@ -27,6 +27,26 @@ impl Deployment {
         &self,
         program: &Path,
     ) -> Result<(RoundNumber, u32), ClusterError> {
+        let replica_rounds = self.read_replica_rounds();
+        let is_unused = replica_rounds
+            .iter()
+            .all(|&next| next == Some(RoundNumber::FIRST));
+        match self.read_ledger(program).await? {
+            Some((round, member_count))
+                if replica_rounds.iter().all(|&next| next <= Some(round)) =>
+            {
+                Ok((round, member_count))
+            }
+            None if is_unused => Ok((RoundNumber::FIRST, 0)),
+            _ => Err(ClusterError::StaleLedger),
+        }
+    }
+
+    /// Returns `None` for an empty ledger.
+    async fn read_ledger(
+        &self,
+        program: &Path,
+    ) -> Result<Option<(RoundNumber, u32)>, ClusterError> {
         let parent = &self.authority_directory;
         let temporary =
             tempfile::tempdir_in(parent).map_err(files::map_io_error("write to", parent))?;
@@ -44,11 +64,8 @@ impl Deployment {
                 Err(AggregatorError::Ledger(
                     cause @ (LedgerError::Timeout(_) | LedgerError::Unavailable(_)),
                 )) if uses_etcd => cause,
-                Err(AggregatorError::EmptyLedger) if self.is_unused() => {
-                    return Ok((RoundNumber::FIRST, 0));
-                }
-                Err(AggregatorError::EmptyLedger) => return Err(ClusterError::LostLedger),
-                result => return Ok(result.map_err(Box::new)?),
+                Err(AggregatorError::EmptyLedger) => return Ok(None),
+                result => return Ok(Some(result.map_err(Box::new)?)),
             };
             let mut exited = members.iter().filter(|(_, process)| process.has_exited());
             if let Some((name, _)) = exited.nth(members.len() / 2) {
@@ -68,10 +85,11 @@ impl Deployment {
     ) -> Result<(RoundNumber, u32), AggregatorError> {
         let admin = Admin::new(
             open_ledger(ledger, Some(tls)).await?,
-            self.trust.task.clone(),
+            self.trust.task.digest(),
         );
         let round = admin.read_open_round().await?;
-        Ok((round, admin.count_members(round).await?))
+        let max_clients = self.trust.task.parameters().max_clients;
+        Ok((round, admin.count_members(round, max_clients).await?))
     }
 
     /// Reads the first aggregator's settings, which the operator may have edited.
@@ -136,17 +154,18 @@ impl Deployment {
             .collect()
     }
 
-    /// Whether every replica's state is on this host, and has recorded no outcome.
-    fn is_unused(&self) -> bool {
-        let mut replicas = self.spec.topology.select_nodes(Role::Enclave);
-        replicas.all(|replica| {
-            let directory = replica.resolve_directory(&self.directory);
-            let next_round = read_next_round(
-                &self.trust.task,
-                &directory.join(layout::PLATFORM_SECRET_FILE),
-                &directory.join(layout::DATA_DIRECTORY),
-            );
-            next_round == Some(RoundNumber::FIRST)
-        })
+    /// Returns each replica's first round without an outcome, if its state is on this host.
+    fn read_replica_rounds(&self) -> Vec<Option<RoundNumber>> {
+        let replicas = self.spec.topology.select_nodes(Role::Enclave);
+        replicas
+            .map(|replica| {
+                let directory = replica.resolve_directory(&self.directory);
+                read_next_round(
+                    &self.trust.task,
+                    &directory.join(layout::PLATFORM_SECRET_FILE),
+                    &directory.join(layout::DATA_DIRECTORY),
+                )
+            })
+            .collect()
     }
 }

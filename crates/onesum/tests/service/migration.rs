@@ -224,6 +224,12 @@ fn refused_migration_writes_no_file() {
     expect_refusal("", 1, "aggregator-1 is running");
 }
 
+#[test]
+fn ledger_that_is_behind_the_replicas_is_refused() {
+    let workspace = extract_deployment("first-round", "task-restored");
+    workspace.expect_failure("migrate task", 1, "behind the replicas");
+}
+
 async fn check_migrated_deployment(archive: &str, round_1_sum: Sum) {
     let workspace = extract_deployment(archive, "task");
     let output = workspace.expect_success("migrate task");

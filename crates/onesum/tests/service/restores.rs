@@ -13,12 +13,11 @@ use onesum_client::Wait;
 use onesum_cluster::{Backend, Role, layout};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_testing::{wait_for_value, wait_until, wait_until_async};
-use rustix::fs::{CWD, Mode, mkfifoat};
 use tokio::time::timeout;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{Cohort, Phone};
-use crate::support::{TIMEOUT, list_files};
+use crate::support::TIMEOUT;
 
 /// How long a request that must not succeed is retried. A node that starts answers within 3 s.
 const REFUSAL_DURATION: Duration = Duration::from_secs(10);
@@ -48,15 +47,11 @@ async fn restored_storage_aborts_a_round_whose_release_is_certified() {
     let snapshot = Snapshot::take(&mut service, STORAGE_ROLES, directories).await;
     service.fill_round(1, 5).await;
 
-    // Opening a FIFO blocks, as a read from a failing disk does.
-    service.kill_nodes(&AGGREGATORS);
-    for path in list_files(&snapshot.directories[0]) {
-        if path.iter().any(|name| name == "checkpoints") {
-            fs::remove_file(&path).unwrap();
-            mkfifoat(CWD, &path, Mode::RUSR).unwrap();
-        }
+    // A file at the path of their directory makes the stores refuse the result files.
+    for store_index in 0..3 {
+        let path = format!("task/storage/blobs-{store_index}/results");
+        service.workspace.write_file(&path, "");
     }
-    service.start_nodes().await;
     service.run_operator_command("close 1");
     let quorum = service.connect_quorum(service.workspace.read_trust());
     wait_until_async("the replicas hold the release", async || {
