@@ -105,10 +105,13 @@ impl<'a> FaultInjector<'a> {
                     .await;
                 self.wait_for_catch_up(replica_index).await;
             }
-            FaultKind::ReplicaClone { replica_index } => {
+            FaultKind::ReplicaClone {
+                replica_index,
+                is_empty,
+            } => {
                 self.wait_for_start(fault).await;
                 let _guard = self.replica_state_lock.lock().await;
-                self.clone_replica(replica_index, duration).await;
+                self.clone_replica(replica_index, is_empty, duration).await;
                 self.wait_for_catch_up(replica_index).await;
             }
             FaultKind::StorageRollback {
@@ -190,10 +193,14 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Runs a second instance on a copy of the disk. Then either instance is removed, and the other restarts.
-    async fn clone_replica(&self, replica_index: usize, duration: Duration) {
+    /// Runs a second instance. Then either instance is removed, and the other restarts.
+    async fn clone_replica(&self, replica_index: usize, is_empty: bool, duration: Duration) {
         trace::record_event(format_args!("replica {replica_index} is cloned"));
-        let clone = self.get_replica(replica_index).start_clone();
+        let original = self.get_replica(replica_index);
+        let clone = match is_empty {
+            true => original.start_replacement(),
+            false => original.start_clone(),
+        };
         let instances = &self.cluster.replicas[replica_index];
         instances.lock().push(clone);
         sleep(duration).await;

@@ -95,8 +95,10 @@ pub enum FaultKind {
         replica_index: usize,
         snapshot: Option<Trigger>,
     },
+    /// A second instance runs beside the replica, from a copy of its host or on a new, empty one.
     ReplicaClone {
         replica_index: usize,
+        is_empty: bool,
     },
     StorageRollback {
         scope: StorageScope,
@@ -339,7 +341,10 @@ impl Planner {
                 replica_index,
                 snapshot,
             },
-            _ => FaultKind::ReplicaClone { replica_index },
+            _ => FaultKind::ReplicaClone {
+                replica_index,
+                is_empty: snapshot.is_none(),
+            },
         }
     }
 
