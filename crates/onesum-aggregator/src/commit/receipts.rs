@@ -74,6 +74,7 @@ impl Receipts {
         match self.find_membership(round, device_id).await? {
             Membership::Undecided | Membership::NotOpen => {
                 self.view.refresh().await?;
+                self.view.wait_until_reconciled().await;
                 self.find_membership(round, device_id).await
             }
             decided => Ok(decided),

@@ -10,10 +10,10 @@ use futures::{StreamExt, TryStreamExt};
 use onesum_crypto::parallel::{unmask_sum, verify_opening};
 use onesum_crypto::{Commitment, add_masked};
 use onesum_protocol::{
-    AbortReason, Digest, Document, MIN_MEMBER_COUNT, Outcome, QUORUM_SIZE, Release, Round, Verdict,
-    encode_sum,
+    AbortReason, Digest, Document, MIN_MEMBER_COUNT, Outcome, QUORUM_SIZE, Release, Round,
+    RoundNumber, Verdict, encode_sum,
 };
-use onesum_quorum::{Quorum, QuorumError, ReleasedKey};
+use onesum_quorum::{Quorum, QuorumError, ReleasedKey, SharedMembers};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobStore, Ledger};
 use rayon::prelude::*;
@@ -54,31 +54,40 @@ impl OutcomeBuilder {
             return Err(AggregatorError::RoundNotLoaded(number));
         }
         let announced = self.announcements.load_announcement(head, number).await?;
-        let (verdict, list_digest) = tokio::try_join!(
-            self.choose_verdict(head, &announced.round, &log),
-            self.store_members(&log)
-        )?;
+        let is_lost = head.lost_rounds.contains(&number) || !self.seal_members(&log).await?;
+        // A restored log can lack receipted devices and gain refused ones, so its abort lists nobody.
+        let members = if is_lost {
+            SharedMembers::default()
+        } else {
+            Arc::clone(log.members())
+        };
+        let verdict = async {
+            if is_lost {
+                Ok(STORAGE_LOST)
+            } else {
+                self.choose_verdict(&announced.round, &log).await
+            }
+        };
+        let (verdict, list_digest) =
+            tokio::try_join!(verdict, self.store_members(number, Arc::clone(&members)))?;
+        let members = members.read().to_set();
         Ok(Outcome {
             descriptor: *announced.round.descriptor(),
             previous_digest: head.compute_chain_digest(),
-            members: log.members().read().to_set(),
+            members,
             list_digest,
             verdict,
         })
     }
 
-    async fn store_members(&self, log: &RoundLog) -> Result<Digest> {
-        let members = Arc::clone(log.members());
+    async fn store_members(&self, round: RoundNumber, members: SharedMembers) -> Result<Digest> {
         let encoded_list = run_blocking(move || members.read().to_bytes()).await;
         self.archive
-            .store_result_file(log.round(), encoded_list.into())
+            .store_result_file(round, encoded_list.into())
             .await
     }
 
-    async fn choose_verdict(&self, head: &Head, round: &Round, log: &RoundLog) -> Result<Verdict> {
-        if head.lost_rounds.contains(&log.round()) || !self.seal_members(log).await? {
-            return Ok(STORAGE_LOST);
-        }
+    async fn choose_verdict(&self, round: &Round, log: &RoundLog) -> Result<Verdict> {
         if log.count_members() < MIN_MEMBER_COUNT {
             return Ok(Verdict::Aborted(AbortReason::TooFewMembers));
         }

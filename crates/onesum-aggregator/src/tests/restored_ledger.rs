@@ -383,3 +383,37 @@ async fn a_version_1_watermark_in_the_stores_reveals_a_restored_ledger() {
         .await;
     wait_for_value(async || (cluster.count_blobs("watermarks").await == 0).then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_final_refusal_stands_when_the_upload_reaches_the_restored_ledger() {
+    let cluster = Cluster::new(2);
+    let (first, second) = (cluster.start_node().await, cluster.start_node().await);
+    let backup = cluster.ledger.create_snapshot();
+    let append = second.faults.inject_always(Fault::ApplyLate, is_append);
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&second).await, 1);
+    let _upload = second.spawn_upload(&phones[0]);
+    append.wait_until_triggered().await;
+    crash(second).await;
+    let result = (first.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
+    cluster.close_round().await;
+    result.wait_until_triggered().await;
+    let path = phones[0].build_path();
+    assert_eq!(
+        get_code(first.get(&path).await),
+        Some(ErrorCode::RoundClosed)
+    );
+    crash(first).await;
+
+    cluster.ledger.restore_snapshot(&backup);
+    append.release().await;
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+    assert_eq!(
+        get_code(node.get(&path).await),
+        Some(ErrorCode::RoundClosed)
+    );
+}

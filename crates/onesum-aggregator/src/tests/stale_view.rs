@@ -79,3 +79,32 @@ async fn the_replicas_hold_an_outcome_before_the_ledger_does() {
         .filter(|state| state.next_round == RoundNumber(2));
     assert!(holders.count() >= QUORUM_SIZE);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_a_receipt_and_its_rollback_does_not_deny_it() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let reads =
+        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    reads.wait_until_triggered().await;
+    let backup = cluster.ledger.create_snapshot();
+    let phones = cluster.fill_round(&current, 1).await;
+    crash(current).await;
+    cluster.ledger.restore_snapshot(&backup);
+
+    let restore = async {
+        sleep(MIN_RESTORE_TIME).await;
+        let recovery = stale.faults.inject_once(Fault::FailBefore, |call| {
+            call.matches(CallKind::Commit, "head/lost/")
+        });
+        reads.release().await;
+        recovery.wait_until_triggered().await;
+    };
+    let path = phones[0].build_path();
+    let (reply, ()) = tokio::join!(stale.get(&path), restore);
+    let code = get_code(reply);
+    assert!(
+        matches!(code, Some(ErrorCode::Unavailable | ErrorCode::RoundClosed)),
+        "{code:?}"
+    );
+}
