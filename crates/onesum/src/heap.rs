@@ -10,7 +10,6 @@ use std::{io, thread};
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Starts a thread that returns freed memory to the operating system until the process exits.
-/// Pooled buffers are never freed, so they stay resident.
 pub fn start_heap_trimmer() -> io::Result<()> {
     let trim_forever = || {
         loop {
@@ -41,7 +40,7 @@ pub fn configure_for_aggregator() {
     // SAFETY: as in `use_single_arena`.
     #[cfg(target_env = "gnu")]
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 2);
+        libc::mallopt(libc::M_ARENA_MAX, 8);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
     }
