@@ -5,8 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{AbortReason, Digest, Document, Outcome, QUORUM_SIZE, Round, Verdict};
-use onesum_quorum::{Quorum, QuorumError};
+use onesum_protocol::{
+    AbortReason, Digest, Document, Outcome, QUORUM_SIZE, Round, RoundNumber, Verdict,
+};
+use onesum_quorum::{Quorum, QuorumError, SharedMembers};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::timeout;
@@ -43,11 +45,23 @@ impl OutcomeBuilder {
         }
         let announced = self.announcements.load_announcement(head, number).await?;
         let round = announced.round.clone().with_model(head.get_model(number));
-        let (verdict, list_digest) = tokio::try_join!(
-            self.choose_verdict(head, &round, &log),
-            self.store_members(&log)
-        )?;
-        let members = log.members().read().to_set();
+        let is_lost = head.lost_rounds.contains(&number) || !self.seal_members(&log).await?;
+        // A restored log can lack receipted devices and gain refused ones, so its abort lists nobody.
+        let members = if is_lost {
+            SharedMembers::default()
+        } else {
+            Arc::clone(log.members())
+        };
+        let verdict = async {
+            if is_lost {
+                Ok(STORAGE_LOST)
+            } else {
+                self.choose_verdict(&round, &log).await
+            }
+        };
+        let (verdict, list_digest) =
+            tokio::try_join!(verdict, self.store_members(number, Arc::clone(&members)))?;
+        let members = members.read().to_set();
         Ok(Outcome::new(
             &round,
             head.compute_chain_digest(),
@@ -57,18 +71,14 @@ impl OutcomeBuilder {
         ))
     }
 
-    async fn store_members(&self, log: &RoundLog) -> Result<Digest> {
-        let members = Arc::clone(log.members());
+    async fn store_members(&self, round: RoundNumber, members: SharedMembers) -> Result<Digest> {
         let encoded_list = run_blocking(move || members.read().to_bytes()).await;
         self.archive
-            .store_result_file(log.round(), encoded_list.into())
+            .store_result_file(round, encoded_list.into())
             .await
     }
 
-    async fn choose_verdict(&self, head: &Head, round: &Round, log: &RoundLog) -> Result<Verdict> {
-        if head.lost_rounds.contains(&log.round()) || !self.seal_members(log).await? {
-            return Ok(STORAGE_LOST);
-        }
+    async fn choose_verdict(&self, round: &Round, log: &RoundLog) -> Result<Verdict> {
         if log.count_members() < round.task().parameters().min_member_count {
             return Ok(build_abort(AbortReason::TooFewMembers));
         }
