@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_cluster::Backend;
+use onesum_protocol::Digest;
 use onesum_quorum::{QuorumError, SharedMembers};
 use onesum_testing::wait_until;
 use rustix::process::Signal;
@@ -71,8 +72,10 @@ async fn replicas_refuse_a_second_client_set_also_after_a_restart() {
 
     let release_key = async |service: &Service, members| {
         let quorum = service.connect_quorum(service.workspace.read_trust());
-        let (_, key) = quorum.release_key(round.number(), members).await?;
-        Ok(key.key_sum.to_bytes())
+        let (_, key) = quorum
+            .release_key(&round, members, Digest::default())
+            .await?;
+        Ok(key.0.clone())
     };
     let key = release_key(&service, &first_set).await.unwrap();
     assert_conflict(release_key(&service, &second_set).await.unwrap_err());

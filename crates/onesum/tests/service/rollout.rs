@@ -141,7 +141,9 @@ async fn aggregators_are_added_drained_and_restarted_during_a_round() {
     let mut socket = TcpStream::connect(url.authority()).unwrap();
     let body = &phone.upload.body;
     socket
-        .write_all(format_upload_head(&phone, body.len() as u64).as_bytes())
+        .write_all(
+            format_upload_head(service.cluster.get_trust(), &phone, body.len() as u64).as_bytes(),
+        )
         .unwrap();
     socket.write_all(&body[..1]).unwrap();
     wait_until_async("the upload is admitted", async || {
