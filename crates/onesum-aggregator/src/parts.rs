@@ -252,6 +252,7 @@ impl Parts {
 
     fn build_scheduler(&self) -> Scheduler {
         Scheduler {
+            min_member_count: self.settings.trust.task.parameters().min_member_count,
             name: self.settings.name.clone(),
             process: self.process,
             round_duration: self.settings.round_duration,

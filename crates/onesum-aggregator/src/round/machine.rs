@@ -28,6 +28,7 @@ pub(super) struct Observation<'a> {
     pub clock: Clock,
     pub nodes: &'a BTreeMap<String, NodeRecord>,
     pub member_count: u32,
+    pub min_member_count: u32,
     /// The member count of the latest outcome.
     pub last_member_count: u32,
     pub availability: Availability,
@@ -221,7 +222,7 @@ impl Observation<'_> {
     }
 
     fn is_underfilled(&self) -> bool {
-        self.member_count < MIN_MEMBER_COUNT
+        self.member_count < self.min_member_count
     }
 
     /// Starts and takeovers are routine in a task that no device uses yet.

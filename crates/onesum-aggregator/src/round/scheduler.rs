@@ -35,6 +35,7 @@ const MAX_REMOVALS_PER_CLOSE: usize = 64;
 pub(crate) struct Scheduler {
     pub name: String,
     pub process: ProcessId,
+    pub min_member_count: u32,
     pub round_duration: Duration,
     pub ledger: Arc<dyn Ledger>,
     pub quorum: Quorum,
@@ -83,6 +84,7 @@ impl Scheduler {
             clock: head.clock.value,
             nodes: &head.nodes,
             member_count,
+            min_member_count: self.min_member_count,
             last_member_count: head.count_last_members(),
             availability: self.check_availability(),
             has_lost_upload: self.losses.take_loss(),

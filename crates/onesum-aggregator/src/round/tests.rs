@@ -21,6 +21,7 @@ struct Simulation {
     clock: Clock,
     records: BTreeMap<String, NodeRecord>,
     round_duration: Duration,
+    min_member_count: u32,
     last_member_count: u32,
     /// The backlog of the last node.
     backlog: Duration,
@@ -38,6 +39,7 @@ impl Simulation {
             clock: Clock::start(round_duration),
             records: BTreeMap::new(),
             round_duration,
+            min_member_count: 1_000,
             last_member_count: 0,
             backlog: Duration::ZERO,
             lost_reply_count: 0,
@@ -70,6 +72,7 @@ impl Simulation {
             clock: self.clock,
             nodes: &self.records,
             member_count,
+            min_member_count: self.min_member_count,
             last_member_count: self.last_member_count,
             availability: Availability::TakingUploads,
             has_lost_upload: false,
@@ -193,11 +196,14 @@ fn a_short_round_waits_for_devices_to_return_but_only_until_it_is_filled() {
 
 #[test]
 fn an_interrupted_underfilled_round_is_extended_once() {
-    let mut simulation = Simulation::new(10);
-    simulation.run(9.0, 0..3, 600);
-    simulation.run(5.0, 0..0, 600);
-    simulation.run(15.0, 0..3, 600);
-    assert_eq!(simulation.close_seconds, [25.2]);
+    for (member_count, min_member_count) in [(600, 1_000), (1_100, 1_200)] {
+        let mut simulation = Simulation::new(10);
+        simulation.min_member_count = min_member_count;
+        simulation.run(9.0, 0..3, member_count);
+        simulation.run(5.0, 0..0, member_count);
+        simulation.run(15.0, 0..3, member_count);
+        assert_eq!(simulation.close_seconds, [25.2]);
+    }
 }
 
 #[test]
