@@ -11,10 +11,9 @@ use rustix::process::Signal;
 use crate::support::{Workspace, is_alive, probe_url, read_process_field, send_signal};
 
 fn is_offering_round(workspace: &Workspace, aggregator: &ProcessEntry) -> bool {
-    probe_url(
-        &workspace.read_trust(),
-        &format!("{}{CURRENT_ROUND_PATH}", aggregator.url),
-    )
+    let trust = workspace.read_trust();
+    let path = trust.build_base_path().unwrap() + CURRENT_ROUND_PATH;
+    probe_url(&trust, &format!("{}{path}", aggregator.url))
 }
 
 /// Returns the listed pids and the launchers' pids.
