@@ -33,6 +33,8 @@ pub enum EnclaveFrame {
     StoreState(Vec<u8>),
     /// An encoded reply. The answer is the next [`HostFrame::Request`].
     Reply(Vec<u8>),
+    /// Replaces [`Self::Ready`], with the reason. The launcher reports it and ends the process.
+    StartFailed(String),
 }
 
 impl Document for EnclaveFrame {

@@ -1,12 +1,13 @@
 //! Keeps secrets out of swap: their memory is locked, or the host has no swap.
 
-use std::io;
+use std::ops::Range;
+use std::{fs, io, ptr};
 
 use memmap2::MmapMut;
-use rustix::mm::{MlockAllFlags, mlockall, munlockall};
+use rustix::mm::{MlockAllFlags, mlockall, munlock, munlockall};
 
-/// More than the heap and stack grow by while the enclave serves requests.
-const WORKING_SET_BYTES: usize = 3 << 20;
+/// More than the heap and stack grow by while the enclave serves requests, in any task.
+const WORKING_SET_BYTES: usize = 6 << 20;
 
 /// Memory for secrets could not be locked on a host that has swap.
 #[derive(Debug, thiserror::Error)]
@@ -20,15 +21,39 @@ pub fn check_memory_lock(lock_result: io::Result<()>) -> Result<bool, MemoryLock
     require_lock_or_no_swap(lock_result, rustix::system::sysinfo().totalswap > 0)
 }
 
-/// Locks every current and future mapping of the process.
+/// Locks every writable mapping of the process, and every future one.
 pub(crate) fn lock_process_memory() -> io::Result<()> {
     mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?;
     // An allocation past the limit now fails, which must not first happen during a round.
-    if let Err(error) = MmapMut::map_anon(WORKING_SET_BYTES) {
+    if let Err(error) =
+        unlock_read_only_mappings().and_then(|()| MmapMut::map_anon(WORKING_SET_BYTES))
+    {
         munlockall()?;
         return Err(error);
     }
     Ok(())
+}
+
+/// They can never hold a secret, because the sandbox denies `mprotect`.
+#[allow(
+    unsafe_code,
+    reason = "code and constants would use half of the default RLIMIT_MEMLOCK"
+)]
+fn unlock_read_only_mappings() -> io::Result<()> {
+    let mappings = fs::read_to_string("/proc/self/maps")?;
+    for range in mappings.lines().filter_map(parse_read_only_range) {
+        // SAFETY: `munlock` does not access the memory, and fails if the range is not mapped.
+        unsafe { munlock(ptr::without_provenance_mut(range.start), range.len()) }?;
+    }
+    Ok(())
+}
+
+/// Returns the addresses in one line of `/proc/self/maps`, if it maps a file without write access.
+fn parse_read_only_range(line: &str) -> Option<Range<usize>> {
+    let (addresses, fields) = line.split_once(' ')?;
+    let (start, end) = addresses.split_once('-')?;
+    let [start, end] = [start, end].map(|address| usize::from_str_radix(address, 16).ok());
+    (fields.starts_with("r-") && fields.contains('/')).then_some(start?..end?)
 }
 
 fn require_lock_or_no_swap(

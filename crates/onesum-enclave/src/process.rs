@@ -30,7 +30,10 @@ fn serve_launcher() -> Result<(), Box<dyn Error>> {
     // A process that is executed from a descriptor would otherwise be named after its number.
     rustix::thread::set_name(c"onesum-enclave")?;
     let sandbox_report = enter_sandbox()?;
-    let (mut enclave, start_report) = Enclave::start(LauncherPlatform)?;
+    let (mut enclave, start_report) = Enclave::start(LauncherPlatform).inspect_err(|error| {
+        // Waiting for an answer lets the launcher see the reason before the exit.
+        let _ = exchange_frames(&EnclaveFrame::StartFailed(error.to_string()));
+    })?;
     let mut frame = EnclaveFrame::Ready(sandbox_report, start_report);
     loop {
         frame = match exchange_frames(&frame) {

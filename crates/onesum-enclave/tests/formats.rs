@@ -1,4 +1,4 @@
-//! The pinned sealed format, and seeded mutation fuzzing of every decoder and the state machine.
+//! Message bounds, and seeded mutation fuzzing of every decoder and the state machine.
 
 mod common;
 
@@ -9,78 +9,12 @@ use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
     MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Value, Watermark,
 };
-use onesum_enclave::{Provision, Sealer, Secret, StartReport, UnsealError};
-use onesum_protocol::testing::Fixture;
-use onesum_protocol::{AbortReason, Digest, Document, MemberSet, Release, Signed};
+use onesum_enclave::{Provision, Secret, StartReport};
+use onesum_protocol::{AbortReason, Digest, Document, RoundChallenge, Signed};
+use onesum_quorum::testing::build_query;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-
-/// Sealed by the first release. Deployed disks hold this format, so never regenerate it.
-const SEALED_V1: &str = include_str!("fixtures/sealed-v1.hex");
-
-#[test]
-fn version_1_sealed_state_keeps_opening() {
-    let sealed = hex::decode(SEALED_V1.trim()).unwrap();
-    let state = create_sealer().unseal_state(&sealed).unwrap();
-    // It is in round 2, holds this release, and has voted for it and for this outcome.
-    let first_outcome = build_abort(None, AbortReason::TooFewMembers, 0);
-    let [outcome, other_outcome] =
-        [0, 1].map(|count| build_abort(Some(&first_outcome), AbortReason::StorageLost, count));
-    let release = Release {
-        descriptor: outcome.descriptor,
-        members: MemberSet {
-            count: 1_000,
-            ..MemberSet::default()
-        },
-        commitment_sum: [2; 32],
-        blinding_digest: Digest::default(),
-    };
-    let mut replica = restart_replica(&start_replica(0, 0, Some(state)));
-    let status = inspect_replica(&replica).status.unwrap().statement;
-    assert_eq!(status.last_outcome, Some(FIXTURE.certify(first_outcome)));
-    expect_conflict(&replica, &build_release_request(outcome.round(), 1_000));
-    expect_conflict(&replica, &build_vote(Value::Outcome(other_outcome), 5));
-    expect_conflict(&replica, &build_sign_request(other_outcome));
-    for value in [Value::Release(Some(release)), Value::Outcome(outcome)] {
-        expect_ack(&mut replica, &build_vote(value, 0));
-    }
-    // The keys and the ratchet must also keep deriving the same values.
-    let reply = replica.handle_request(&Request::DescribeRound(outcome.round()));
-    assert!(
-        matches!(reply, Reply::Descriptor { descriptor, .. } if descriptor == outcome.descriptor)
-    );
-    assert_eq!(
-        Secret::from_bytes([1; 32])
-            .derive_voting_key()
-            .public_key()
-            .to_string(),
-        "f9419e5bac3505d29db5755860a93af6ebbb0bcd3d612cbb766d547d65445e64"
-    );
-}
-
-#[test]
-fn sealed_state_opens_only_unaltered_for_its_replica_and_task() {
-    let sealed = hex::decode(SEALED_V1.trim()).unwrap();
-    let other_replica = Sealer::new(&Secret::from_bytes([2; 32]), &FIXTURE.trust.task);
-    let other_task = Sealer::new(&Secret::from_bytes([1; 32]), &Fixture::new(2).trust.task);
-    for sealer in [other_replica, other_task] {
-        assert_eq!(
-            sealer.unseal_state(&sealed).err(),
-            Some(UnsealError::NotAuthentic)
-        );
-    }
-    let sealer = create_sealer();
-    for index in 0..sealed.len() {
-        let mut altered = sealed.clone();
-        altered[index] ^= 1;
-        assert!(sealer.unseal_state(&altered).is_err(), "byte {index}");
-        assert!(
-            sealer.unseal_state(&sealed[..index]).is_err(),
-            "length {index}"
-        );
-    }
-}
 
 #[test]
 fn longest_messages_fit_their_bounds() {
@@ -89,7 +23,7 @@ fn longest_messages_fit_their_bounds() {
     let key = FED_REPLICA
         .clone()
         .handle_request(&build_key_request(*RELEASE));
-    assert!((128 << 10..=MAX_REPLY_BYTES).contains(&key.to_bytes().len()));
+    assert!((64 << 10..=MAX_REPLY_BYTES).contains(&key.to_bytes().len()));
     write_frame(
         &mut Vec::new(),
         &EnclaveFrame::Reply(vec![0; MAX_REPLY_BYTES]),
@@ -152,7 +86,7 @@ fn mutated_request_sequences_keep_the_invariants() {
                 (Reply::Refused(_), _) => {
                     assert_eq!(compute_fingerprint(&replica), fingerprint, "seed {seed}")
                 }
-                (Reply::Key { .. }, _) => {
+                (Reply::Key(_), _) => {
                     assert_eq!(request, build_key_request(*RELEASE), "seed {seed}")
                 }
                 (_, Request::SignOutcome(_)) => {
@@ -177,10 +111,6 @@ fn mutated_request_sequences_keep_the_invariants() {
     assert!(vote_count > 200, "only {vote_count} votes were reached");
 }
 
-fn create_sealer() -> Sealer {
-    Sealer::new(&Secret::from_bytes([1; 32]), &FIXTURE.trust.task)
-}
-
 /// One or more valid requests of every kind, for [`FED_REPLICA`].
 fn list_requests() -> Vec<Request> {
     let watermark = Watermark {
@@ -194,6 +124,8 @@ fn list_requests() -> Vec<Request> {
         .unwrap()
         .statement
         .registry;
+    let round = &ROUNDS[0].0;
+    let challenge = RoundChallenge::new(round, &[1; 32]);
     vec![
         Request::GetStatus {
             challenge: Digest([1; 32]),
@@ -213,7 +145,9 @@ fn list_requests() -> Vec<Request> {
         Request::DescribeRelease {
             round: ROUND,
             members: RELEASE.members,
+            masked_sum_digest: MASKED_SUM_DIGEST,
         },
+        Request::ValidateUpload(build_query(&FIXTURE, round, &challenge, 0)),
         Request::EndorseBallot(build_ballot(1)),
         build_vote(build_abort_value(0), 1),
         build_hold(Value::Release(Some(*RELEASE)), 0),

@@ -3,15 +3,16 @@
 mod common;
 
 use common::*;
-use onesum_crypto::{Blinding, Commitment, KeySum};
-use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request, Value};
+use onesum_crypto::KeySum;
+use onesum_enclave::Secret;
+use onesum_enclave::message::{MAX_APPEND_COUNT, Refusal, Reply, Request, Value, VoteRequest};
 use onesum_protocol::AbortReason::{CommitmentMismatch, StorageLost, TooFewMembers};
+use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    DESCRIPTOR_LOOKAHEAD, Digest, Entry, MemberSecrets, MemberSet, Outcome, Release, RoundNumber,
-    Verdict,
+    DESCRIPTOR_LOOKAHEAD, Digest, Entry, MemberSet, ModelDigest, Outcome, Release, ReleasedKey,
+    RoundNumber, RoundSecretKey, Verdict, Version,
 };
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 
 #[test]
 fn floor_refuses_999_members_and_releases_1000() {
@@ -19,6 +20,7 @@ fn floor_refuses_999_members_and_releases_1000() {
     feed_prefix(&mut replica, ROUND, 999);
     let out_of_range = Refusal::MemberCountOutOfRange {
         count: 999,
+        min_member_count: 1_000,
         max_clients: MAX_CLIENTS,
     };
     assert_eq!(
@@ -43,19 +45,84 @@ fn floor_refuses_999_members_and_releases_1000() {
 }
 
 #[test]
-fn released_key_is_the_sum_of_the_members_secrets() {
-    let (mut key_sum, mut blinding_sum) = (KeySum::default(), Blinding::default());
-    for device_index in 0..1_000 {
-        let device_id = FIXTURE.derive_device(device_index).id();
-        let mut rng = StdRng::seed_from_u64(device_index);
-        let (_, secrets) = MemberSecrets::encapsulate(&ROUNDS[0].0, device_id, &mut rng).unwrap();
-        key_sum.add_seed(&secrets.mask_seed);
-        blinding_sum += &secrets.blinding;
+fn raised_min_member_count_moves_the_floor_and_the_abort() {
+    let fixture = Fixture::with_parameters(|parameters| parameters.min_member_count = 1_002);
+    let voter = start_voter_in_task(&fixture, create_genesis());
+    let round = describe_round(&fixture, &mut voter.clone(), ROUND);
+    let entries = build_entries(&fixture, &round, 0..1_002);
+    let no_release = VoteRequest::new(ROUND, Value::Release(None)).to_proposal(round.task());
+    for (count, is_releasable) in [(1_001, false), (1_002, true)] {
+        let mut replica = voter.clone();
+        let reply = feed_and_describe(&mut replica, &round, &entries[..count]);
+        assert_eq!(
+            matches!(reply, Reply::Release(_)),
+            is_releasable,
+            "{reply:?}"
+        );
+        let members = share_members(&entries[..count]);
+        let abort = fixture.build_aborted_outcome(&round, Digest::default(), &members.read());
+        let reply = replica.handle_request(&Request::CastVote(Box::new(VoteRequest {
+            release: Some(sign_proof(no_release)),
+            ..VoteRequest::new(ROUND, Value::Outcome(abort))
+        })));
+        assert_eq!(matches!(reply, Reply::Ack(_)), !is_releasable, "{reply:?}");
     }
-    let expected = Reply::Key {
-        key_sum: key_sum.to_bytes().to_vec(),
-        blinding_sum: blinding_sum.to_bytes(),
+}
+
+#[test]
+fn first_entries_pin_the_model_until_a_reset() {
+    let other_round = ROUNDS[0].0.clone().with_model(ModelDigest::NONE);
+    let other_entries = build_entries(&FIXTURE, &other_round, 1..1_001);
+    let build_other_append = |model_digest| Request::AppendEntries {
+        round: ROUND,
+        model_digest,
+        prefix: RELEASE.members,
+        entries: other_entries[999..].to_vec(),
     };
+    let mut replica = FED_REPLICA.clone();
+    assert_eq!(
+        expect_refusal(&replica, &build_other_append(ModelDigest::NONE)),
+        Refusal::OtherModel(MODEL)
+    );
+    let refusal = expect_refusal(&replica, &build_other_append(MODEL));
+    assert!(matches!(refusal, Refusal::InvalidEntry { index: 0, .. }));
+
+    replica.handle_request(&Request::ResetEntries {
+        round: ROUND,
+        expected: RELEASE.members,
+    });
+    let Reply::Release(release) = feed_and_describe(&mut replica, &other_round, &other_entries)
+    else {
+        panic!("the set is releasable");
+    };
+    assert_eq!(
+        [RELEASE.model_digest, release.model_digest],
+        [MODEL, ModelDigest::NONE]
+    );
+    let relabelled = Release {
+        model_digest: MODEL,
+        ..release
+    };
+    for request in [
+        build_vote(Value::Release(Some(relabelled)), 0),
+        build_key_request(relabelled),
+    ] {
+        assert_eq!(expect_refusal(&replica, &request), Refusal::ReleaseMismatch);
+    }
+}
+
+#[test]
+fn released_key_is_the_sum_of_the_members_secrets() {
+    let round = &ROUNDS[0].0;
+    let key_seed =
+        Secret::from_bytes([7; 32]).derive_secret("onesum v1 round key", &round.task().digest().0);
+    let round_key = RoundSecretKey::derive(key_seed.as_bytes());
+    let mut key_sum = KeySum::default();
+    for entry in &get_members(ROUND).entries()[..1_000] {
+        let seed = round_key.decapsulate(round, entry.device_id(), &entry.encapsulation);
+        key_sum.add_seed(&seed.unwrap());
+    }
+    let expected = Reply::Key(ReleasedKey(key_sum.to_bytes().to_vec()));
     assert!(
         FED_REPLICA
             .clone()
@@ -182,6 +249,17 @@ fn outcome_vote_needs_a_justified_verdict() {
         members: get_prefix_set(ROUND, 1_001),
         ..*PUBLISHED
     };
+    let name_release = |reason, count, released_count| Outcome {
+        verdict: Verdict::Aborted {
+            reason,
+            released: Some(get_prefix_set(ROUND, released_count)),
+        },
+        ..build_abort(None, reason, count)
+    };
+    let other_model = Outcome {
+        model_digest: ModelDigest::NONE,
+        ..name_release(StorageLost, 1_000, 1_000)
+    };
     for (outcome, release, is_justified) in [
         (*PUBLISHED, release, true),
         (*PUBLISHED, None, false),
@@ -189,10 +267,25 @@ fn outcome_vote_needs_a_justified_verdict() {
         (build_abort(None, TooFewMembers, 999), None, true),
         (build_abort(None, TooFewMembers, 1_000), None, false),
         (build_abort(None, TooFewMembers, 999), release, false),
-        (build_abort(None, CommitmentMismatch, 1_000), release, true),
+        (name_release(TooFewMembers, 999, 1_000), release, false),
+        (
+            name_release(CommitmentMismatch, 1_000, 1_000),
+            release,
+            true,
+        ),
+        (build_abort(None, CommitmentMismatch, 1_000), release, false),
         (build_abort(None, CommitmentMismatch, 1_000), None, false),
-        (build_abort(None, CommitmentMismatch, 1_001), release, false),
-        (build_abort(None, StorageLost, 0), release, true),
+        (
+            name_release(CommitmentMismatch, 1_001, 1_000),
+            release,
+            false,
+        ),
+        (build_abort(None, StorageLost, 0), None, true),
+        (build_abort(None, StorageLost, 0), release, false),
+        (name_release(StorageLost, 0, 1_000), release, true),
+        (name_release(StorageLost, 0, 1_000), None, false),
+        (name_release(StorageLost, 0, 1_001), release, false),
+        (other_model, release, false),
         (build_abort(None, StorageLost, MAX_CLIENTS + 1), None, false),
     ] {
         let reply = start_caught_up(0).handle_request(&build_outcome_request(outcome, release));
@@ -202,11 +295,13 @@ fn outcome_vote_needs_a_justified_verdict() {
         }
     }
     let mut replica = start_caught_up(0);
-    let undecided = build_vote(Value::Outcome(build_abort(None, TooFewMembers, 0)), 0);
-    assert_eq!(
-        expect_refusal(&replica, &undecided),
-        Refusal::UnjustifiedVerdict
-    );
+    for reason in [TooFewMembers, StorageLost] {
+        let undecided = VoteRequest::new(ROUND, Value::Outcome(build_abort(None, reason, 0)));
+        assert_eq!(
+            expect_refusal(&replica, &Request::CastVote(Box::new(undecided))),
+            Refusal::UnjustifiedVerdict
+        );
+    }
     // The request carries the decision of round 1.
     replica.handle_request(&Request::AdoptOutcome(FIXTURE.certify(*PUBLISHED)));
     let replayed = build_outcome_request(build_abort(Some(&PUBLISHED), TooFewMembers, 0), None);
@@ -223,68 +318,33 @@ fn outcome_vote_is_chained() {
     let (mut wrong_previous, mut wrong_descriptor) = (abort, abort);
     wrong_previous.previous_digest = Digest([1; 32]);
     wrong_descriptor.descriptor.selection_seed = [1; 32];
-    for outcome in [wrong_previous, wrong_descriptor] {
+    let wrong_version = Outcome {
+        version: Version::V1,
+        model_digest: ModelDigest::NONE,
+        ..abort
+    };
+    for outcome in [wrong_previous, wrong_descriptor, wrong_version] {
         let refusal = expect_refusal(&replica, &build_outcome_request(outcome, None));
         assert_eq!(refusal, Refusal::BrokenChain);
     }
     expect_ack(&mut replica, &build_outcome_request(abort, None));
 }
 
-/// The colluding member commits to a chosen sum under a chosen blinding, minus all other
-/// commitments. The total then opens to that sum, but not under the enclave's blinding sum.
+/// A member that cancels the other commitments can open their sum to a chosen result, but only under
+/// another key or masked sum than those of the release.
 #[test]
-fn member_that_cancels_the_other_commitments_gets_no_published_vote() {
-    let round = &ROUNDS[0].0;
-    let layout = round.task().layout();
-    let mut entries: Vec<Entry> = (0..999)
-        .map(|index| FIXTURE.prepare(round, index, &[1]).entry)
-        .collect();
-    let decode_commitment = |entry: &Entry| Commitment::from_bytes(&entry.commitment).unwrap();
-    let chosen_blinding = Blinding::from_uniform_bytes(&[9; 64]);
-    let chosen_total = onesum_crypto::commit_update(layout, &[-5], &chosen_blinding).unwrap();
-    let cancelling = chosen_total - entries.iter().map(decode_commitment).sum();
-    let encapsulation = get_members(ROUND).entries()[999].encapsulation;
-    let device = FIXTURE.derive_device(999);
-    entries.push(Entry::sign(
-        round,
-        &device,
-        encapsulation,
-        cancelling.to_bytes(),
-        Digest::default(),
-    ));
-
-    let mut replica = start_caught_up(0);
-    let mut members = MemberSet::default();
-    for batch in entries.chunks(MAX_APPEND_COUNT) {
-        let request = Request::AppendEntries {
-            round: ROUND,
-            prefix: members,
-            entries: batch.to_vec(),
-        };
-        let Reply::Progress(progress) = replica.handle_request(&request) else {
-            panic!("the entries are valid");
-        };
-        members = progress;
+fn published_vote_needs_every_value_that_the_release_fixed() {
+    let edits: [fn(&mut Release); 4] = [
+        |release| release.key_digest.0[0] ^= 1,
+        |release| release.masked_sum_digest.0[0] ^= 1,
+        |release| release.commitment_sum[0] ^= 1,
+        |release| release.model_digest.0[0] ^= 1,
+    ];
+    for edit in edits {
+        let mut claimed = *RELEASE;
+        edit(&mut claimed);
+        let forged = build_outcome(&claimed, &ReleasedKey(Vec::new()), Digest::default());
+        let refusal = expect_refusal(&FED_REPLICA, &build_outcome_request(forged, Some(*RELEASE)));
+        assert_eq!(refusal, Refusal::UnjustifiedVerdict);
     }
-    let request = Request::DescribeRelease {
-        round: ROUND,
-        members,
-    };
-    let Reply::Release(release) = replica.handle_request(&request) else {
-        panic!("the set is releasable");
-    };
-    assert_eq!(release.commitment_sum, chosen_total.to_bytes());
-    onesum_crypto::verify_opening(layout, 1_000, &[-5], &chosen_blinding, &chosen_total).unwrap();
-    let verdict = Verdict::Published {
-        commitment_sum: release.commitment_sum,
-        blinding_sum: chosen_blinding.to_bytes(),
-        sum_digest: Digest::default(),
-    };
-    let forged = Outcome {
-        members,
-        verdict,
-        ..*PUBLISHED
-    };
-    let refusal = expect_refusal(&replica, &build_outcome_request(forged, Some(release)));
-    assert_eq!(refusal, Refusal::UnjustifiedVerdict);
 }

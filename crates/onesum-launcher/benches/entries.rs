@@ -1,4 +1,5 @@
-//! Time per entry, peak memory and decision latency of real, capped enclave processes.
+//! Time per entry and per validation reply, peak memory and decision latency of real, capped
+//! enclave processes, at 2,000,000 values.
 //!
 //! `cargo bench -p onesum-launcher -- 28000 400000 500000` feeds two rounds of each size to four
 //! replicas over TLS. The default size is 28,000.
@@ -10,12 +11,16 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use common::Cluster;
-use onesum_protocol::{Digest, Entry, Hashable, Round};
+use futures::TryFutureExt;
+use futures::future::try_join_all;
+use onesum_protocol::{Digest, Entry, Hashable, Round, RoundChallenge};
 use onesum_quorum::Quorum;
-use onesum_quorum::testing::{build_entries, build_outcome, share_members};
+use onesum_quorum::testing::{build_entries, build_outcome, build_query, share_members};
 use rayon::prelude::*;
 
 const DEFAULT_MEMBER_COUNT: u32 = 28_000;
+const DIMENSION: u32 = 2_000_000;
+const QUERY_COUNT: u32 = 4_000;
 const ENTRIES_PER_JOB: u64 = 1_000;
 
 #[tokio::main]
@@ -30,7 +35,11 @@ async fn main() {
 }
 
 async fn measure_two_rounds(member_count: u32) {
-    let cluster = Cluster::start(member_count).await;
+    let cluster = Cluster::start_with(|parameters| {
+        parameters.max_clients = member_count;
+        parameters.dimension = DIMENSION;
+    })
+    .await;
     let rounds = [cluster.fetch_round(1).await, cluster.fetch_round(2).await];
     let lists = (rounds.each_ref())
         .map(|round| share_members(&generate_entries(&cluster, round, member_count)));
@@ -40,7 +49,7 @@ async fn measure_two_rounds(member_count: u32) {
     // Both accumulators fill before the first round is decided, which is the peak.
     let (start, start_cpu_time) = (Instant::now(), read_cpu_time(&cluster));
     for (round, members) in rounds.iter().zip(&lists) {
-        quorum.feed_entries(round.number(), members);
+        quorum.feed_entries(round.number(), round.model_digest(), members);
     }
     let finish = wait_until_idle(&cluster).await;
     let entry_count = 2 * member_count;
@@ -49,6 +58,9 @@ async fn measure_two_rounds(member_count: u32) {
         "  per entry: {cpu_time:.1?} enclave CPU, {:.1?} elapsed",
         (finish - start) / entry_count
     );
+    for round in &rounds {
+        measure_validation(&cluster, &quorum, round).await;
+    }
     println!(
         "  peak memory: {:.1} MB resident, {:.1} MB of address space",
         read_peak_bytes(&quorum).await / 1e6,
@@ -58,7 +70,10 @@ async fn measure_two_rounds(member_count: u32) {
     let mut previous_digest = Digest::default();
     for (round, members) in rounds.iter().zip(&lists) {
         let start = Instant::now();
-        let (release, key) = quorum.release_key(round.number(), members).await.unwrap();
+        let (release, key) = quorum
+            .release_key(round, members, Digest::default())
+            .await
+            .unwrap();
         let release_time = start.elapsed();
         let outcome = build_outcome(&release, &key, previous_digest);
         let certificate = quorum.decide_outcome(&outcome).await.unwrap();
@@ -72,7 +87,41 @@ async fn measure_two_rounds(member_count: u32) {
     }
 }
 
-/// Device ids ascend, which leaves B-tree nodes half full: the worst case for memory.
+/// Sends a burst of queries to replica 0 alone, and meanwhile asks it for its status.
+async fn measure_validation(cluster: &Cluster, quorum: &Quorum, round: &Round) {
+    let (fixture, challenge) = (&cluster.fixture, RoundChallenge::new(round, &[1; 32]));
+    let queries: Vec<_> = (0..u64::from(QUERY_COUNT))
+        .into_par_iter()
+        .map(|device_index| build_query(fixture, round, &challenge, device_index))
+        .collect();
+    let fetch_reply = |query| quorum.fetch_validation_reply(query, &[1, 2, 3]);
+    let start = Instant::now();
+    fetch_reply(&queries[0]).await.unwrap();
+    let first_time = start.elapsed();
+
+    let mut probe_times = Vec::new();
+    let probe_repeatedly = async {
+        loop {
+            let start = Instant::now();
+            quorum.probe_replicas().await[0].as_ref().unwrap();
+            probe_times.push(start.elapsed());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (start, start_cpu_time) = (Instant::now(), read_cpu_time(cluster));
+    tokio::select! {
+        replies = try_join_all(queries.iter().map(|query| fetch_reply(query).map_ok(drop))) => drop(replies.unwrap()),
+        () = probe_repeatedly => {}
+    }
+    probe_times.sort();
+    println!(
+        "  per reply: {:.2?} enclave CPU, {:.2?} elapsed, the first {first_time:.1?}; median probe meanwhile {:.1?}",
+        (read_cpu_time(cluster) - start_cpu_time) / QUERY_COUNT,
+        start.elapsed() / QUERY_COUNT,
+        probe_times[probe_times.len() / 2]
+    );
+}
+
 fn generate_entries(cluster: &Cluster, round: &Round, member_count: u32) -> Vec<Entry> {
     let (fixture, member_count) = (&cluster.fixture, u64::from(member_count));
     (0..member_count.div_ceil(ENTRIES_PER_JOB))

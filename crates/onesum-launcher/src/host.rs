@@ -86,10 +86,11 @@ impl Host {
             .use_secret(|secret| Signed::sign(identity, &secret.derive_platform_key()))
             .map(HostFrame::Identity)
             .map_err(io::Error::other)?;
-        let EnclaveFrame::Ready(sandbox, start) = self.exchange_frames(&identity)? else {
-            return Err(build_sequence_error());
-        };
-        self.log_start(sandbox, &start);
+        match self.exchange_frames(&identity)? {
+            EnclaveFrame::Ready(sandbox, start) => self.log_start(sandbox, &start),
+            EnclaveFrame::StartFailed(reason) => return Err(io::Error::other(reason)),
+            _ => return Err(build_sequence_error()),
+        }
         Ok(())
     }
 

@@ -72,8 +72,8 @@ pub async fn run_launcher(
             biased;
             // Calls in flight are dropped: each can be repeated, and a hung enclave cannot drain.
             () = shutdown.cancelled() => Ok(()),
-            status = child.wait() => Err(status.map_or_else(LauncherError::Process, LauncherError::EnclaveExited)),
             Ok(Err(error)) = &mut host_result => Err(LauncherError::Process(error)),
+            status = child.wait() => Err(status.map_or_else(LauncherError::Process, LauncherError::EnclaveExited)),
             never = publish_process_id(&config.pid_file, process_id) => never,
             () = server.serve(router, shutdown.clone()) => Ok(()),
         }

@@ -27,14 +27,21 @@ struct CallQueue {
     query_slots: Arc<Semaphore>,
 }
 
+impl CallQueue {
+    fn new() -> (Self, mpsc::Receiver<Call>) {
+        let (calls, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
+        let query_slots = Arc::new(Semaphore::new(MAX_QUEUED_QUERIES));
+        (Self { calls, query_slots }, receiver)
+    }
+}
+
 /// Returns the routes, and the queue into which they put calls.
 pub(crate) fn build_router() -> (Router, mpsc::Receiver<Call>) {
-    let (calls, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-    let query_slots = Arc::new(Semaphore::new(MAX_QUEUED_QUERIES));
+    let (queue, receiver) = CallQueue::new();
     let router = Router::new()
         .route(CALL_PATH, post(relay_call))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state(CallQueue { calls, query_slots });
+        .with_state(queue);
     (router, receiver)
 }
 
@@ -56,4 +63,53 @@ async fn relay_call(State(queue): State<CallQueue>, request: Bytes) -> Response 
     };
     let header = (call.peak_memory_bytes).map(|bytes| (PEAK_MEMORY_HEADER, bytes));
     (AppendHeaders(header), call.reply).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use futures::poll;
+    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{RoundChallenge, RoundNumber};
+    use onesum_quorum::testing::build_query;
+    use tokio::task::unconstrained;
+
+    use super::*;
+    use crate::host::CallReply;
+
+    #[tokio::test]
+    async fn burst_of_queries_waits_behind_a_later_request() {
+        let fixture = Fixture::new(1);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let query = build_query(&fixture, &round, &RoundChallenge::new(&round, &[1; 32]), 0);
+        let later_request = Request::DescribeRound(round.number()).to_bytes();
+        let mut requests = vec![Request::ValidateUpload(query).to_bytes(); 4 * MAX_QUEUED_CALLS];
+        requests.push(later_request.clone());
+
+        let (queue, mut calls) = CallQueue::new();
+        let mut responses = Vec::new();
+        for request in requests {
+            let mut response = Box::pin(unconstrained(relay_call(
+                State(queue.clone()),
+                request.into(),
+            )));
+            assert!(poll!(&mut response).is_pending());
+            responses.push(response);
+        }
+        drop(queue);
+        let serve_calls = async {
+            let mut served = Vec::new();
+            while let Some(call) = calls.recv().await {
+                served.push(call.request);
+                let _ = call.reply_sender.send(CallReply {
+                    reply: Vec::new(),
+                    peak_memory_bytes: None,
+                });
+            }
+            served
+        };
+        let (responses, served) = tokio::join!(join_all(responses), serve_calls);
+        assert!((responses.iter()).all(|response| response.status() == StatusCode::OK));
+        assert_eq!(served[MAX_QUEUED_QUERIES], later_request);
+    }
 }

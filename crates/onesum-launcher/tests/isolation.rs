@@ -12,8 +12,10 @@ use common::{
 };
 use futures::future::join_all;
 use onesum_enclave::message::{MAX_REQUEST_BYTES, Refusal, Reply};
-use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
-use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES};
+use onesum_launcher::{
+    Ceremony, LauncherConfig, LauncherError, STATE_FILE_NAME, measure_binary, run_launcher,
+};
+use onesum_protocol::{Digest, ENCLAVE_MEMORY_CAP_BYTES, RoundNumber, Task, v1};
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{ClientTls, build_client};
 use reqwest::{Client, StatusCode};
@@ -197,6 +199,31 @@ async fn bad_and_cancelled_requests_do_not_desynchronize_frames() {
         );
     }))
     .await;
+}
+
+#[tokio::test]
+async fn version_1_or_changed_trust_file_cannot_start_and_keeps_the_state() {
+    let mut cluster = Cluster::install(1_000);
+    let state_path = cluster.configs[0].state_directory.join(STATE_FILE_NAME);
+    let sealed_state = fs::read(&state_path).unwrap();
+    let mut parameters = cluster.fixture.trust.task.parameters().clone();
+    parameters.first_round = RoundNumber(5);
+    cluster.fixture.trust.task = Task::new(parameters.clone()).unwrap();
+    cluster.write_trust_file();
+    let error = launch_expecting_error(&cluster.configs[0]).await;
+    assert!(
+        error.to_string().contains("first_round was 1 and is 5"),
+        "{error}"
+    );
+
+    let trust = &mut cluster.fixture.trust;
+    (trust.version, trust.url_key) = (1, None);
+    (trust.owner_keys, trust.trainer_keys) = Default::default();
+    trust.task = v1::build_task(&parameters).unwrap();
+    cluster.write_trust_file();
+    let error = launch_expecting_error(&cluster.configs[0]).await;
+    assert!(error.to_string().contains("`onesum migrate`"), "{error}");
+    assert_eq!(fs::read(&state_path).unwrap(), sealed_state);
 }
 
 async fn launch_expecting_error(config: &LauncherConfig) -> LauncherError {

@@ -3,9 +3,9 @@
 mod common;
 
 use common::Cluster;
-use onesum_crypto::MAX_CLIENTS;
-use onesum_protocol::{Digest, Hashable};
-use onesum_quorum::testing::{build_entries, build_outcome, share_members};
+use onesum_crypto::{MAX_CLIENTS, MAX_DIMENSION};
+use onesum_protocol::{Digest, Hashable, RoundChallenge, ValidationReply};
+use onesum_quorum::testing::{build_entries, build_outcome, build_query, share_members};
 use procfs::process::Process;
 use rustix::process::{Resource, Rlimit, geteuid, setrlimit};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
@@ -22,26 +22,40 @@ async fn largest_task_runs_locked_under_the_default_limit() {
     if geteuid().is_root() {
         remove_capability_from_bounding_set(CapabilitySet::IPC_LOCK).unwrap();
     }
-    let cluster = Cluster::start(MAX_CLIENTS).await;
+    let cluster = Cluster::start_with(|parameters| {
+        parameters.max_clients = MAX_CLIENTS;
+        parameters.dimension = MAX_DIMENSION as u32;
+    })
+    .await;
     let quorum = cluster.connect();
     let rounds = [cluster.fetch_round(1).await, cluster.fetch_round(2).await].map(|round| {
         let members = share_members(&build_entries(&cluster.fixture, &round, 0..1_000));
-        quorum.feed_entries(round.number(), &members);
-        (round.number(), members)
+        quorum.feed_entries(round.number(), round.model_digest(), &members);
+        (round, members)
     });
     let mut previous_digest = Digest::default();
     for (round, members) in rounds {
-        let (release, key) = quorum.release_key(round, &members).await.unwrap();
+        // More challenges than replica 0 caches.
+        for seed_byte in 0..3 {
+            let challenge = RoundChallenge::new(&round, &[seed_byte; 32]);
+            let query = build_query(&cluster.fixture, &round, &challenge, 0);
+            let result = quorum.fetch_validation_reply(&query, &[1, 2, 3]).await;
+            assert_ne!(result.unwrap().1, ValidationReply::InvalidTag);
+        }
+        let (release, key) = quorum
+            .release_key(&round, &members, Digest::default())
+            .await
+            .unwrap();
 
         let status = Process::new(cluster.read_process_id(0))
             .unwrap()
             .status()
             .unwrap();
-        let unlocked_bytes = (status.vmsize.unwrap() - status.vmlck.unwrap()) << 10;
-        assert!(status.vmlck > status.vmexe, "{status:?}");
-        // Two rounds' device ids, at 22 bytes for each possible member.
+        // Two rounds' device ids, at up to 22 bytes for each possible member.
+        let writable_bytes = (status.vmdata.unwrap() + status.vmstk.unwrap()) << 10;
+        let locked_bytes = status.vmlck.unwrap() << 10;
         assert!(
-            unlocked_bytes <= 2 * 22 * u64::from(MAX_CLIENTS),
+            writable_bytes <= locked_bytes + 2 * 22 * u64::from(MAX_CLIENTS),
             "{status:?}"
         );
 

@@ -7,14 +7,12 @@ use std::io::Write;
 
 use common::{Cluster, ENCLAVE_BINARY};
 use onesum_launcher::{LauncherError, STATE_FILE_NAME, StateFile, measure_binary, run_launcher};
-use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{Digest, REPLICA_COUNT};
 use onesum_quorum::QuorumError;
 use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
-
-const ROUND: RoundNumber = RoundNumber::FIRST;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_set_is_released_across_kills_and_lost_disks() {
@@ -26,7 +24,10 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
     let entries = build_entries(&cluster.fixture, &round, 0..1_001);
     let (members, other_members) = (share_members(&entries), share_members(&entries[1..]));
     let quorum = cluster.connect();
-    let (release, key) = quorum.release_key(ROUND, &members).await.unwrap();
+    let (release, key) = quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
 
     for index in 0..REPLICA_COUNT {
         let error = cluster.kill_replica(index).await;
@@ -36,7 +37,11 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
         cluster.start_replica(index).await;
     }
     cluster.wait_until_ready().await;
-    assert_conflict(quorum.release_key(ROUND, &other_members).await);
+    assert_conflict(
+        quorum
+            .release_key(&round, &other_members, Digest::default())
+            .await,
+    );
 
     for (index, path) in state_paths.iter().enumerate() {
         cluster.kill_replica(index).await;
@@ -51,11 +56,18 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
         cluster.start_replica(index).await;
         cluster.wait_until_ready().await;
     }
-    assert_conflict(quorum.release_key(ROUND, &other_members).await);
+    assert_conflict(
+        quorum
+            .release_key(&round, &other_members, Digest::default())
+            .await,
+    );
 
     cluster.signal_enclave(2, Signal::STOP);
-    let (_, repeated_key) = quorum.release_key(ROUND, &members).await.unwrap();
-    assert!(repeated_key.key_sum.to_bytes() == key.key_sum.to_bytes());
+    let (_, repeated_key) = quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
+    assert_eq!(repeated_key, key);
     let outcome = build_outcome(&release, &key, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();

@@ -18,7 +18,8 @@ use crate::{
     MIN_MEMBER_COUNT, MaskedSum, MemberList, ModelAssignment, ModelDigest, OWNER_KEY_COUNT,
     Outcome, REPLICA_COUNT, Receipt, ReceiptStatement, Release, ReleasedKey, Round, RoundChallenge,
     RoundNumber, RoundSecretKey, SELECT_ALL_PPM, Signed, SigningKey, Statement, Submission,
-    SubmissionError, Task, TaskParameters, Trust, UrlKey, Verdict, Version, Vote, sum_commitments,
+    SubmissionError, Task, TaskParameters, Trust, UrlKey, ValidationQuery, ValidationReply,
+    Verdict, Version, Vote, sum_commitments,
 };
 
 /// Every private key of a deployment. The keys are fixed and public.
@@ -200,31 +201,11 @@ impl Fixture {
         round: &Round,
         submissions: &[Submission],
     ) -> Result<MaskedSum, UploadError> {
-        let challenge = RoundChallenge::new(round, &derive_seed("challenge", round.number().0));
         let round_key = self.derive_round_key(round.number());
         let responder = Responder::new(NonZeroUsize::MIN);
-        let (mut uploads, mut commitment_sum) = (Vec::new(), Commitment::default());
-        for Submission { entry, body, .. } in submissions {
-            let entry = round.validate_entry(entry).expect("the entry is valid");
-            let mut validator = challenge.create_validator(&entry);
-            validator.update(body);
-            let header = validator.header().ok_or(UploadError::Damaged)?;
-            let reply =
-                round_key.answer_query(round, &responder, &challenge.build_query(&entry, header));
-            let proven = challenge.check_reply(&validator.finalize()?, &reply)?;
-            uploads.push(MemoryUpload { proven, body });
-            commitment_sum += entry.commitment();
-        }
-        let parameters = round.to_parameters();
-        let batch = check_batch(&parameters, uploads).expect("the batch fits the round");
-        if let Some(&(_, error)) = batch.refused.first() {
-            return Err(error);
-        }
-        let mut sum = RunningSum::new(&parameters);
-        sum.add_batch(batch.accepted)
-            .expect("the batch fits the round");
-        let sum = sum.close(submissions.len() as u32, &commitment_sum);
-        Ok(MaskedSum::V2(sum.expect("every submission was added")))
+        sum_submissions_with(round, submissions, |query| {
+            round_key.answer_query(round, &responder, &query)
+        })
     }
 
     /// Returns the outcome and the result file that publish the sum of `submissions`.
@@ -279,6 +260,36 @@ impl Fixture {
         };
         build_outcome(round, previous_digest, members, verdict)
     }
+}
+
+/// [`Fixture::sum_submissions`], with the validation replies of `answer_query`.
+pub fn sum_submissions_with(
+    round: &Round,
+    submissions: &[Submission],
+    answer_query: impl Fn(ValidationQuery) -> ValidationReply,
+) -> Result<MaskedSum, UploadError> {
+    let challenge = RoundChallenge::new(round, &derive_seed("challenge", round.number().0));
+    let (mut uploads, mut commitment_sum) = (Vec::new(), Commitment::default());
+    for Submission { entry, body, .. } in submissions {
+        let entry = round.validate_entry(entry).expect("the entry is valid");
+        let mut validator = challenge.create_validator(&entry);
+        validator.update(body);
+        let header = validator.header().ok_or(UploadError::Damaged)?;
+        let reply = answer_query(challenge.build_query(&entry, header));
+        let proven = challenge.check_reply(&validator.finalize()?, &reply)?;
+        uploads.push(MemoryUpload { proven, body });
+        commitment_sum += entry.commitment();
+    }
+    let parameters = round.to_parameters();
+    let batch = check_batch(&parameters, uploads).expect("the batch fits the round");
+    if let Some(&(_, error)) = batch.refused.first() {
+        return Err(error);
+    }
+    let mut sum = RunningSum::new(&parameters);
+    sum.add_batch(batch.accepted)
+        .expect("the batch fits the round");
+    let sum = sum.close(submissions.len() as u32, &commitment_sum);
+    Ok(MaskedSum::V2(sum.expect("every submission was added")))
 }
 
 /// [`crate::prepare_submission`] on a device with `fault`. Its entry is valid, and its body is not.

@@ -5,19 +5,21 @@
 use std::sync::LazyLock;
 
 use onesum_enclave::message::{
-    Ack, Ballot, BallotNumber, MAX_APPEND_COUNT, Proof, Proposal, Refusal, Reply, Request, Role,
-    Status, StatusReply, Value, VoteRequest,
+    Ack, Ballot, BallotNumber, Confirmation, MAX_APPEND_COUNT, Proof, Proposal, Refusal, Reply,
+    Request, Role, Status, StatusReply, Value, VoteRequest,
 };
 use onesum_enclave::{DurableState, Replica, Secret};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     AbortReason, Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Entry, Hashable, MemberList,
-    MemberSet, Outcome, Release, Round, RoundNumber, Signed, Verdict,
+    MemberSet, ModelDigest, Outcome, Release, Round, RoundNumber, Signed, Verdict,
 };
-use onesum_quorum::testing::{build_entries, share_members};
+use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 
 pub const ROUND: RoundNumber = RoundNumber::FIRST;
 pub const MAX_CLIENTS: u32 = 1_001;
+pub const MODEL: ModelDigest = ModelDigest([5; 32]);
+pub const MASKED_SUM_DIGEST: Digest = Digest([6; 32]);
 
 pub static FIXTURE: LazyLock<Fixture> =
     LazyLock::new(|| Fixture::with_parameters(|parameters| parameters.max_clients = MAX_CLIENTS));
@@ -25,11 +27,7 @@ pub static FIXTURE: LazyLock<Fixture> =
 /// Rounds 1 and 2, each with one member more than `MAX_CLIENTS`.
 pub static ROUNDS: LazyLock<[(Round, MemberList); 2]> = LazyLock::new(|| {
     [ROUND, ROUND.next()].map(|number| {
-        let reply = start_caught_up(0).handle_request(&Request::DescribeRound(number));
-        let Reply::Descriptor { descriptor, .. } = reply else {
-            panic!("expected a descriptor, got {reply:?}");
-        };
-        let round = Round::from_trusted_descriptor(FIXTURE.trust.task.clone(), descriptor);
+        let round = describe_round(&FIXTURE, &mut start_caught_up(0), number).with_model(MODEL);
         let entries = build_entries(&FIXTURE, &round, 0..u64::from(MAX_CLIENTS) + 1);
         (round, share_members(&entries).read().clone())
     })
@@ -50,18 +48,10 @@ pub static PUBLISHED: LazyLock<Outcome> = LazyLock::new(|| {
     let reply = FED_REPLICA
         .clone()
         .handle_request(&build_key_request(*RELEASE));
-    let Reply::Key { blinding_sum, .. } = reply else {
+    let Reply::Key(key) = reply else {
         panic!("expected a key, got {reply:?}");
     };
-    let verdict = Verdict::Published {
-        commitment_sum: RELEASE.commitment_sum,
-        blinding_sum,
-        sum_digest: Digest::default(),
-    };
-    Outcome {
-        verdict,
-        ..build_abort(None, AbortReason::StorageLost, 1_000)
-    }
+    build_outcome(&RELEASE, &key, Digest::default())
 });
 
 pub fn create_genesis() -> DurableState {
@@ -79,19 +69,37 @@ pub fn start_on_host(
     host: u8,
     state: Option<DurableState>,
 ) -> Replica {
+    start_in_task(&FIXTURE, replica_index, boot_count, host, state)
+}
+
+/// Starts replica 0 as a voter in the task of `fixture`, with peers that know nothing.
+pub fn start_voter_in_task(fixture: &Fixture, state: DurableState) -> Replica {
+    let mut replica = start_in_task(fixture, 0, 0, 0, Some(state));
+    let mut peers = [1, 2].map(|index| start_in_task(fixture, index, 0, 0, Some(create_genesis())));
+    assert_eq!(join_peers(&mut replica, peers.each_mut()), Role::Voter);
+    replica
+}
+
+pub fn start_in_task(
+    fixture: &Fixture,
+    replica_index: u8,
+    boot_count: u8,
+    host: u8,
+    state: Option<DurableState>,
+) -> Replica {
     let boot_secret = Secret::from_bytes([replica_index; 32]).derive_secret("test", &[boot_count]);
-    let voting_key = FIXTURE.voting_keys[usize::from(replica_index)].clone();
+    let voting_key = fixture.voting_keys[usize::from(replica_index)].clone();
     let identity = EnclaveIdentity {
-        task_digest: FIXTURE.trust.task.digest(),
+        task_digest: fixture.trust.task.digest(),
         replica_index,
-        measurement: FIXTURE.trust.measurements[0],
+        measurement: fixture.trust.measurements[0],
         memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
         voting_key: voting_key.public_key(),
         transfer_key: Replica::derive_transfer_key(&boot_secret),
     };
-    let identity = Signed::sign(identity, &FIXTURE.platform_keys[usize::from(replica_index)]);
+    let identity = Signed::sign(identity, &fixture.platform_keys[usize::from(replica_index)]);
     Replica::new(
-        FIXTURE.trust.clone(),
+        fixture.trust.clone(),
         identity,
         voting_key,
         boot_secret,
@@ -193,6 +201,37 @@ pub fn build_catch_up(replica: &Replica, peers: [&Replica; 2]) -> Option<Request
     Some(Request::CatchUp(vec![first?, second?]))
 }
 
+pub fn describe_round(fixture: &Fixture, replica: &mut Replica, number: RoundNumber) -> Round {
+    match replica.handle_request(&Request::DescribeRound(number)) {
+        Reply::Descriptor { descriptor, .. } => {
+            Round::from_trusted_descriptor(fixture.trust.task.clone(), descriptor)
+        }
+        reply => panic!("expected a descriptor, got {reply:?}"),
+    }
+}
+
+/// Feeds `entries` to a replica that has none, and asks for their release.
+pub fn feed_and_describe(replica: &mut Replica, round: &Round, entries: &[Entry]) -> Reply {
+    let mut members = MemberSet::default();
+    for batch in entries.chunks(MAX_APPEND_COUNT) {
+        let request = Request::AppendEntries {
+            round: round.number(),
+            model_digest: round.model_digest(),
+            prefix: members,
+            entries: batch.to_vec(),
+        };
+        members = match replica.handle_request(&request) {
+            Reply::Progress(progress) => progress,
+            reply => panic!("expected the progress, got {reply:?}"),
+        };
+    }
+    replica.handle_request(&Request::DescribeRelease {
+        round: round.number(),
+        members,
+        masked_sum_digest: MASKED_SUM_DIGEST,
+    })
+}
+
 pub fn get_members(round: RoundNumber) -> &'static MemberList {
     &ROUNDS[round.0 as usize - 1].1
 }
@@ -204,6 +243,7 @@ pub fn get_prefix_set(round: RoundNumber, count: u32) -> MemberSet {
 pub fn build_append(round: RoundNumber, prefix_count: u32, entries: &[Entry]) -> Request {
     Request::AppendEntries {
         round,
+        model_digest: MODEL,
         prefix: get_prefix_set(round, prefix_count),
         entries: entries.to_vec(),
     }
@@ -226,9 +266,8 @@ pub fn build_release(round: RoundNumber, count: u32) -> Release {
         let first_outcome = build_abort(None, AbortReason::StorageLost, 0);
         replica.handle_request(&Request::AdoptOutcome(FIXTURE.certify(first_outcome)));
     }
-    let members = get_prefix_set(round, count.max(1_000));
-    feed_prefix(&mut replica, round, members.count);
-    match replica.handle_request(&Request::DescribeRelease { round, members }) {
+    let entries = &get_members(round).entries()[..count.max(1_000) as usize];
+    match feed_and_describe(&mut replica, &ROUNDS[round.0 as usize - 1].0, entries) {
         Reply::Release(release) => Release {
             members: get_prefix_set(round, count),
             ..release
@@ -247,14 +286,22 @@ pub fn build_ballot(number: u64) -> Ballot {
     }))
 }
 
-/// Signs a lock or a confirmation as replicas 0 to 2.
 pub fn build_proof<const PHASE: u8>(value: Value, ballot_number: u64) -> Proof<PHASE> {
-    let proposal = Proposal {
+    sign_proof(Proposal {
         task_digest: FIXTURE.trust.task.digest(),
         round: get_round(value),
         ballot_number,
         value,
-    };
+    })
+}
+
+/// Builds the decision that `round` releases nothing.
+pub fn confirm_no_release(round: RoundNumber) -> Confirmation {
+    sign_proof(VoteRequest::new(round, Value::Release(None)).to_proposal(&FIXTURE.trust.task))
+}
+
+/// Signs a lock or a confirmation as replicas 0 to 2.
+pub fn sign_proof<const PHASE: u8>(proposal: Proposal) -> Proof<PHASE> {
     let acks = [0, 1, 2].map(|index| {
         let voting_key = &FIXTURE.voting_keys[usize::from(index)];
         Proof::<PHASE>::sign_ack(proposal, Default::default(), index, voting_key)
@@ -269,9 +316,11 @@ fn get_round(value: Value) -> RoundNumber {
     }
 }
 
+/// Proposes `value`. An outcome follows the decision to release nothing.
 pub fn build_vote(value: Value, ballot_number: u64) -> Request {
     Request::CastVote(Box::new(VoteRequest {
         ballot: build_ballot(ballot_number),
+        release: matches!(value, Value::Outcome(_)).then(|| confirm_no_release(get_round(value))),
         ..VoteRequest::new(get_round(value), value)
     }))
 }
@@ -292,7 +341,7 @@ pub fn build_sign_request(outcome: Outcome) -> Request {
     Request::SignOutcome(Box::new(build_proof(Value::Outcome(outcome), 0)))
 }
 
-/// Builds one of many different values that need no justification in round 1.
+/// Builds one of many different values that can end round 1 without a release.
 pub fn build_abort_value(count: u32) -> Value {
     Value::Outcome(build_abort(None, AbortReason::StorageLost, count))
 }
@@ -300,13 +349,16 @@ pub fn build_abort_value(count: u32) -> Value {
 /// Builds an abort of round 1, or of round 2 if `previous` is given.
 pub fn build_abort(previous: Option<&Outcome>, reason: AbortReason, count: u32) -> Outcome {
     let round = &ROUNDS[usize::from(previous.is_some())].0;
-    Outcome {
-        descriptor: *round.descriptor(),
-        previous_digest: previous.map(Hashable::digest).unwrap_or_default(),
-        members: get_prefix_set(round.number(), count),
-        list_digest: Digest::default(),
-        verdict: Verdict::Aborted(reason),
-    }
+    Outcome::new(
+        round,
+        previous.map(Hashable::digest).unwrap_or_default(),
+        get_prefix_set(round.number(), count),
+        Digest::default(),
+        Verdict::Aborted {
+            reason,
+            released: None,
+        },
+    )
 }
 
 /// Proposes `outcome` in ballot 0, after the decision to release `release` or nothing.

@@ -12,9 +12,9 @@ mod system;
 
 use std::time::Instant;
 
-use properties::{AGREEMENT, LIVENESS, LOCKED, LOCKING, VALIDITY};
-use replicas::Choice::{Abort, NoSet, SecondAbort, Set, TooFew};
-use replicas::Proposal;
+use properties::{AGREEMENT, DISCLOSURE, LIVENESS, LOCKED, LOCKING, VALIDITY};
+use replicas::Choice::{Abort, AbortAfterRelease, NoSet, OtherSum, SecondAbort, Set, TooFew};
+use replicas::{Choice, Proposal};
 use stateright::{Checker, HasDiscoveries, Model};
 use system::Fault::{self, Clone, Replace, Restart, RollBack, Wipe};
 use system::{Scenario, Weakening};
@@ -90,6 +90,32 @@ fn one_set_or_none_is_released() {
         proposals: choices.map(|choice| Proposal(choice, 0)).collect(),
         ..Scenario::default()
     });
+}
+
+#[test]
+fn one_set_is_released_for_one_masked_sum() {
+    let set = Set {
+        round: 1,
+        count: 1_000,
+    };
+    assert_correct(Scenario {
+        proposals: vec![
+            Proposal(set, 0),
+            Proposal(OtherSum, 0),
+            Proposal(OtherSum, 1),
+        ],
+        ..Scenario::default()
+    });
+}
+
+#[test]
+fn abort_that_names_no_set_excludes_an_earlier_or_later_release() {
+    assert_release_decision_is_needed(Abort(0));
+}
+
+#[test]
+fn abort_names_only_a_released_set() {
+    assert_release_decision_is_needed(AbortAfterRelease);
 }
 
 #[test]
@@ -181,7 +207,7 @@ fn assert_tolerated(faults: &[Fault]) {
 
 fn assert_correct(scenario: Scenario) {
     let checker = run_checker(scenario, HasDiscoveries::AnyFailures);
-    for property in [AGREEMENT, LOCKING, VALIDITY, LIVENESS] {
+    for property in [AGREEMENT, LOCKING, VALIDITY, DISCLOSURE, LIVENESS] {
         checker.assert_no_discovery(property);
     }
     checker.assert_any_discovery(LOCKED);
@@ -196,6 +222,24 @@ fn assert_fencing_is_needed(faults: &[Fault]) {
             LOCKING,
         );
     }
+}
+
+fn assert_release_decision_is_needed(abort: Choice) {
+    let set = Set {
+        round: 1,
+        count: 1_000,
+    };
+    let create_scenario = |first, second| Scenario {
+        proposals: vec![Proposal(first, 0), Proposal(second, 1), Proposal(abort, 0)],
+        ..Scenario::default()
+    };
+    assert_correct(create_scenario(set, NoSet));
+    assert_correct(create_scenario(NoSet, set));
+    assert_violation(
+        create_scenario(set, NoSet),
+        Some(Weakening::UndecidedRelease),
+        DISCLOSURE,
+    );
 }
 
 fn assert_violation(scenario: Scenario, weakening: Option<Weakening>, property: &'static str) {

@@ -5,13 +5,14 @@ use onesum_protocol::{MIN_MEMBER_COUNT, QUORUM_SIZE, REPLICA_COUNT};
 use stateright::Property;
 
 use crate::common::ROUND;
-use crate::replicas::{Choice, Message, Proposal, Replicas, StateId};
+use crate::replicas::{Choice, Evidence, Message, Proposal, Replicas, StateId};
 use crate::system::{Phase, Scenario, State, Weakening};
 
 pub const AGREEMENT: &str = "each round decides at most one release and one outcome";
 pub const LOCKING: &str =
     "a lock has the value of its ballot's other locks and of earlier decisions";
 pub const VALIDITY: &str = "no vote is under the floor, or precedes the decision that it follows";
+pub const DISCLOSURE: &str = "an abort names a set if and only if that set's release is decided";
 pub const LIVENESS: &str = "an honest aggregator can certify an outcome with any three replicas";
 pub const LOCKED: &str =
     "the last proposal is locked, and every process is a voter, after the faults";
@@ -40,6 +41,14 @@ pub fn list_properties() -> Vec<Property<Scenario>> {
         Property::always(VALIDITY, |scenario: &Scenario, state: &State| {
             (state.acks.iter())
                 .all(|(proposal, ..)| is_valid(proposal.0, scenario.list_decisions(state)))
+        }),
+        Property::always(DISCLOSURE, |scenario: &Scenario, state| {
+            let decisions =
+                (scenario.list_decisions(state)).filter(|choice| choice.round() == ROUND);
+            let released_count = (decisions.clone().filter(|choice| !choice.is_outcome()))
+                .find_map(Choice::released_count);
+            (decisions.filter(|choice| choice.is_outcome()))
+                .all(|abort| abort.released_count() == released_count)
         }),
         Property::always(LIVENESS, |scenario: &Scenario, state| {
             !scenario.checks_liveness || can_finish_round(scenario, state)
@@ -96,7 +105,10 @@ fn can_finish_round(scenario: &Scenario, state: &State) -> bool {
             .filter_map(|&id| replicas.get_state(id).outcome_lock);
         let lock = locks.max_by_key(|lock| lock.1);
         let proposal = Proposal(lock.map_or(own_choice, |lock| lock.0), ballot);
-        let vote = Message::Vote(proposal, lock.map(|lock| lock.1));
+        let evidence = lock.map_or(Evidence::Release(Choice::NoSet), |lock| {
+            Evidence::Lock(lock.1)
+        });
+        let vote = Message::Vote(proposal, Some(evidence));
         let mut messages = [vote, Message::Hold(proposal), Message::Redeem(proposal)].into_iter();
         messages
             .try_fold(quorum, |quorum, message| {

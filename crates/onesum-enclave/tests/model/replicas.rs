@@ -9,7 +9,7 @@ use onesum_enclave::Replica;
 use onesum_enclave::message::{
     Ack, Refusal, Reply, Request, Role, Status, Subject, Value, VoteRequest,
 };
-use onesum_protocol::{AbortReason, Digest, Outcome, RoundNumber, Signed};
+use onesum_protocol::{AbortReason, Digest, Outcome, Release, RoundNumber, Signed, Verdict};
 
 use crate::common::*;
 
@@ -24,12 +24,16 @@ pub type AckId = u8;
 pub enum Choice {
     /// The release of a round's first members. Sets that differ in one member are the worst case.
     Set { round: u8, count: u16 },
+    /// The release of 1,000 members of round 1, for another masked sum than `Set` has.
+    OtherSum,
     /// No release in round 1.
     NoSet,
     /// Round 1 aborts with too few members.
     TooFew,
     /// Round 1 aborts with lost storage and this member count.
     Abort(u8),
+    /// Round 1 aborts with lost storage, and names the release of 1,000 members.
+    AbortAfterRelease,
     /// Round 2 aborts, chained to `Abort` of this count.
     SecondAbort(u8),
 }
@@ -44,13 +48,29 @@ impl Choice {
     }
 
     pub fn is_outcome(self) -> bool {
-        !matches!(self, Self::Set { .. } | Self::NoSet)
+        !matches!(self, Self::Set { .. } | Self::OtherSum | Self::NoSet)
+    }
+
+    /// The size of the set that the choice releases, or names as released.
+    pub fn released_count(self) -> Option<u16> {
+        match self {
+            Self::Set { count, .. } => Some(count),
+            Self::OtherSum | Self::AbortAfterRelease => Some(1_000),
+            _ => None,
+        }
     }
 
     fn to_outcome(self) -> Outcome {
         match self {
             Self::TooFew => build_abort(None, AbortReason::TooFewMembers, 0),
             Self::Abort(count) => build_abort(None, AbortReason::StorageLost, count.into()),
+            Self::AbortAfterRelease => Outcome {
+                verdict: Verdict::Aborted {
+                    reason: AbortReason::StorageLost,
+                    released: Some(RELEASE.members),
+                },
+                ..Self::Abort(0).to_outcome()
+            },
             Self::SecondAbort(count) => build_abort(
                 Some(&Self::Abort(count).to_outcome()),
                 AbortReason::StorageLost,
@@ -65,12 +85,20 @@ impl Choice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Proposal(pub Choice, pub u8);
 
+/// The certificate that comes with a request for a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Evidence {
+    /// The lock of the same choice in this ballot.
+    Lock(u8),
+    /// The confirmation of this release decision.
+    Release(Choice),
+}
+
 /// A request. Certificates in it are signed with the fixture's keys, so the model sends it only
 /// once it has collected real acknowledgements; this lets the model weaken what a proof requires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Message {
-    /// Shows the lock of the same choice in the given ballot, if any.
-    Vote(Proposal, Option<u8>),
+    Vote(Proposal, Option<Evidence>),
     Hold(Proposal),
     /// Asks for the key of a confirmed release, or the public vote on a confirmed outcome.
     Redeem(Proposal),
@@ -171,7 +199,7 @@ impl Replicas {
         // The aggregator can feed any list at any time, so accumulators are not part of the state.
         if let Reply::Refused(Refusal::NeedEntries(_)) = reply
             && let Message::Vote(proposal, _) | Message::Redeem(proposal) = message
-            && let Choice::Set { count, .. } = proposal.0
+            && let Some(count) = proposal.0.released_count()
         {
             let (round, count) = (proposal.0.round(), count.into());
             feed_prefix(&mut replica, round, count);
@@ -201,16 +229,25 @@ impl Replicas {
 
     fn build_request(&mut self, id: StateId, message: Message) -> Option<Request> {
         Some(match message {
-            Message::Vote(Proposal(choice, ballot), lock_ballot) => {
+            Message::Vote(Proposal(choice, ballot), evidence) => {
                 let value = self.build_value(choice);
-                Request::CastVote(Box::new(VoteRequest {
-                    round: choice.round(),
+                let mut request = VoteRequest {
                     ballot: build_ballot(ballot.into()),
-                    value,
-                    lock: lock_ballot.map(|ballot| build_proof(value, ballot.into())),
-                    release: (choice == Choice::TooFew)
-                        .then(|| build_proof(Value::Release(None), 0)),
-                }))
+                    ..VoteRequest::new(choice.round(), value)
+                };
+                match evidence {
+                    Some(Evidence::Lock(ballot)) => {
+                        request.lock = Some(build_proof(value, ballot.into()))
+                    }
+                    Some(Evidence::Release(Choice::NoSet)) => {
+                        request.release = Some(confirm_no_release(choice.round()))
+                    }
+                    Some(Evidence::Release(release)) => {
+                        request.release = Some(build_proof(self.build_value(release), 0))
+                    }
+                    None => {}
+                }
+                Request::CastVote(Box::new(request))
             }
             Message::Hold(Proposal(choice, ballot)) => {
                 build_hold(self.build_value(choice), ballot.into())
@@ -248,6 +285,10 @@ impl Replicas {
             Choice::Set { count, .. } => {
                 Value::Release(Some(build_release(choice.round(), count.into())))
             }
+            Choice::OtherSum => Value::Release(Some(Release {
+                masked_sum_digest: Digest::default(),
+                ..*RELEASE
+            })),
             Choice::NoSet => Value::Release(None),
             _ => Value::Outcome(choice.to_outcome()),
         })

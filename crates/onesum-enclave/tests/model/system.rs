@@ -10,9 +10,9 @@ use onesum_enclave::message::{Ack, MIN_PEER_COUNT, Role};
 use onesum_protocol::QUORUM_SIZE;
 use stateright::{Model, Property};
 
-use crate::common::start_voters;
+use crate::common::{ROUND, start_voters};
 use crate::properties::list_properties;
-use crate::replicas::{AckId, Choice, Message, Proposal, Replicas, StateId};
+use crate::replicas::{AckId, Choice, Evidence, Message, Proposal, Replicas, StateId};
 
 /// Each names a replica index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,8 @@ pub enum Weakening {
     NoBallots,
     /// A rolled-back replica need not catch up before the next fault.
     OverlappingRollbacks,
+    /// An outcome may follow a release that was only proposed.
+    UndecidedRelease,
 }
 
 #[derive(Default)]
@@ -186,16 +188,21 @@ impl Scenario {
     fn list_messages(&self, state: &State) -> Vec<Message> {
         let decisions = self.list_decisions(state);
         let mut messages: Vec<_> = state.list_locks().map(Message::Hold).collect();
+        let releases = self.list_confirmed_releases(state);
         for &proposal in &self.proposals {
-            if proposal.0 != Choice::TooFew
-                || decisions.clone().any(|choice| choice == Choice::NoSet)
-            {
-                messages.push(Message::Vote(proposal, None));
+            messages.push(Message::Vote(proposal, None));
+            if proposal.0.is_outcome() {
+                messages.extend(
+                    (releases.iter())
+                        .map(|&release| Message::Vote(proposal, Some(Evidence::Release(release)))),
+                );
             }
             let earlier_locks = state
                 .list_locks()
                 .filter(|lock| lock.0 == proposal.0 && lock.1 < proposal.1);
-            messages.extend(earlier_locks.map(|lock| Message::Vote(proposal, Some(lock.1))));
+            messages.extend(
+                earlier_locks.map(|lock| Message::Vote(proposal, Some(Evidence::Lock(lock.1)))),
+            );
         }
         if self.can_adopt_outcomes {
             messages.extend(
@@ -205,6 +212,22 @@ impl Scenario {
             );
         }
         messages
+    }
+
+    /// A scenario that proposes no release in round 1 starts after the decision to release nothing.
+    fn list_confirmed_releases(&self, state: &State) -> Vec<Choice> {
+        let mut releases: Vec<_> = (self.proposals.iter().map(|proposal| proposal.0))
+            .filter(|choice| !choice.is_outcome() && choice.round() == ROUND)
+            .collect();
+        if releases.is_empty() {
+            releases.push(Choice::NoSet);
+        } else if self.weakening != Some(Weakening::UndecidedRelease) {
+            releases.retain(|release| {
+                self.list_decisions(state)
+                    .any(|decided| decided == *release)
+            });
+        }
+        releases
     }
 
     fn is_in_reduced_model(&self, replica_index: u8, message: Message) -> bool {

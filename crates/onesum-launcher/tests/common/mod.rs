@@ -11,7 +11,7 @@ use std::sync::Mutex;
 use onesum_enclave::message::{CALL_PATH, Reply, Request};
 use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Document, REPLICA_COUNT, Round, RoundNumber};
+use onesum_protocol::{Digest, Document, REPLICA_COUNT, Round, RoundNumber, TaskParameters};
 use onesum_quorum::Quorum;
 use onesum_testing::wait_until_async;
 use onesum_transport::pki::{Authority, CertificateUsage};
@@ -39,12 +39,16 @@ pub struct Cluster {
 impl Cluster {
     /// Runs the key ceremony and writes every file, but starts nothing.
     pub fn install(max_clients: u32) -> Self {
+        Self::install_with(|parameters| parameters.max_clients = max_clients)
+    }
+
+    fn install_with(edit: impl FnOnce(&mut TaskParameters)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path();
         let ceremony = Ceremony::generate();
         let mut fixture = Fixture::with_parameters(|parameters| {
             parameters.voting_keys = ceremony.voting_keys();
-            parameters.max_clients = max_clients;
+            edit(parameters);
         });
         fixture.trust.platform_keys = ceremony.platform_keys();
         fixture.trust.measurements = vec![measure_binary(Path::new(ENCLAVE_BINARY)).unwrap()];
@@ -84,7 +88,11 @@ impl Cluster {
     }
 
     pub async fn start(max_clients: u32) -> Self {
-        let mut cluster = Self::install(max_clients);
+        Self::start_with(|parameters| parameters.max_clients = max_clients).await
+    }
+
+    pub async fn start_with(edit: impl FnOnce(&mut TaskParameters)) -> Self {
+        let mut cluster = Self::install_with(edit);
         for index in 0..REPLICA_COUNT {
             cluster.start_replica(index).await;
         }

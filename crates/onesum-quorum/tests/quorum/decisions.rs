@@ -9,8 +9,12 @@ use onesum_enclave::message::{
     Value, VoteRequest,
 };
 use onesum_protocol::AbortReason::{CommitmentMismatch, StorageLost, TooFewMembers};
-use onesum_protocol::{Certificate, Digest, Hashable, Outcome, Signed, Verdict, Vote};
-use onesum_quorum::testing::{TestReplica, build_entries, build_outcome, share_members};
+use onesum_protocol::{
+    Certificate, Digest, Hashable, ModelDigest, Outcome, Release, Signed, Verdict, Vote,
+};
+use onesum_quorum::testing::{
+    TestReplica, TestReplicas, build_entries, build_outcome, share_members,
+};
 use onesum_quorum::{Quorum, Refusal};
 
 use crate::harness::*;
@@ -19,13 +23,14 @@ use crate::harness::*;
 async fn three_different_votes_do_not_halt_the_round() {
     let (enclave, quorum, round) = start_round().await;
     for (count, replica) in (1..).zip(&enclave.replicas[..3]) {
-        cast_vote(
-            replica,
-            VoteRequest::new(
+        let request = VoteRequest {
+            release: Some(confirm_release(&enclave, None)),
+            ..VoteRequest::new(
                 ROUND,
                 Value::Outcome(build_abort(&round, StorageLost, count)),
-            ),
-        );
+            )
+        };
+        cast_vote(replica, request);
     }
     enclave.replicas[3].stop();
     let outcome = build_abort(&round, TooFewMembers, 0);
@@ -43,7 +48,7 @@ async fn stray_release_vote_is_outvoted_with_one_replica_down_and_one_restarted(
         );
         enclave.replicas[0].stop();
         lose_memory(&enclave.replicas[2]);
-        finalize_round(&quorum, ROUND, &members, Digest::default()).await;
+        finalize_round(&quorum, &round, &members, Digest::default()).await;
     }
 }
 
@@ -52,16 +57,13 @@ async fn round_ends_after_the_ledger_is_lost_at_any_step_of_its_outcome() {
     for (vote_count, hold_count) in [(2, 0), (3, 0), (3, 2), (3, 3)] {
         let (enclave, quorum, round) = start_round().await;
         let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        let (release, key) = quorum.release_key(ROUND, &members).await.unwrap();
+        let (release, key) = quorum
+            .release_key(&round, &members, Digest::default())
+            .await
+            .unwrap();
         let published = build_outcome(&release, &key, Digest::default());
-        let proposal =
-            VoteRequest::new(ROUND, Value::Release(Some(release))).to_proposal(round.task());
-        let acks = [0, 1, 2].map(|index| {
-            let voting_key = &enclave.fixture.voting_keys[usize::from(index)];
-            Confirmation::sign_ack(proposal, Default::default(), index, voting_key)
-        });
         let request = VoteRequest {
-            release: Some(Confirmation { proposal, acks }),
+            release: Some(confirm_release(&enclave, Some(release))),
             ..VoteRequest::new(ROUND, Value::Outcome(published))
         };
         let voters = enclave.replicas[..vote_count].iter();
@@ -81,7 +83,11 @@ async fn round_ends_after_the_ledger_is_lost_at_any_step_of_its_outcome() {
         let certificate = quorum.decide_outcome(&abort).await.unwrap();
         assert_eq!(
             certificate.statement,
-            if hold_count > 0 { published } else { abort }
+            if hold_count > 0 {
+                published
+            } else {
+                name_release(abort, release.members)
+            }
         );
         quorum.relay_outcome(&certificate).await.unwrap();
         assert_eq!(
@@ -122,7 +128,10 @@ async fn new_client_finds_the_release_that_a_verdict_must_agree_with() {
     assert_other_release(quorum.decide_outcome(&mismatch).await);
 
     enclave.replicas[0].stop();
-    quorum.release_key(ROUND, &members).await.unwrap();
+    quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
     enclave
         .replicas
         .iter()
@@ -138,16 +147,47 @@ async fn new_client_finds_the_release_that_a_verdict_must_agree_with() {
     }
     assert_eq!(
         decide_outcome(&enclave.connect(), &mismatch).await,
-        mismatch
+        name_release(mismatch, mismatch.members)
     );
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_key_is_released_after_an_abort_for_too_few_members() {
+async fn no_key_is_released_after_an_abort_that_names_no_release() {
+    for reason in [TooFewMembers, StorageLost] {
+        let (enclave, quorum, round) = start_round().await;
+        let abort = build_abort(&round, reason, 999);
+        let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
+        let proposal = name_release(abort, members.read().to_set());
+        assert_eq!(decide_outcome(&quorum, &proposal).await, abort);
+        assert_other_release(
+            enclave
+                .connect()
+                .release_key(&round, &members, Digest::default())
+                .await,
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_fixes_the_masked_sum_and_a_later_abort_names_its_set_and_model() {
     let (enclave, quorum, round) = start_round().await;
-    decide_outcome(&quorum, &build_abort(&round, TooFewMembers, 999)).await;
     let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-    assert_other_release(enclave.connect().release_key(ROUND, &members).await);
+    let (release, _) = (quorum.release_key(&round, &members, Digest([1; 32])).await).unwrap();
+    assert_eq!(release.masked_sum_digest, Digest([1; 32]));
+    assert_other_release(quorum.release_key(&round, &members, Digest([2; 32])).await);
+
+    let abort = Outcome {
+        members: release.members,
+        ..build_abort(&round, StorageLost, 0)
+    };
+    let proposal = Outcome {
+        model_digest: ModelDigest::NONE,
+        ..abort
+    };
+    assert_eq!(
+        decide_outcome(&enclave.connect(), &proposal).await,
+        name_release(abort, release.members)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -184,10 +224,16 @@ async fn false_statuses_and_conflicts_of_one_replica_force_no_value() {
     for forgery_index in 0..3 {
         let (enclave, quorum, round) = start_round().await;
         let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        let (release, key) = quorum.release_key(ROUND, &members).await.unwrap();
+        let (release, key) = quorum
+            .release_key(&round, &members, Digest::default())
+            .await
+            .unwrap();
         let published = build_outcome(&release, &key, Digest::default());
         let false_value = Value::Outcome(Outcome {
-            verdict: Verdict::Aborted(StorageLost),
+            verdict: Verdict::Aborted {
+                reason: StorageLost,
+                released: Some(release.members),
+            },
             ..published
         });
 
@@ -219,4 +265,15 @@ async fn false_statuses_and_conflicts_of_one_replica_force_no_value() {
         let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
         assert_eq!(decide_outcome(&quorum, &published).await, published);
     }
+}
+
+/// Signs the release decision of round 1 as replicas 0 to 2.
+fn confirm_release(enclave: &TestReplicas, release: Option<Release>) -> Confirmation {
+    let request = VoteRequest::new(ROUND, Value::Release(release));
+    let proposal = request.to_proposal(&enclave.fixture.trust.task);
+    let acks = [0, 1, 2].map(|index| {
+        let voting_key = &enclave.fixture.voting_keys[usize::from(index)];
+        Confirmation::sign_ack(proposal, Default::default(), index, voting_key)
+    });
+    Confirmation { proposal, acks }
 }

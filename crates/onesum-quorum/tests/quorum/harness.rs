@@ -7,17 +7,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_enclave::message::{Ack, Reply, Request, VoteRequest};
 use onesum_protocol::{
-    AbortReason, Certificate, Digest, Document, Entry, MemberSet, Outcome, Round, RoundNumber,
-    Verdict,
+    AbortReason, Certificate, Digest, Document, Entry, MemberSet, ModelDigest, Outcome, Round,
+    RoundNumber, Verdict,
 };
 use onesum_quorum::testing::{TestReplica, TestReplicas, build_outcome};
 use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink, SharedMembers};
 use tokio::time::sleep;
 
 pub const ROUND: RoundNumber = RoundNumber::FIRST;
+pub const MODEL: ModelDigest = ModelDigest([5; 32]);
 
 pub async fn start_round() -> (TestReplicas, Quorum, Round) {
-    let enclave = TestReplicas::new(1);
+    start_round_on(TestReplicas::new(1)).await
+}
+
+pub async fn start_round_on(enclave: TestReplicas) -> (TestReplicas, Quorum, Round) {
     let quorum = enclave.connect();
     let round = fetch_round(&enclave, &quorum, ROUND).await;
     quorum.probe_replicas().await;
@@ -26,16 +30,22 @@ pub async fn start_round() -> (TestReplicas, Quorum, Round) {
 
 pub async fn fetch_round(enclave: &TestReplicas, quorum: &Quorum, number: RoundNumber) -> Round {
     let announcement = quorum.fetch_announcement(number).await.unwrap();
-    announcement.verify(&enclave.fixture.trust).unwrap()
+    announcement
+        .verify(&enclave.fixture.trust)
+        .unwrap()
+        .with_model(MODEL)
 }
 
 pub async fn finalize_round(
     quorum: &Quorum,
-    round: RoundNumber,
+    round: &Round,
     members: &SharedMembers,
     previous_digest: Digest,
 ) -> Certificate<Outcome> {
-    let (release, key) = quorum.release_key(round, members).await.unwrap();
+    let (release, key) = quorum
+        .release_key(round, members, Digest::default())
+        .await
+        .unwrap();
     let outcome = build_outcome(&release, &key, previous_digest);
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
@@ -43,7 +53,7 @@ pub async fn finalize_round(
 }
 
 pub async fn feed_until_idle(quorum: &Quorum, members: &SharedMembers) {
-    quorum.feed_entries(ROUND, members);
+    quorum.feed_entries(ROUND, MODEL, members);
     wait_until_idle().await;
 }
 
@@ -55,6 +65,7 @@ pub async fn wait_until_idle() {
 pub fn list_counts(replicas: &[Arc<TestReplica>]) -> Vec<u32> {
     let request = Request::AppendEntries {
         round: ROUND,
+        model_digest: MODEL,
         prefix: MemberSet::default(),
         entries: Vec::<Entry>::new(),
     };
@@ -131,16 +142,30 @@ pub fn cast_vote(replica: &TestReplica, request: VoteRequest) -> Ack {
 }
 
 pub fn build_abort(round: &Round, reason: AbortReason, count: u32) -> Outcome {
-    Outcome {
-        descriptor: *round.descriptor(),
-        previous_digest: Digest::default(),
-        members: MemberSet {
-            count,
-            ..MemberSet::default()
-        },
-        list_digest: Digest::default(),
-        verdict: Verdict::Aborted(reason),
-    }
+    let members = MemberSet {
+        count,
+        ..MemberSet::default()
+    };
+    let verdict = Verdict::Aborted {
+        reason,
+        released: None,
+    };
+    Outcome::new(
+        round,
+        Digest::default(),
+        members,
+        Digest::default(),
+        verdict,
+    )
+}
+
+/// Returns `abort` as it is decided after the release of `members`.
+pub fn name_release(abort: Outcome, members: MemberSet) -> Outcome {
+    let verdict = Verdict::Aborted {
+        reason: abort.verdict.abort_reason().unwrap(),
+        released: Some(members),
+    };
+    Outcome { verdict, ..abort }
 }
 
 pub async fn decide_outcome(quorum: &Quorum, proposal: &Outcome) -> Outcome {

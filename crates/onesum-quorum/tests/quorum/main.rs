@@ -7,4 +7,5 @@ mod harness;
 mod replacements;
 mod rounds;
 mod upgrade;
+mod validation;
 mod watermarks;

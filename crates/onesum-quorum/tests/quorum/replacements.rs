@@ -1,5 +1,6 @@
 //! Replicas that are replaced while their old processes still run.
 
+use onesum_protocol::Digest;
 use onesum_quorum::Refusal;
 use onesum_quorum::testing::{TestReplica, build_entries, share_members};
 
@@ -15,7 +16,10 @@ async fn three_replacements_before_or_after_the_release_allow_one_set() {
             let old_quorum = connect_without(&enclave, &enclave.replicas, 3);
             let new_processes = [0, 1, 2].map(|index| start_process(&enclave.replicas[index]));
             if is_released_first {
-                old_quorum.release_key(ROUND, &old_set).await.unwrap();
+                old_quorum
+                    .release_key(&round, &old_set, Digest::default())
+                    .await
+                    .unwrap();
             }
             let mut replicas = enclave.replicas.clone();
             for (index, process) in new_processes.into_iter().enumerate() {
@@ -23,9 +27,14 @@ async fn three_replacements_before_or_after_the_release_allow_one_set() {
                 assert!(connect_to(&enclave, &replicas).probe_replicas().await[index].is_ok());
             }
 
-            assert!(old_quorum.release_key(ROUND, &old_set).await.is_err());
+            assert!(
+                old_quorum
+                    .release_key(&round, &old_set, Digest::default())
+                    .await
+                    .is_err()
+            );
             let result = connect_without(&enclave, &replicas, 3)
-                .release_key(ROUND, &new_set)
+                .release_key(&round, &new_set, Digest::default())
                 .await;
             match is_released_first {
                 true => assert_other_release(result),
@@ -49,7 +58,12 @@ async fn two_replacements_form_no_second_quorum_across_a_partition() {
         let quorum = connect_without(&enclave, &replicas, absent_index);
         // Intake goes on.
         fetch_round(&enclave, &quorum, ROUND.next()).await;
-        assert!(quorum.release_key(ROUND, &members).await.is_err());
+        assert!(
+            quorum
+                .release_key(&round, &members, Digest::default())
+                .await
+                .is_err()
+        );
         assert_eq!(
             quorum.probe_replicas().await[replaced_index],
             Err(Refusal::NotRegistered.into())

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use onesum_crypto::{add_masked, unmask_sum};
 use onesum_enclave::message::{Ack, Reply, Request, Subject, Value};
-use onesum_protocol::{Digest, Hashable, MemberList, RoundNumber};
+use onesum_protocol::testing::sum_submissions_with;
+use onesum_protocol::{Digest, Hashable, MemberList, RoundNumber, encode_sum};
 use onesum_quorum::testing::{build_entries, build_outcome, share_members};
 use onesum_quorum::{Quorum, ReplicaError};
 use tokio::time::Instant;
@@ -16,15 +16,20 @@ use crate::harness::*;
 #[tokio::test(start_paused = true)]
 async fn cold_replicas_release_a_key_that_unmasks_the_sum() {
     let (enclave, quorum, round) = start_round().await;
-    let layout = round.task().layout();
-    let (mut masked_sum, mut entries) = (vec![0; layout.upload_size()], Vec::new());
-    for index in 0..1_000 {
-        let submission = enclave.fixture.prepare(&round, index, &[index as i32]);
-        add_masked(&mut masked_sum, &submission.body);
-        entries.push(submission.entry);
-    }
+    let prepare_submission = |index| enclave.fixture.prepare(&round, index, &[index as i32]);
+    let submissions: Vec<_> = (0..1_000).map(prepare_submission).collect();
+    let entries: Vec<_> = submissions
+        .iter()
+        .map(|submission| submission.entry)
+        .collect();
+    let answer_query =
+        |query| match enclave.replicas[0].handle_request(&Request::ValidateUpload(query)) {
+            Reply::Validation(reply) => reply,
+            reply => panic!("expected a validation reply, got {reply:?}"),
+        };
+    let masked_sum = sum_submissions_with(&round, &submissions, answer_query).unwrap();
     let error = quorum
-        .release_key(ROUND, &share_members(&entries[..999]))
+        .release_key(&round, &share_members(&entries[..999]), Digest::default())
         .await;
     assert!(
         error
@@ -34,15 +39,10 @@ async fn cold_replicas_release_a_key_that_unmasks_the_sum() {
             .contains("the set has 999 members")
     );
     let members = share_members(&entries);
-    let (_, key) = quorum.release_key(ROUND, &members).await.unwrap();
-    let sum = unmask_sum(
-        layout,
-        &round.descriptor_digest().0,
-        &key.key_sum,
-        1_000,
-        &masked_sum,
-    );
-    assert_eq!(sum.unwrap(), [499_500]);
+    let released = quorum.release_key(&round, &members, masked_sum.compute_digest());
+    let (release, key) = released.await.unwrap();
+    let opened = masked_sum.open_sum(&round, &release, &key).unwrap();
+    assert!(opened.result.starts_with(&encode_sum(&[499_500])));
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,9 +57,9 @@ async fn paused_or_dead_replica_adds_no_delay_and_catches_up() {
         let start = Instant::now();
         let round = fetch_round(&enclave, &quorum, number).await;
         let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        quorum.feed_entries(number, &members);
+        quorum.feed_entries(number, MODEL, &members);
         quorum.fetch_last_outcome().await.unwrap();
-        let outcome = finalize_round(&quorum, number, &members, previous_digest).await;
+        let outcome = finalize_round(&quorum, &round, &members, previous_digest).await;
         previous_digest = outcome.statement.digest();
         assert_eq!(start.elapsed(), Duration::ZERO);
         assert!(quorum.probe_replicas().await[0].is_err());
@@ -93,7 +93,10 @@ async fn restarted_replicas_do_not_vote_for_a_replayed_prefix() {
         .for_each(|replica| replica.restart());
     feed_until_idle(&enclave.connect(), &share_members(&entries[..1_000])).await;
     assert_eq!(list_counts(&enclave.replicas[..3]), [1_000, 1_000, 1_300]);
-    let (release, _) = quorum.release_key(ROUND, &members).await.unwrap();
+    let (release, _) = quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
     assert_eq!(release.members, members.read().to_set());
 }
 
@@ -114,7 +117,7 @@ async fn concurrent_feeders_never_reset_and_a_probe_resumes_feeding() {
     };
     let feeders = [100, 700, 450].map(|count| (connect(), share_members(&entries[..count])));
     for (quorum, members) in &feeders {
-        quorum.feed_entries(ROUND, members);
+        quorum.feed_entries(ROUND, MODEL, members);
     }
     wait_until_idle().await;
     assert_eq!(list_counts(&enclave.replicas), [700; 4]);
@@ -136,7 +139,7 @@ async fn growing_list_is_fed_in_long_requests_and_a_probe_sends_the_remainder() 
         for entry in entries {
             members.write().push(*entry).unwrap();
         }
-        quorum.feed_new_entries(ROUND, &members);
+        quorum.feed_new_entries(ROUND, MODEL, &members);
         wait_until_idle().await;
         fed_counts.push(list_counts(&enclave.replicas)[0]);
     }
@@ -156,7 +159,7 @@ async fn replicas_fed_a_different_or_longer_list_recover() {
     let members = share_members(&entries[..1_000]);
     let (release, _) = enclave
         .connect()
-        .release_key(ROUND, &members)
+        .release_key(&round, &members, Digest::default())
         .await
         .unwrap();
     assert_eq!(release.members, members.read().to_set());
@@ -222,7 +225,7 @@ async fn corrupted_replies_of_one_replica_are_outvoted() {
     feed_until_idle(&honest_quorum, &members).await;
     let mut links = enclave.to_links();
     links[0] = build_link(Arc::clone(&enclave.replicas[0]), |_, reply| match reply {
-        Reply::Key { key_sum, .. } => key_sum[0] ^= 1,
+        Reply::Key(key) => key.0[0] ^= 1,
         Reply::Release(release) => release.commitment_sum[0] ^= 1,
         Reply::Vote(vote) | Reply::Ack(Ack { vote, .. }) => vote.signature.0[0] ^= 1,
         Reply::Descriptor { identity, .. } => identity.statement.transfer_key[0] ^= 1,
@@ -230,10 +233,16 @@ async fn corrupted_replies_of_one_replica_are_outvoted() {
     });
     let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
     fetch_round(&enclave, &quorum, ROUND).await;
-    let (release, key) = quorum.release_key(ROUND, &members).await.unwrap();
-    let (_, expected) = honest_quorum.release_key(ROUND, &members).await.unwrap();
+    let (release, key) = quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
+    let (_, expected) = honest_quorum
+        .release_key(&round, &members, Digest::default())
+        .await
+        .unwrap();
     let outcome = build_outcome(&release, &key, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     assert_eq!(certificate.verify(round.task()), Ok(&outcome));
-    assert!(key.key_sum.to_bytes() == expected.key_sum.to_bytes());
+    assert_eq!(key, expected);
 }
