@@ -14,7 +14,6 @@ use onesum_client::{
     BodyStream, Client, ClientError, ClientOptions, DeviceStore, MemoryDevice, RequestError,
     SubmitOptions, Transport, Wait, prepare_upload,
 };
-use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, Receipt, Round, RoundNumber};
 use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord};
 use onesum_sim::{Behavior, Population, Recorder, Scenario, derive_update};
@@ -99,6 +98,7 @@ impl Phones {
             phone_index,
             device_id,
             behavior: plan.behavior,
+            model_digest: round.model_digest(),
             is_in_slowest_decile: false,
             lag_us: 0,
             due: cluster.clock.read(),
@@ -188,10 +188,7 @@ impl Phones {
             None => AttemptResult::DroppedOut,
             Some(Ok(_)) => AttemptResult::Receipted(self.cluster.clock.read()),
             Some(Err(ClientError::RoundPassed { .. })) => AttemptResult::MissedRound,
-            Some(Err(error)) if error.code() == Some(ErrorCode::RoundClosed) => {
-                AttemptResult::Refused
-            }
-            Some(Err(error)) => AttemptResult::Failed(error.to_string()),
+            Some(Err(error)) => error.into(),
         }
     }
 
@@ -266,14 +263,15 @@ impl Transport for PhoneTransport {
 }
 
 impl PhoneTransport {
-    /// Sends the first half of each chunk, waits, and then sends the second half or fails.
+    /// Sends half of the first chunk, waits, and then sends the rest or fails.
     fn pace_body(&self, body: BodyStream) -> BodyStream {
         let is_broken = self.breaks_next_upload.swap(false, Ordering::Relaxed);
-        let upload_duration = self.upload_duration;
+        let mut remaining_delay = self.upload_duration;
         let split_chunk = move |mut first_half: bytes::Bytes| {
+            let delay = std::mem::take(&mut remaining_delay);
             let second_half = first_half.split_off(first_half.len() / 2);
             stream::iter([Ok(first_half)]).chain(stream::once(async move {
-                sleep(upload_duration).await;
+                sleep(delay).await;
                 match is_broken {
                     true => Err(io::Error::other(ConnectionError)),
                     false => Ok(second_half),
