@@ -317,9 +317,11 @@ fn relocate_ports(directory: &Path, base_port: u16) {
         {
             let mut text = fs::read_to_string(&path).unwrap();
             for offset in 0..PortReservation::PORT_COUNT {
-                let [old, new] = [FIXTURE_BASE_PORT, base_port]
-                    .map(|base| format!("127.0.0.1:{}", base + offset));
-                text = text.replace(&old, &new);
+                for prefix in ["127.0.0.1:", "port = "] {
+                    let [old, new] = [FIXTURE_BASE_PORT, base_port]
+                        .map(|base| format!("{prefix}{}", base + offset));
+                    text = text.replace(&old, &new);
+                }
             }
             fs::write(path, text).unwrap();
         }
