@@ -3,25 +3,32 @@
 use std::path::Path;
 
 use onesum_enclave::Sealer;
-use onesum_protocol::{RoundNumber, Task};
+use onesum_protocol::{RoundNumber, Task, TaskParameters};
 
 use crate::StateFile;
 use crate::platform::PlatformSecretFile;
 
-/// Returns the first round without an outcome in a replica's sealed state, or `None` if the
-/// replica is running or has no readable state. It changes nothing on disk.
+/// Returns the first round without an outcome in a replica's version 1 state, or `None` if
+/// the replica is running or has no readable state. It changes nothing on disk.
 pub fn read_next_round(
     task: &Task,
     platform_secret: &Path,
     state_directory: &Path,
 ) -> Option<RoundNumber> {
+    // A version 1 state opens only under a task whose `first_round` is above its own round.
+    let task = Task::new(TaskParameters {
+        first_round: RoundNumber(u64::MAX),
+        ..task.parameters().clone()
+    })
+    .ok()?;
     let secret_file = PlatformSecretFile::lock(platform_secret).ok()?;
     let sealed_state = StateFile::new(state_directory)
         .load_state()
         .ok()?
         .into_current()?;
+    // The platform secret stays on the locked stack. The state is zeroized before the call returns.
     let next_round = secret_file.use_secret(|secret| {
-        let sealer = Sealer::new(&secret.derive_root_secret(), task);
+        let sealer = Sealer::new(&secret.derive_root_secret(), &task);
         Some(sealer.unseal_state(&sealed_state).ok()?.next_round())
     });
     next_round.ok()?

@@ -14,8 +14,8 @@ use crate::harness::{ENCLAVES, FLOOR, Service, apply_timeout, build_options};
 use crate::phones::{Cohort, Phone, prepare_phones, stream_uploads};
 use futures::StreamExt;
 
-/// Above the norm of any update of the tests' dimension, so no honest update is clipped.
-const NORM_BOUND: u64 = 11 << 31;
+/// A uniform update of dimension 101 has a norm near 5.8 * 2^31, so no honest update is clipped.
+const NORM_BOUND: u64 = 8 << 31;
 
 fn prepare_faulty_phone(round: &Round, device: &Device, fault: Fault) -> Arc<Phone> {
     let update = vec![1; round.task().layout().dimension()];
