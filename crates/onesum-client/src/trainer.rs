@@ -1,9 +1,10 @@
 //! The trainer's one request: it assigns a model to a round.
 
-use onesum_protocol::api::build_model_path;
+use onesum_protocol::api::{ErrorCode, build_model_path};
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey};
 
-use crate::{Client, ClientError};
+use crate::reply::parse_error;
+use crate::{Client, ClientError, RequestError};
 
 impl Client {
     /// Makes `round` admit only updates that were trained on `model_digest`. It is safe to repeat.
@@ -25,8 +26,15 @@ impl Client {
         assignment
             .verify_assignment(&self.trust)
             .map_err(ClientError::Assignment)?;
-        self.aggregators
-            .put(&build_model_path(round), assignment.to_bytes().into())
-            .await
+        let parse = |status, body: &[u8]| match (status, parse_error(status, body)) {
+            (204, _) => Ok(Ok(())),
+            // Only the end of a round changes this answer, and that outlasts the retry timeout.
+            (_, RequestError::Problem(problem)) if problem.code == ErrorCode::RoundNotOpen => {
+                Ok(Err(ClientError::Refused(problem)))
+            }
+            (_, error) => Err(error),
+        };
+        let (path, body) = (build_model_path(round), assignment.to_bytes().into());
+        self.aggregators.put(&path, body, parse).await?
     }
 }

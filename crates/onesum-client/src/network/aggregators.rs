@@ -17,7 +17,7 @@ use url::Url;
 use super::failover::Failover;
 use super::transport::describe_root_cause;
 use super::{BodyStream, Transport};
-use crate::reply::{check_status, parse_error, parse_json};
+use crate::reply::{check_status, parse_json};
 use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join_url};
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
@@ -113,16 +113,17 @@ impl Aggregators {
         self.retry_exchange(retry_timeout, exchange, parse).await
     }
 
-    /// Repeats an idempotent `PUT` of a small body across the URLs until one accepts it.
-    pub(crate) async fn put(&self, path: &str, body: Bytes) -> Result<(), ClientError> {
+    /// Like [`Self::fetch`], for an idempotent `PUT` of a small body.
+    pub(crate) async fn put<T>(
+        &self,
+        path: &str,
+        body: Bytes,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+    ) -> Result<T, ClientError> {
         let headers = &[(CONTENT_LENGTH.as_str(), body.len().to_string())];
         let exchange = |url_index, timeout| {
             let body = stream::iter([Ok(body.clone())]).boxed();
             apply_timeout(timeout, self.exchange(url_index, path, headers, Some(body)))
-        };
-        let parse = |status, body: &[u8]| match status {
-            204 => Ok(()),
-            _ => Err(parse_error(status, body)),
         };
         self.retry_exchange(self.options.retry_timeout, exchange, parse)
             .await

@@ -172,7 +172,7 @@ async fn encoded_tensors_are_submitted_only_under_their_own_model() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_assignment_fails_over_and_a_conflict_is_final() {
+async fn an_assignment_fails_over_and_a_refusal_is_final() {
     let scenario = Scenario::new(&[]).await;
     let mock = &scenario.mock;
     mock.inject_once("node0", Fault::LoseReply);
@@ -189,5 +189,8 @@ async fn an_assignment_fails_over_and_a_conflict_is_final() {
         .assign_model(RoundNumber(2), MODEL, &mock.fixture.receipt_key)
         .await;
     assert!(result.unwrap_err().to_string().contains("trainer_keys"));
-    assert_eq!(mock.count_requests("/model"), 4);
+    mock.inject_always("/99/model", Fault::Reject(ErrorCode::RoundNotOpen, None));
+    let result = scenario.assign_model(99, MODEL).await;
+    assert!(matches!(result, Err(ClientError::Refused(_))));
+    assert_eq!(mock.count_requests("/model"), 5);
 }
