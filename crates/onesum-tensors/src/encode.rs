@@ -173,14 +173,16 @@ impl Schema {
         })
     }
 
-    /// Returns the coordinates of the weight and of each integer tensor.
+    /// Returns the coordinates of the weight and of each integer tensor, in ascending order.
     fn list_exact_ranges(&self) -> Vec<Range<usize>> {
         let integer_ranges = (self.segments.iter())
             .filter(|segment| matches!(segment.encoding, Encoding::Integer { .. }))
             .map(|segment| segment.range.clone());
-        iter::once(0..self.weight_digits.count)
+        let mut ranges: Vec<_> = iter::once(0..self.weight_digits.count)
             .chain(integer_ranges)
-            .collect()
+            .collect();
+        ranges.sort_by_key(|range| (range.start, range.end));
+        ranges
     }
 
     /// Returns the tensors in the schema's order, if they are exactly the schema's.
