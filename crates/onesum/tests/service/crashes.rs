@@ -1,17 +1,16 @@
 //! SIGKILL of aggregators, replicas and launchers.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_cluster::Backend;
 use onesum_protocol::Digest;
-use onesum_quorum::{QuorumError, SharedMembers};
+use onesum_quorum::QuorumError;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
-use crate::phones::Phone;
+use crate::phones::list_members;
 use crate::support::{is_alive, send_signal};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -51,14 +50,6 @@ async fn round_with_600_receipts_survives_an_outage_past_its_deadline() {
     service.start_nodes().await;
     cohort.upload_all(&client, &phones[600..]).await;
     cohort.assert_published(&client).await;
-}
-
-fn list_members(phones: &[Arc<Phone>]) -> SharedMembers {
-    let members = SharedMembers::default();
-    for phone in phones {
-        members.write().push(phone.upload.ticket.entry).unwrap();
-    }
-    members
 }
 
 #[tokio::test(flavor = "multi_thread")]

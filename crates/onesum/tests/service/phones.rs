@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use onesum_client::{Client, ClientError, MemoryDevice, PreparedUpload, Wait, prepare_upload};
 use onesum_protocol::api::{ENTRY_HEADER, encode_base64};
 use onesum_protocol::{Device, Hashable, Receipt, Round, Trust};
+use onesum_quorum::SharedMembers;
 use rand::prelude::*;
 use rayon::prelude::*;
 
@@ -33,6 +34,14 @@ pub fn prepare_phones(round: &Round, devices: &[Device]) -> Vec<Arc<Phone>> {
         Arc::new(Phone { update, upload })
     };
     devices.par_iter().enumerate().map(prepare).collect()
+}
+
+pub fn list_members(phones: &[Arc<Phone>]) -> SharedMembers {
+    let members = SharedMembers::default();
+    for phone in phones {
+        members.write().push(phone.upload.ticket.entry).unwrap();
+    }
+    members
 }
 
 /// Starts an upload, with the client's retries, in a task of its own.

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use onesum_client::Wait;
 use onesum_cluster::{Backend, Role, layout};
-use onesum_protocol::{AbortReason, RoundNumber};
-use onesum_testing::{wait_for_value, wait_until, wait_until_async};
+use onesum_protocol::{AbortReason, Digest, RoundNumber};
+use onesum_testing::{wait_for_value, wait_until};
 use tokio::time::timeout;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
-use crate::phones::{Cohort, Phone};
+use crate::phones::{Cohort, Phone, list_members};
 use crate::support::TIMEOUT;
 
 /// How long a request that must not succeed is retried. A node that starts answers within 3 s.
@@ -42,31 +42,25 @@ async fn restored_etcd_and_stores_abort_the_round_after_every_node_restarts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_storage_aborts_a_round_whose_release_is_certified() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    service.fill_round(1, FLOOR).await;
+    let client = service.build_client();
+    let mut cohort = service.wait_for_round(1).await;
+    let phones = service.prepare_phones(&cohort.round, FLOOR + 5);
+    cohort.upload_all(&client, &phones[..FLOOR]).await;
     let directories = list_storage_directories(&service, Backend::Local);
     let snapshot = Snapshot::take(&mut service, STORAGE_ROLES, directories).await;
-    service.fill_round(1, 5).await;
+    cohort.upload_all(&client, &phones[FLOOR..]).await;
 
-    // A file at the path of their directory makes the stores refuse the result files.
-    for store_index in 0..3 {
-        let path = format!("task/storage/blobs-{store_index}/results");
-        service.workspace.write_file(&path, "");
-    }
-    service.run_operator_command("close 1");
+    // The test acts as a finalizer that crashes once it has the key.
+    service.kill_nodes(&AGGREGATORS);
     let quorum = service.connect_quorum(service.workspace.read_trust());
-    wait_until_async("the replicas hold the release", async || {
-        let states = quorum.probe_replicas().await;
-        states
-            .iter()
-            .flatten()
-            .filter(|state| state.holds_release)
-            .count()
-            >= 3
-    })
-    .await;
+    let members = list_members(&phones);
+    let release = quorum.release_key(&cohort.round, &members, Digest::default());
+    let (release, _) = release.await.unwrap();
 
     snapshot.restore(&mut service);
     assert_only_round_1_is_lost(&mut service).await;
+    let audit = client.audit_round(RoundNumber(1), None, Wait::UntilFinal);
+    assert_eq!(audit.await.unwrap().0.released_set(), Some(release.members));
 }
 
 #[tokio::test(flavor = "multi_thread")]
