@@ -80,7 +80,9 @@ class Fleet:
                 return
             with self._cores:
                 change = train_on_device(model, examples)
-                update = self._schema.encode(change, weight=len(examples), device=device)
+                update = self._schema.encode(
+                    change, weight=len(examples), device=device, model=model
+                )
                 upload = self._client.prepare_upload(device, update, open_round)
                 if behavior is Behavior.COMPLETES:
                     sums.add_unquantized(train_on_device(baseline_model, examples), len(examples))

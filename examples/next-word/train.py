@@ -34,8 +34,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def check_result(result: onesum.RoundResult, sums: PlainSums) -> None:
-    """Checks that the members are the receipted devices, and that their sum is exact."""
+def check_result(result: onesum.RoundResult, sums: PlainSums, model_digest: str | None) -> None:
+    """Checks the model, that the members are the receipted devices, and that their sum is exact."""
+    np.testing.assert_equal(result.model_digest, model_digest)
     receipted_ids = sorted(receipt.device_id for receipt in sums.receipts)
     np.testing.assert_equal(sorted(result.member_ids or []), receipted_ids)
     np.testing.assert_array_equal(result.sum, sums.quantized_sum, strict=True)
@@ -57,9 +58,11 @@ def main() -> None:
         fleet = Fleet(cluster, schema, corpus.device_passages, arguments.cores)
         for _ in range(arguments.rounds):
             start_time = time.monotonic()
+            round_number = cluster.client.fetch_open_round().round_number
+            model_digest = cluster.client.assign_model(round_number, secure.model)
             sums = fleet.run_round(secure.model, baseline.model, random)
             result = cluster.client.audit_round(cluster.close_round())
-            check_result(result, sums)
+            check_result(result, sums, model_digest)
             secure.apply_change(schema.decode(result).tensors)
             baseline.apply_change(sums.compute_unquantized_mean())
 

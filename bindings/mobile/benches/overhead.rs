@@ -17,8 +17,8 @@ use onesum_client::{
 };
 use onesum_mobile::{Participant, Step};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, Round, SigningKey, Trust};
-use onesum_tensors::{Schema, Tensor};
+use onesum_protocol::{Document, ModelDigest, Round, SigningKey, Trust};
+use onesum_tensors::{Model, Schema, Tensor};
 use support::jvm::{Jvm, write_inputs};
 use support::{Publication, ROUND, TENSOR_NAME, announce_round, build_reply, expect_request};
 
@@ -82,13 +82,15 @@ impl RustDevice {
         );
         let tensors = [Tensor::new(TENSOR_NAME, [tensor.len()], &tensor[..])];
         let published = schema
-            .encode(&tensors, 100, &SigningKey::generate())
+            .encode(&tensors, 100, &SigningKey::generate(), Model::None)
             .unwrap()
-            .values;
+            .values
+            .into_vec();
         let integers = schema
-            .encode(&tensors, 100, &SigningKey::generate())
+            .encode(&tensors, 100, &SigningKey::generate(), Model::None)
             .unwrap()
-            .values;
+            .values
+            .into_vec();
 
         let config = support::build_config(directory, &fixture.trust, &schema);
         write_inputs(directory, &config, &tensor);
@@ -131,9 +133,12 @@ impl RustDevice {
                     [self.tensor.len()],
                     &self.tensor[..],
                 )];
-                let update = self
-                    .schema
-                    .encode(&tensors, 1, self.device.device().signing_key());
+                let update = self.schema.encode(
+                    &tensors,
+                    1,
+                    self.device.device().signing_key(),
+                    Model::None,
+                );
                 self.prepare_files(&update.unwrap().values);
             }
             "verify" => assert!(self.verify_files().is_receipt_included),
@@ -188,15 +193,19 @@ fn download_published_round(
     let Ok(Step::RoundFound { round }) = participant.handle_reply(&request.id, reply) else {
         panic!("the announcement was refused");
     };
-    let request =
-        expect_request(participant.prepare_integers(&round, bytemuck::cast_slice(update), None));
-    let entry = support::get_entry(&request);
-    let receipt = fixture.sign_receipt(ROUND, &entry).to_bytes();
+    let request = expect_request(participant.prepare_integers(
+        &round,
+        bytemuck::cast_slice(update),
+        None,
+        None,
+    ));
+    let submission = support::read_submission(&request);
+    let receipt = fixture.sign_receipt(ROUND, &submission.entry).to_bytes();
     participant
         .handle_reply(&request.id, build_reply(200, &*receipt))
         .unwrap();
 
-    let publication = Publication::new(fixture, entry, update);
+    let publication = Publication::new(fixture, submission, ModelDigest::NONE);
     let mut step = participant.download_result(ROUND.0, false).unwrap();
     while let Step::Send { request } = step {
         step = participant

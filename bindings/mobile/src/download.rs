@@ -6,13 +6,16 @@
 use std::time::Duration;
 
 use onesum_client::{
-    RequestError, check_status, compute_list_size, compute_max_sum_size, requires_inclusion_proof,
-    verify_outcome, verify_proof,
+    RequestError, check_status, compute_list_size, requires_inclusion_proof, verify_outcome,
+    verify_proof,
 };
 use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
 };
-use onesum_protocol::{Digest, Receipt, RoundNumber, Verdict, VerificationError, VerifiedOutcome};
+use onesum_protocol::{
+    Digest, Receipt, RoundNumber, Verdict, VerificationError, VerifiedOutcome,
+    compute_max_result_size,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::{Cursor, Operation};
@@ -245,7 +248,7 @@ impl Participant {
     fn get_size_limit(&self, file: ResultFile) -> usize {
         let task = &self.trust.task;
         MAX_SMALL_REPLY_BYTES.max(match file {
-            ResultFile::Sum => compute_max_sum_size(task),
+            ResultFile::Sum => compute_max_result_size(task),
             ResultFile::Members => compute_list_size(task.parameters().max_clients),
             _ => 0,
         })

@@ -72,13 +72,23 @@ pub enum OnesumError {
     /// The result is wrong. Do not use it.
     #[error("{0}")]
     VerificationFailed(String),
+    /// The round admits another model. If preparing throws it, the update stays usable. If a transfer
+    /// does, it is final.
+    #[error("{0}")]
+    WrongModel(String),
+    /// Final: the upload arrived intact and failed validation, so this device miscomputed it.
+    #[error("{0}")]
+    InvalidUpload(String),
 }
 
 impl From<ClientError> for OnesumError {
     fn from(error: ClientError) -> Self {
         let build_variant = match &error {
             ClientError::NoUrls | ClientError::InvalidUrl(_) => Self::InvalidConfig,
-            ClientError::MissingFile(_) => Self::InvalidArgument,
+            ClientError::WrongModel { .. } => Self::WrongModel,
+            ClientError::MissingFile(_) | ClientError::InconsistentModel { .. } => {
+                Self::InvalidArgument
+            }
             ClientError::Device(DeviceError::NotEnrolled(_)) => Self::NotEnrolled,
             ClientError::ForeignCredential | ClientError::Device(DeviceError::KeyMismatch(_)) => {
                 Self::InvalidCredential
@@ -94,6 +104,8 @@ impl From<ClientError> for OnesumError {
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,
                 ErrorCode::RoundFull => Self::RoundFull,
+                ErrorCode::WrongModel => Self::WrongModel,
+                ErrorCode::InvalidUpload => Self::InvalidUpload,
                 ErrorCode::Revoked => Self::Revoked,
                 ErrorCode::ResultExpired => Self::ResultExpired,
                 _ => Self::InvalidReply,

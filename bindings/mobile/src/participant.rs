@@ -10,7 +10,7 @@ use std::sync::Arc;
 use onesum_client::{
     ClientError, DeviceFile, DeviceStore, RequestError, check_urls, join_url, lock_file,
 };
-use onesum_protocol::{Credential, Document, RoundNumber, Trust};
+use onesum_protocol::{Credential, Digest, Document, RoundNumber, Trust};
 use onesum_tensors::Schema;
 use parking_lot::Mutex;
 use url::Url;
@@ -54,6 +54,10 @@ pub struct TaskInfo {
     pub upload_bytes: u64,
     /// The PEM certificate of the only authority that the HTTP stack should trust, if there is one.
     pub tls_authority: Option<String>,
+    /// The fewest members whose sum is released.
+    pub min_member_count: u32,
+    /// The Euclidean norm to which an update is clipped, if any.
+    pub norm_bound: Option<u64>,
 }
 
 /// A device in one task. Any number of threads and processes may share its directory.
@@ -92,7 +96,7 @@ impl Participant {
             )));
         }
         let participant = Self {
-            store: RoundStore::create(directory.join(trust.task.digest().to_string()))?,
+            store: RoundStore::create(directory.join(get_task_id(&trust).to_string()))?,
             limits: RetryLimits {
                 url_count: urls.len() as u32,
                 max_failure_count: config.max_failure_count,
@@ -121,6 +125,8 @@ impl Participant {
             value_bits: parameters.value_bits,
             upload_bytes: task.layout().upload_size() as u64,
             tls_authority: self.trust.tls_authority.clone(),
+            min_member_count: parameters.min_member_count,
+            norm_bound: parameters.norm_bound,
         }
     }
 
@@ -197,16 +203,18 @@ impl Participant {
 
     /// Starts a transfer at a random URL, which spreads a cohort evenly.
     pub(crate) fn create_cursor(&self, operation: Operation) -> Cursor {
-        Cursor::new(self.trust.task.digest(), operation, rand::random())
+        Cursor::new(get_task_id(&self.trust), operation, rand::random())
     }
 
     /// Builds a `GET` with a small reply.
     pub(crate) fn build_request(&self, cursor: &Cursor, path: &str) -> HttpRequest {
+        // `findRound` cannot throw, so `advance_transfer` reports a version 1 trust file.
+        let path = self.trust.build_base_path().unwrap_or_default() + path;
         HttpRequest {
             id: cursor.to_request_id(),
             delay: cursor.delay,
             method: "GET".into(),
-            url: join_url(cursor.select_url(&self.urls), path),
+            url: join_url(cursor.select_url(&self.urls), &path),
             headers: HashMap::new(),
             body_path: None,
             download_path: None,
@@ -219,7 +227,8 @@ impl Participant {
         request_id: &str,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
-        let cursor = Cursor::from_request_id(request_id, self.trust.task.digest())?;
+        self.trust.build_base_path().map_err(reject_config)?;
+        let cursor = Cursor::from_request_id(request_id, get_task_id(&self.trust))?;
         match cursor.operation {
             Operation::FindRound => self.advance_round_search(cursor, reply),
             Operation::Upload { round, is_lookup } => {
@@ -232,6 +241,11 @@ impl Participant {
             } => self.advance_download(cursor, round, file, needs_members, reply),
         }
     }
+}
+
+/// Names the task in its directory and in request ids. Unlike its digest, a migration preserves it.
+pub(crate) fn get_task_id(trust: &Trust) -> Digest {
+    trust.task.for_round(RoundNumber::FIRST).digest()
 }
 
 fn reject_config(reason: impl Display) -> OnesumError {

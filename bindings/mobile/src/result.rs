@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use onesum_client::{ClientError, ResultFiles};
-use onesum_protocol::{RoundNumber, VerificationError};
+use onesum_protocol::{ModelDigest, RoundNumber, VerificationError};
 use onesum_tensors::Schema;
 
 use crate::buffer::copy_to_output;
@@ -14,12 +14,21 @@ use crate::{OnesumError, Participant};
 /// Why a round has no sum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, uniffi::Enum)]
 pub enum AbortReason {
-    /// Fewer than 1,000 devices joined.
+    /// Fewer than the task's `minMemberCount` devices joined.
     TooFewMembers,
-    /// Some member's masked update contradicts its commitment.
+    /// The unmasked sum failed verification.
     CommitmentMismatch,
     /// The service lost the round's records.
     StorageLost,
+}
+
+/// A set of a round's members.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct MemberSet {
+    /// The number of members.
+    pub count: u32,
+    /// The Merkle root of their entries, in hexadecimal.
+    pub root: String,
 }
 
 /// A round's verified result. It holds the sum in native memory, 8 bytes a value.
@@ -68,6 +77,20 @@ impl RoundResult {
             onesum_protocol::AbortReason::TooFewMembers => AbortReason::TooFewMembers,
             onesum_protocol::AbortReason::CommitmentMismatch => AbortReason::CommitmentMismatch,
             onesum_protocol::AbortReason::StorageLost => AbortReason::StorageLost,
+        })
+    }
+
+    /// Returns the certified digest of the model that every member named, if the round had one.
+    pub fn get_model_digest(&self) -> Option<String> {
+        let digest = self.result.model_digest();
+        (digest != ModelDigest::NONE).then(|| digest.to_string())
+    }
+
+    /// Returns the set whose sum the service could unmask although the round was aborted, if any.
+    pub fn get_released_set(&self) -> Option<MemberSet> {
+        self.result.released_set().map(|set| MemberSet {
+            count: set.count,
+            root: set.root.to_string(),
         })
     }
 

@@ -9,6 +9,7 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::model::parse_model;
 use crate::{HttpReply, OnesumError, Participant, Step};
 
 /// A round that attested enclave replicas announced. Its times are as of the reply, and unsigned.
@@ -20,6 +21,11 @@ impl OpenRound {
     /// Returns the round's number.
     pub fn get_number(&self) -> u64 {
         self.0.round.number().0
+    }
+
+    /// Whether the round admits updates that were trained on `model`. Ask before training.
+    pub fn accepts_model(&self, model: Option<String>) -> Result<bool, OnesumError> {
+        Ok(self.0.bind_model(parse_model(model)?).is_ok())
     }
 
     /// Returns the time to the deadline.

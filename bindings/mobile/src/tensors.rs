@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use onesum_client::DeviceStore;
-use onesum_tensors::{EncodedUpdate, Schema, Tensor, Values, f16};
+use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor, Values, f16};
 use parking_lot::Mutex;
 
 use crate::buffer::{copy_elements, copy_to_output};
 use crate::error::Result;
+use crate::model::parse_model;
 use crate::{OnesumError, Participant, RoundResult};
 
 /// An element type.
@@ -20,6 +21,18 @@ pub enum DataType {
     Float64,
     Int32,
     Int64,
+}
+
+impl From<DataType> for onesum_tensors::DataType {
+    fn from(data_type: DataType) -> Self {
+        match data_type {
+            DataType::Float16 => Self::Float16,
+            DataType::Float32 => Self::Float32,
+            DataType::Float64 => Self::Float64,
+            DataType::Int32 => Self::Int32,
+            DataType::Int64 => Self::Int64,
+        }
+    }
 }
 
 /// One device's tensors, in native memory.
@@ -99,13 +112,23 @@ impl WeightedMean {
 impl Participant {
     /// Checks the tensors against the schema, then clips, weights and rounds them. The same tensors
     /// always give the same update, so that it is recognized in a second round.
+    ///
+    /// `model` is the digest that this device computed before training, never one from a server. It is
+    /// null only if the tensors depend on nothing that a server sent.
     pub fn quantize_tensors(
         &self,
         tensors: &TensorSet,
         weight: u32,
+        model: Option<String>,
     ) -> Result<Arc<QuantizedUpdate>, OnesumError> {
         let (schema, file) = (require_schema(&self.schema)?, self.open_device()?);
-        match schema.encode(&tensors.0.lock(), weight, file.device().signing_key()) {
+        let model = Model::Digest(parse_model(model)?);
+        match schema.encode(
+            &tensors.0.lock(),
+            weight,
+            file.device().signing_key(),
+            model,
+        ) {
             Ok(update) => Ok(Arc::new(QuantizedUpdate(update))),
             Err(error) => Err(OnesumError::InvalidUpdate(error.to_string())),
         }

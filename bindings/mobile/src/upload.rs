@@ -3,20 +3,20 @@
 //! The order of writes is history, body, record. No request exists before the record does, and a
 //! stored receipt is never replaced. The body is deleted only after the record says it is not needed.
 
-use std::io;
-
-use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_client::{
-    ClientError, FileError, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
-    read_file,
+    ClientError, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
 };
-use onesum_protocol::{Document, Hashable, Receipt, RoundNumber};
+use onesum_crypto::is_body_intact;
+use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update};
 use zeroize::Zeroizing;
 
 use crate::buffer::copy_elements;
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::model::parse_model;
+use crate::participant::get_task_id;
+use crate::record::{Record, Refusal, State};
 use crate::{HttpReply, HttpRequest, OnesumError, OpenRound, Participant, QuantizedUpdate, Step};
 
 pub(crate) const RECORD_KIND: &str = "upload";
@@ -48,6 +48,9 @@ pub struct UploadInfo {
     pub round: u64,
     /// How far the upload has come.
     pub status: UploadStatus,
+    /// Whether the update was scaled down to the task's `normBound`. Never send this to a server.
+    #[uniffi(default = false)]
+    pub is_clipped: bool,
 }
 
 #[uniffi::export]
@@ -67,34 +70,41 @@ impl Participant {
         update: &QuantizedUpdate,
         training_token: Option<String>,
     ) -> Result<Step, OnesumError> {
-        self.prepare_values(round, &update.0.values, training_token)
+        self.prepare_values(round, &update.0, update.0.model_digest(), training_token)
     }
 
     /// Like `prepareUpdate`, for 32-bit integers in the machine's byte order, which it copies first.
-    #[uniffi::method(default(training_token = None))]
+    /// `model` is the digest of what they were computed from, if that came from a server.
+    #[uniffi::method(default(training_token = None, model = None))]
     pub fn prepare_integers(
         &self,
         round: &OpenRound,
         values: &[u8],
         training_token: Option<String>,
+        model: Option<String>,
     ) -> Result<Step, OnesumError> {
-        let values = Zeroizing::new(copy_elements("the update", values)?.into_boxed_slice());
-        self.prepare_values(round, &values, training_token)
+        let values = Zeroizing::new(copy_elements::<i32>("the update", values)?.into_boxed_slice());
+        self.prepare_values(round, &values[..], parse_model(model)?, training_token)
     }
 
     /// Returns every upload in the directory, in ascending order of round. Call it at each start.
     pub fn list_uploads(&self) -> Result<Vec<UploadInfo>, OnesumError> {
         let mut uploads = Vec::new();
         for round in self.store.list_rounds()? {
-            let status = match self.read_record(round)? {
-                None => continue,
-                Some(Record::Pending(_)) => UploadStatus::Pending,
-                Some(Record::Saved(_)) => UploadStatus::Saved,
-                Some(Record::Refused(Refusal::ResultExpired, _)) => UploadStatus::Expired,
-                Some(Record::Refused(..)) => UploadStatus::Refused,
+            let Some(Record { state, is_clipped }) = self.read_record(round)? else {
+                continue;
             };
-            let round = round.0;
-            uploads.push(UploadInfo { round, status });
+            let status = match state {
+                State::Pending(_) => UploadStatus::Pending,
+                State::Saved(_) => UploadStatus::Saved,
+                State::Refused(Refusal::ResultExpired, _) => UploadStatus::Expired,
+                State::Refused(..) => UploadStatus::Refused,
+            };
+            uploads.push(UploadInfo {
+                round: round.0,
+                status,
+                is_clipped,
+            });
         }
         Ok(uploads)
     }
@@ -103,57 +113,12 @@ impl Participant {
     /// upload it returns `Saved` or throws the refusal again.
     pub fn resume_upload(&self, round: u64) -> Result<Step, OnesumError> {
         let round = RoundNumber(round);
-        let record = self.require_record(round)?;
+        let state = self.require_record(round)?.state;
         // An app that resumes every upload other than a refused one must not retry this one forever.
-        if matches!(record, Record::Refused(Refusal::ResultExpired, _)) {
+        if matches!(state, State::Refused(Refusal::ResultExpired, _)) {
             self.delete_round(round.0)?;
         }
-        self.report_record(record)
-    }
-}
-
-/// The file `ROUND.upload`.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-enum Record {
-    Pending(UploadTicket),
-    Saved(Receipt),
-    Refused(Refusal, String),
-}
-
-impl Document for Record {
-    const NAME: &'static str = "upload record";
-    const MAGIC: [u8; 4] = *b"1SUR";
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-enum Refusal {
-    RoundClosed,
-    RoundFull,
-    Revoked,
-    ConflictingUpdate,
-    ResultExpired,
-}
-
-impl Refusal {
-    fn from_error(error: &OnesumError) -> Option<Self> {
-        match error {
-            OnesumError::RoundClosed(_) => Some(Self::RoundClosed),
-            OnesumError::RoundFull(_) => Some(Self::RoundFull),
-            OnesumError::Revoked(_) => Some(Self::Revoked),
-            OnesumError::ConflictingUpdate(_) => Some(Self::ConflictingUpdate),
-            OnesumError::ResultExpired(_) => Some(Self::ResultExpired),
-            _ => None,
-        }
-    }
-
-    fn to_error(self, message: String) -> OnesumError {
-        match self {
-            Self::RoundClosed => OnesumError::RoundClosed(message),
-            Self::RoundFull => OnesumError::RoundFull(message),
-            Self::Revoked => OnesumError::Revoked(message),
-            Self::ConflictingUpdate => OnesumError::ConflictingUpdate(message),
-            Self::ResultExpired => OnesumError::ResultExpired(message),
-        }
+        self.report_state(state)
     }
 }
 
@@ -167,25 +132,25 @@ impl Participant {
     ) -> Result<Step> {
         let exchange = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let _lock = self.lock_directory()?;
-        let record = self.require_record(round)?;
-        let Record::Pending(ticket) = record else {
-            return self.report_record(record);
+        let state = self.require_record(round)?.state;
+        let State::Pending(ticket) = state else {
+            return self.report_state(state);
         };
         let result = self.interpret_exchange(cursor, &ticket, was_lookup, exchange);
         if let Err(error) = &result
             && let Some(refusal) = Refusal::from_error(error)
         {
-            self.finish_upload(round, &Record::Refused(refusal, error.to_string()))?;
+            self.finish_upload(round, State::Refused(refusal, error.to_string()))?;
         }
         result
     }
 
     /// Returns the receipt that the round's result must include.
     pub(crate) fn find_receipt(&self, round: RoundNumber) -> Result<Option<Receipt>> {
-        match self.read_record(round)? {
-            Some(Record::Saved(receipt)) => Ok(Some(receipt)),
-            Some(Record::Refused(..)) | None => Ok(None),
-            Some(Record::Pending(_)) => Err(OnesumError::InvalidArgument(format!(
+        match self.read_state(round)? {
+            Some(State::Saved(receipt)) => Ok(Some(receipt)),
+            Some(State::Refused(..)) | None => Ok(None),
+            Some(State::Pending(_)) => Err(OnesumError::InvalidArgument(format!(
                 "the upload to round {round} is unfinished, so its inclusion cannot be checked; call resumeUpload first"
             ))),
         }
@@ -195,8 +160,7 @@ impl Participant {
     pub(crate) fn delete_unused_bodies(&self) -> Result<()> {
         for round in self.store.list_rounds()? {
             // An unreadable record is reported by the calls that need it.
-            if let Ok(None | Some(Record::Saved(_) | Record::Refused(..))) = self.read_record(round)
-            {
+            if let Ok(None | Some(State::Saved(_) | State::Refused(..))) = self.read_state(round) {
                 self.store.delete(round, BODY_KIND)?;
             }
         }
@@ -206,11 +170,12 @@ impl Participant {
     fn prepare_values(
         &self,
         round: &OpenRound,
-        values: &[i32],
+        update: &(impl Update + ?Sized),
+        model_digest: ModelDigest,
         training_token: Option<String>,
     ) -> Result<Step> {
-        let (round, number) = (&round.0.round, round.0.round.number());
-        if round.task().digest() != self.trust.task.digest() {
+        let number = round.0.round.number();
+        if round.0.round.task().digest() != self.trust.task.digest() {
             return Err(OnesumError::InvalidArgument(format!(
                 "round {number} belongs to another task than this participant"
             )));
@@ -223,20 +188,24 @@ impl Participant {
         }
         let training_token = training_token.map(TrainingToken).unwrap_or_default();
         let device = self.open_device()?.with_training_token(training_token);
-        let upload = prepare_upload(&device, round, values)?;
+        let upload = prepare_upload(&device, &round.0.bind_model(model_digest)?, update)?;
         self.store.write(number, BODY_KIND, &upload.body)?;
-        let record = Record::Pending(upload.ticket);
+        let record = Record {
+            state: State::Pending(upload.ticket),
+            is_clipped: upload.is_clipped,
+        };
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
-        self.request_upload(self.create_upload_cursor(&upload.ticket), &upload.ticket, 0)
+        let cursor = self.create_upload_cursor(&upload.ticket);
+        Ok(self.request_upload(cursor, &upload.ticket, BODY_KIND, 0))
     }
 
-    fn report_record(&self, record: Record) -> Result<Step> {
-        match record {
-            Record::Pending(ticket) => {
+    fn report_state(&self, state: State) -> Result<Step> {
+        match state {
+            State::Pending(ticket) => {
                 Ok(self.request_lookup(self.create_upload_cursor(&ticket), &ticket))
             }
-            Record::Saved(receipt) => Ok(report_receipt(&receipt)),
-            Record::Refused(refusal, message) => Err(refusal.to_error(message)),
+            State::Saved(receipt) => Ok(report_receipt(&receipt)),
+            State::Refused(refusal, message) => Err(refusal.to_error(message)),
         }
     }
 
@@ -256,12 +225,12 @@ impl Participant {
         match step {
             Ok(UploadStep::Saved(receipt)) => {
                 let step = report_receipt(&receipt);
-                self.finish_upload(ticket.round, &Record::Saved(*receipt))?;
+                self.finish_upload(ticket.round, State::Saved(*receipt))?;
                 return Ok(step);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
                 cursor.record_prefix(offset);
-                return self.request_upload(cursor, ticket, offset);
+                return self.resend_body(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) => {
                 cursor.record_prefix(offset);
@@ -291,7 +260,7 @@ impl Participant {
             is_lookup: true,
         };
         let url_index = u16::from_le_bytes([first, second]).into();
-        Cursor::new(self.trust.task.digest(), operation, url_index)
+        Cursor::new(get_task_id(&self.trust), operation, url_index)
     }
 
     fn request_lookup(&self, cursor: Cursor, ticket: &UploadTicket) -> Step {
@@ -299,31 +268,50 @@ impl Participant {
         Step::Send { request }
     }
 
+    /// Checks the stored body first: every aggregator would answer a damaged one with `wrong_digest`.
+    /// The upload stays pending after that error, since an earlier request may still get a receipt.
+    fn resend_body(&self, cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
+        let (round, layout) = (ticket.round, self.trust.task.layout());
+        if round < self.trust.task.parameters().first_round {
+            return Err(OnesumError::RoundClosed(format!(
+                "round {round} closed when the task was migrated to protocol version 2"
+            )));
+        }
+        let body = self.store.read(round, BODY_KIND, layout.upload_size())?;
+        let Some(body) =
+            body.filter(|body| is_body_intact(layout, body, &ticket.entry.body_digest.0))
+        else {
+            return Err(OnesumError::Storage(format!(
+                "{} is missing or damaged; call deleteRound, and prepare the same update again while round {round} is open",
+                self.store.build_path(round, BODY_KIND).display()
+            )));
+        };
+        if offset == 0 {
+            return Ok(self.request_upload(cursor, ticket, BODY_KIND, 0));
+        }
+        let kind = format!("{SUFFIX_KIND_PREFIX}{offset}");
+        self.store.delete(round, SUFFIX_KIND_PREFIX)?;
+        // `interpret_reply` limits the offset to the upload's size.
+        self.store.write(round, &kind, &body[offset as usize..])?;
+        Ok(self.request_upload(cursor, ticket, &kind, offset))
+    }
+
+    /// The file of `kind` holds the body from `offset` on.
     fn request_upload(
         &self,
         mut cursor: Cursor,
         ticket: &UploadTicket,
+        kind: &str,
         offset: u64,
-    ) -> Result<Step> {
-        let round = ticket.round;
-        let mut path = self.store.build_path(round, BODY_KIND);
-        if offset > 0 {
-            let body = read_file(&path, self.trust.task.layout().upload_size())?;
-            let suffix = body.get(offset as usize..).ok_or_else(|| {
-                FileError::new("read", &path, io::ErrorKind::UnexpectedEof.into())
-            })?;
-            let kind = format!("{SUFFIX_KIND_PREFIX}{offset}");
-            self.store.delete(round, SUFFIX_KIND_PREFIX)?;
-            self.store.write(round, &kind, suffix)?;
-            path = self.store.build_path(round, &kind);
-        }
+    ) -> Step {
+        let path = self.store.build_path(ticket.round, kind);
         cursor.is_at_prefix_holder = true;
         let request = HttpRequest {
             method: "PUT".into(),
             body_path: Some(path.to_string_lossy().into_owned()),
             ..self.build_upload_request(cursor, ticket, Some(offset))
         };
-        Ok(Step::Send { request })
+        Step::Send { request }
     }
 
     /// A request without an `offset` is a lookup.
@@ -344,18 +332,26 @@ impl Participant {
         }
     }
 
-    fn finish_upload(&self, round: RoundNumber, record: &Record) -> Result<()> {
+    fn finish_upload(&self, round: RoundNumber, state: State) -> Result<()> {
+        let record = Record {
+            state,
+            ..self.require_record(round)?
+        };
         self.store.write(round, RECORD_KIND, &record.to_bytes())?;
         Ok(self.store.delete(round, BODY_KIND)?)
     }
 
     fn read_record(&self, round: RoundNumber) -> Result<Option<Record>> {
         let bytes = self.store.read(round, RECORD_KIND, MAX_RECORD_BYTES)?;
-        let record = bytes.as_deref().map(Record::from_bytes).transpose();
+        let record = bytes.as_deref().map(Record::from_stored_bytes).transpose();
         record.map_err(|error| {
             let path = self.store.build_path(round, RECORD_KIND);
             OnesumError::Storage(format!("cannot read {}: {error}", path.display()))
         })
+    }
+
+    fn read_state(&self, round: RoundNumber) -> Result<Option<State>> {
+        Ok(self.read_record(round)?.map(|record| record.state))
     }
 
     fn require_record(&self, round: RoundNumber) -> Result<Record> {

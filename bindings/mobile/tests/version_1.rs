@@ -1,78 +1,110 @@
 //! An app's directory as release f86b687 wrote it. `fixtures/v1/README.md` describes its contents.
 
+mod support;
+
 use std::fs;
 
-use onesum_mobile::{
-    HttpReply, HttpRequest, OnesumError, Participant, ParticipantConfig, ReplyBody, Step,
-    UploadStatus,
-};
+use onesum_client::{ClientError, DeviceFile, prepare_upload, read_trust_file};
+use onesum_mobile::{OnesumError, Participant, ParticipantConfig, Step, UploadStatus};
 use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Document, RoundNumber, Task, TaskParameters, Trust};
 use onesum_testing::extract_fixture;
+use support::{build_reply, expect_request, get_entry};
+use tempfile::TempDir;
 
 #[test]
-fn version_1_directory_keeps_its_uploads_result_and_history() {
-    let directory = tempfile::tempdir().unwrap();
-    extract_fixture("v1/local", directory.path());
-    let resolve = |name| directory.path().join(name);
-    let participant = Participant::new(ParticipantConfig {
-        directory: resolve("mobile").to_str().unwrap().to_owned(),
-        trust_toml: fs::read_to_string(resolve("task/trust.toml")).unwrap(),
-        urls: vec!["https://aggregator.test".to_owned()],
-        schema_json: None,
-        max_failure_count: 1,
-    })
-    .unwrap();
-    let send_reply = |step, status, bytes| {
-        let reply = HttpReply {
-            status,
-            retry_after: None,
-            body: ReplyBody::InMemory { bytes },
-        };
-        participant
-            .handle_reply(&expect_request(step).id, reply)
-            .unwrap()
-    };
+fn uploads_and_the_result_verify_with_either_trust_file() {
+    let (directory, old_trust, migrated) = extract_directory();
+    for trust in [old_trust, migrated.trust] {
+        let participant = open_participant(&directory, &trust);
+        let uploads = participant.list_uploads().unwrap();
+        let statuses: Vec<_> = uploads
+            .iter()
+            .map(|upload| (upload.round, upload.status))
+            .collect();
+        assert_eq!(
+            statuses,
+            [(1, UploadStatus::Saved), (2, UploadStatus::Pending)]
+        );
 
-    let uploads = participant.list_uploads().unwrap();
-    let statuses: Vec<_> = uploads
-        .iter()
-        .map(|upload| (upload.round, upload.status))
-        .collect();
-    assert_eq!(
-        statuses,
-        [(1, UploadStatus::Saved), (2, UploadStatus::Pending)]
-    );
+        let result = participant.verify_result(1).unwrap();
+        assert!(result.is_receipt_included() && result.is_audited());
+        let mut sum = [0_i64; 4];
+        result.copy_sum(bytemuck::cast_slice_mut(&mut sum)).unwrap();
+        assert_eq!(
+            sum,
+            [1_011, -499_480, 2_149_630_631_177, -2_149_631_131_608]
+        );
+    }
+}
 
-    let result = participant.verify_result(1).unwrap();
-    assert!(result.is_receipt_included() && result.is_audited());
-    assert_eq!(result.get_member_count(), 1_002);
+#[test]
+fn pending_upload_recovers_its_receipt() {
+    let (directory, _, migrated) = extract_directory();
+    let participant = open_participant(&directory, &migrated.trust);
+    let lookup = expect_request(participant.resume_upload(2));
+    let receipt = migrated.sign_receipt(RoundNumber(2), &get_entry(&lookup));
+    let step = participant.handle_reply(&lookup.id, build_reply(200, receipt.to_bytes()));
+    assert!(matches!(step, Ok(Step::Saved { round: 2, .. })), "{step:?}");
+}
 
+#[test]
+fn unsent_upload_is_never_sent_and_its_update_stays_used() {
+    let (directory, _, migrated) = extract_directory();
+    let participant = open_participant(&directory, &migrated.trust);
+    let lookup = expect_request(participant.resume_upload(2));
     let problem = Problem::new(ErrorCode::NoReceipt, "the device has no receipt");
-    let lookup = participant.resume_upload(2).unwrap();
-    let upload = send_reply(
-        lookup,
-        problem.status,
-        serde_json::to_vec(&problem).unwrap(),
-    );
-    let body = fs::read(expect_request(upload).body_path.unwrap()).unwrap();
-    assert_eq!(body.len() as u64, participant.get_task().upload_bytes);
+    let reply = build_reply(problem.status, serde_json::to_vec(&problem).unwrap());
+    let step = participant.handle_reply(&lookup.id, reply);
+    assert!(matches!(step, Err(OnesumError::RoundClosed(_))), "{step:?}");
 
-    let announcement = fs::read(resolve("current-round.reply")).unwrap();
-    let Step::RoundFound { round } = send_reply(participant.find_round(), 200, announcement) else {
-        panic!("expected round 2");
-    };
-    participant.delete_round(2).unwrap();
-    let repeated =
-        participant.prepare_integers(&round, bytemuck::cast_slice(&[10, 20, 30, 40]), None);
+    let device = DeviceFile::open(directory.path().join("mobile/device.json")).unwrap();
+    let repeated = prepare_upload(
+        &device,
+        &migrated.derive_round(RoundNumber(3)),
+        &[10, 20, 30, 40],
+    );
     assert!(
-        matches!(repeated, Err(OnesumError::UpdateReused(_))),
+        matches!(repeated, Err(ClientError::UpdateReused { .. })),
         "{repeated:?}"
     );
 }
 
-fn expect_request(step: Step) -> HttpRequest {
-    match step {
-        Step::Send { request } => request,
-        step => panic!("expected a request, got {step:?}"),
-    }
+#[test]
+fn transfer_with_the_old_trust_file_names_the_migration() {
+    let (directory, old_trust, _) = extract_directory();
+    let participant = open_participant(&directory, &old_trust);
+    let request = expect_request::<()>(Ok(participant.find_round()));
+    let step = participant.handle_reply(&request.id, build_reply(404, ""));
+    assert!(
+        matches!(&step, Err(OnesumError::InvalidConfig(message)) if message.contains("migrate")),
+        "{step:?}"
+    );
+}
+
+/// Returns the files, their trust file, and the task after a migration in round 2, with an extra
+/// receipt key that the tests hold.
+fn extract_directory() -> (TempDir, Trust, Fixture) {
+    let (directory, mut migrated) = (TempDir::new().unwrap(), Fixture::new(1));
+    extract_fixture("v1/local", directory.path());
+    let old_trust = read_trust_file(directory.path().join("task/trust.toml")).unwrap();
+    let parameters = TaskParameters {
+        first_round: RoundNumber(3),
+        ..old_trust.task.parameters().clone()
+    };
+    migrated.trust.task = Task::new(parameters).unwrap();
+    migrated.trust.receipt_keys.extend(&old_trust.receipt_keys);
+    (directory, old_trust, migrated)
+}
+
+fn open_participant(directory: &TempDir, trust: &Trust) -> Participant {
+    Participant::new(ParticipantConfig {
+        directory: directory.path().join("mobile").to_str().unwrap().to_owned(),
+        trust_toml: trust.to_toml(),
+        urls: vec!["https://aggregator.invalid".to_owned()],
+        schema_json: None,
+        max_failure_count: 1,
+    })
+    .unwrap()
 }

@@ -1,22 +1,47 @@
 //! Moves arrays between NumPy and Rust. An aligned array in C order and native byte order is read
 //! directly; NumPy converts any other, so every memory layout gives the same values.
 
+use std::ops::Range;
+
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
-use onesum_crypto::UpdateError;
-use onesum_crypto::v1::Layout;
+use onesum_crypto::{Layout, UpdateError};
+use onesum_protocol::{ModelDigest, Update};
 use onesum_tensors::{DataType, Tensor, Values, f16};
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
+use pyo3::types::PyMapping;
 use zeroize::Zeroizing;
 
 use crate::errors::{InvalidUpdateError, TensorError};
 
-/// A private copy of an update's values. Preparation reads them three times, and a write by another
+/// A private copy of an update's values. Preparation reads them repeatedly, and a write by another
 /// thread in between would make the upload contradict its commitment.
-pub(crate) type OwnedUpdate = Zeroizing<Box<[i32]>>;
+pub(crate) struct OwnedUpdate {
+    pub values: Zeroizing<Box<[i32]>>,
+    pub model_digest: ModelDigest,
+    pub exact_ranges: Vec<Range<usize>>,
+}
+
+impl Update for OwnedUpdate {
+    fn as_values(&self) -> &[i32] {
+        &self.values
+    }
+
+    fn bound_model(&self) -> Option<ModelDigest> {
+        Some(self.model_digest)
+    }
+
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        &self.exact_ranges
+    }
+}
 
 /// Accepts any integer type and shape, flattened in C order.
-pub(crate) fn copy_update(update: &Bound<'_, PyAny>, layout: &Layout) -> PyResult<OwnedUpdate> {
+pub(crate) fn copy_values(
+    update: &Bound<'_, PyAny>,
+    layout: &Layout,
+) -> PyResult<Zeroizing<Box<[i32]>>> {
     let original = convert_to_array(update)?;
     let dtype = original.dtype();
     if !matches!(dtype.kind(), b'i' | b'u') {
@@ -140,4 +165,33 @@ pub(crate) fn borrow_array<'py, T: Element>(
     let arguments = (array, numpy::dtype::<T>(py), ("C_CONTIGUOUS", "ALIGNED"));
     let array = py.import("numpy")?.call_method1("require", arguments)?;
     Ok(array.cast_into::<PyArrayDyn<T>>()?.try_readonly()?)
+}
+
+/// Borrows the little-endian elements of the tensor `name` in C order, and copies only if it must.
+pub(crate) fn borrow_element_bytes<'py>(
+    name: &str,
+    array: &Bound<'py, PyUntypedArray>,
+) -> PyResult<PyReadonlyArrayDyn<'py, u8>> {
+    let (py, dtype) = (array.py(), array.dtype());
+    // The bytes of an object are its address, and the name of a structured type omits its fields.
+    if dtype.has_object() || dtype.has_fields() {
+        let message = format!("tensor {name:?} has type {dtype}; expected a numeric type");
+        return Err(TensorError::new_err((message, name.to_owned())));
+    }
+    let arguments = (array, dtype.call_method1("newbyteorder", ("<",))?);
+    let elements = py
+        .import("numpy")?
+        .call_method1("ascontiguousarray", arguments)?;
+    let bytes = elements
+        .call_method0("ravel")?
+        .call_method1("view", (numpy::dtype::<u8>(py),))?;
+    borrow_array(&bytes.cast_into()?)
+}
+
+/// Returns the names and the unconverted values of `tensors`.
+pub(crate) fn list_items<'py>(
+    tensors: &Bound<'py, PyMapping>,
+) -> PyResult<Vec<(String, Bound<'py, PyAny>)>> {
+    let items = tensors.items()?.extract();
+    items.map_err(|_| PyTypeError::new_err("every key of tensors must be a string"))
 }

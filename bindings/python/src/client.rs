@@ -1,20 +1,25 @@
 //! The client of one task.
 
-use std::path::PathBuf;
+use std::env;
+use std::path::{self, PathBuf};
 use std::sync::Arc;
 
-use onesum_client::{Bundle, ClientError, ClientOptions, SubmitOptions, Wait, prepare_upload};
-use onesum_protocol::RoundNumber;
+use onesum_client::{
+    Bundle, ClientError, ClientOptions, SubmitOptions, Wait, prepare_upload, read_key_file,
+};
+use onesum_cluster::layout;
+use onesum_protocol::{ModelDigest, RoundNumber};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use url::Url;
 
-use crate::arrays::{OwnedUpdate, copy_update};
+use crate::arrays::{OwnedUpdate, copy_values};
 use crate::device::Device;
-use crate::errors::{IntoPyErr, IntoPyResult};
+use crate::errors::{CredentialError, IntoPyErr, IntoPyResult};
 use crate::follower::{Follower, Item};
+use crate::model::{format_model, resolve_model};
 use crate::results::RoundResult;
 use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
@@ -23,22 +28,27 @@ use crate::schema::EncodedUpdate;
 use crate::trust::Trust;
 use crate::upload::{OpenRound, PreparedUpload, Receipt};
 
+const TRAINER_KEY_VARIABLE: &str = "ONESUM_TRAINER_KEY";
+
 /// A client of one task, for any number of devices and threads.
 #[pyclass(frozen, module = "onesum")]
 pub(crate) struct Client {
     pub trust: Arc<onesum_protocol::Trust>,
     urls: Vec<Url>,
     options: ClientOptions,
+    /// Only `assign_model` reads the file.
+    trainer_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
 }
 
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (trust, urls, *, retry_timeout = None, outage_timeout = None))]
+    #[pyo3(signature = (trust, urls, *, trainer_key = None, retry_timeout = None, outage_timeout = None))]
     fn new(
         trust: &Bound<'_, PyAny>,
         urls: &Bound<'_, PyAny>,
+        trainer_key: Option<PathBuf>,
         retry_timeout: Option<f64>,
         outage_timeout: Option<f64>,
     ) -> PyResult<Self> {
@@ -54,6 +64,9 @@ impl Client {
             Trust::resolve(trust)?,
             parse_urls(urls)?,
             options,
+            find_trainer_key(trainer_key, trust)
+                .map(path::absolute)
+                .transpose()?,
         )
     }
 
@@ -75,9 +88,35 @@ impl Client {
         block_on(py, self.get_inner(py)?.fetch_open_round()).map(OpenRound)
     }
 
+    /// Makes a round admit only updates that were trained on `model`, and returns its digest. The
+    /// round is the open one or one of the next 64. It is safe to repeat.
+    #[pyo3(signature = (round_number, model, *, timeout = None))]
+    fn assign_model(
+        &self,
+        py: Python<'_>,
+        round_number: i64,
+        model: Option<&Bound<'_, PyAny>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Option<String>> {
+        let key_path = self.trainer_key_path.as_ref().ok_or_else(|| {
+            CredentialError::new_err(format!(
+                "assigning a model to a round needs the deployment's authority/trainer.key; set {TRAINER_KEY_VARIABLE} to its path, or pass trainer_key to onesum.Client"
+            ))
+        })?;
+        let trainer_key = py.detach(|| read_key_file(key_path)).into_py_result()?;
+        let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
+        let digest = resolve_model(model)?;
+        block_on_with_timeout(
+            py,
+            timeout,
+            client.assign_model(round, digest, &trainer_key),
+        )?;
+        Ok(format_model(digest))
+    }
+
     /// Submits `update` to one round, and returns the verified receipt. After any exception it is
-    /// safe to call again with the same update.
-    #[pyo3(signature = (device, update, *, round_number = None, pace = false, wait_for_selection = false, training_token = None, timeout = None))]
+    /// safe to call again with the same update. `model` is what an integer array was computed from.
+    #[pyo3(signature = (device, update, *, model = None, round_number = None, pace = false, wait_for_selection = false, training_token = None, timeout = None))]
     #[allow(
         clippy::too_many_arguments,
         reason = "they are keyword arguments in Python"
@@ -86,6 +125,7 @@ impl Client {
         &self,
         device: &Device,
         update: &Bound<'_, PyAny>,
+        model: Option<&Bound<'_, PyAny>>,
         round_number: Option<i64>,
         pace: bool,
         wait_for_selection: bool,
@@ -98,30 +138,47 @@ impl Client {
             wait_for_selection,
             ..SubmitOptions::default()
         };
-        let (py, update) = (update.py(), self.extract_update(update)?);
+        let (py, update) = (update.py(), self.extract_update(update, model)?);
         let client = self.get_inner(py)?;
-        let submission = client.submit(Arc::new(device.to_store(training_token)), update, &options);
-        block_on_with_timeout(py, timeout, submission).map(Receipt)
+        let submission =
+            client.submit_with_report(Arc::new(device.to_store(training_token)), update, &options);
+        let report = block_on_with_timeout(py, timeout, submission)?;
+        Ok(Receipt {
+            signed: report.receipt,
+            is_clipped: Some(report.is_clipped),
+        })
     }
 
     /// The first half of `submit`: masks `update` and ties it to `open_round` for good.
-    #[pyo3(signature = (device, update, open_round, *, training_token = None))]
+    #[pyo3(signature = (device, update, open_round, *, model = None, training_token = None))]
     fn prepare_upload(
         &self,
         device: &Device,
         update: &Bound<'_, PyAny>,
         open_round: &OpenRound,
+        model: Option<&Bound<'_, PyAny>>,
         training_token: Option<String>,
     ) -> PyResult<PreparedUpload> {
-        let (py, update) = (update.py(), self.extract_update(update)?);
+        let (py, update) = (update.py(), self.extract_update(update, model)?);
         if open_round.0.round.task() != &self.trust.task {
             return Err(PyValueError::new_err(
                 "open_round is of another task than the client",
             ));
         }
+        let base_path = self
+            .trust
+            .build_base_path()
+            .map_err(ClientError::from)
+            .into_py_result()?;
+        let round = open_round
+            .0
+            .bind_model(update.model_digest)
+            .into_py_result()?;
         let store = device.to_store(training_token);
-        let upload = py.detach(move || prepare_upload(&store, &open_round.0.round, &update));
-        upload.into_py_result().map(PreparedUpload)
+        let inner = py
+            .detach(move || prepare_upload(&store, &round, &update))
+            .into_py_result()?;
+        Ok(PreparedUpload { inner, base_path })
     }
 
     /// The second half of `submit`: sends `upload`, and returns the verified receipt.
@@ -132,7 +189,10 @@ impl Client {
         upload: &PreparedUpload,
         timeout: Option<f64>,
     ) -> PyResult<Receipt> {
-        block_on_with_timeout(py, timeout, self.get_inner(py)?.upload(&upload.0)).map(Receipt)
+        Ok(Receipt {
+            signed: block_on_with_timeout(py, timeout, self.get_inner(py)?.upload(&upload.inner))?,
+            is_clipped: Some(upload.inner.is_clipped),
+        })
     }
 
     /// Fetches the receipt of whichever update of `device` is in the round, if any is.
@@ -144,7 +204,7 @@ impl Client {
     ) -> PyResult<Option<Receipt>> {
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         let receipt = block_on(py, client.fetch_receipt(round, device.get_device_id()))?;
-        Ok(receipt.map(Receipt))
+        Ok(receipt.map(Receipt::from))
     }
 
     /// Fetches a round's result, and verifies its certificate, its sum and that it includes
@@ -159,7 +219,7 @@ impl Client {
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, RoundResult>> {
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
-        let receipt = receipt.map(|receipt| &receipt.0);
+        let receipt = receipt.map(|receipt| &receipt.signed);
         let fetch = client.fetch_result(round, receipt, convert_wait(wait));
         RoundResult::export(py, &self.trust, block_on_with_timeout(py, timeout, fetch)?)
     }
@@ -177,7 +237,10 @@ impl Client {
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, RoundResult>> {
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
-        let (trust, receipt) = (Arc::clone(&self.trust), receipt.map(|receipt| &receipt.0));
+        let (trust, receipt) = (
+            Arc::clone(&self.trust),
+            receipt.map(|receipt| &receipt.signed),
+        );
         let audit = async {
             bundle_directory
                 .as_deref()
@@ -228,7 +291,9 @@ impl Client {
             ("retry_timeout", self.options.retry_timeout.as_secs_f64()),
             ("outage_timeout", self.options.outage_timeout.as_secs_f64()),
         ];
-        Ok(((self.get_trust(), self.urls()), keywords.into_py_dict(py)?))
+        let keywords = keywords.into_py_dict(py)?;
+        keywords.set_item("trainer_key", &self.trainer_key_path)?;
+        Ok(((self.get_trust(), self.urls()), keywords))
     }
 
     fn __repr__(&self) -> String {
@@ -242,11 +307,13 @@ impl Client {
         trust: Arc<onesum_protocol::Trust>,
         urls: Vec<Url>,
         options: ClientOptions,
+        trainer_key_path: Option<PathBuf>,
     ) -> PyResult<Self> {
         let client = Self {
             trust,
             urls,
             options,
+            trainer_key_path,
             inner: Mutex::new(ProcessLocal::EMPTY),
         };
         client.get_inner(py)?;
@@ -262,15 +329,47 @@ impl Client {
         self.inner.lock().get_or_create(create).cloned()
     }
 
-    /// Refuses an encoded update of another model: the server cannot tell once it is masked.
-    fn extract_update(&self, update: &Bound<'_, PyAny>) -> PyResult<OwnedUpdate> {
-        let task = &self.trust.task;
+    /// Refuses an encoded update of another schema: the server cannot tell once it is masked.
+    fn extract_update(
+        &self,
+        update: &Bound<'_, PyAny>,
+        model: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<OwnedUpdate> {
+        let (task, given) = (&self.trust.task, resolve_model(model)?);
         let Ok(encoded) = update.cast::<EncodedUpdate>().map(Bound::get) else {
-            return copy_update(update, task.layout());
+            return Ok(OwnedUpdate {
+                values: copy_values(update, task.layout())?,
+                model_digest: given,
+                exact_ranges: Vec::new(),
+            });
         };
         encoded.schema.check_task(task).into_py_result()?;
-        copy_update(encoded.values.bind(update.py()), task.layout())
+        let bound = encoded.model_digest;
+        if given != bound && given != ModelDigest::NONE {
+            return Err(ClientError::InconsistentModel { bound, given }.into_py_err());
+        }
+        Ok(OwnedUpdate {
+            values: copy_values(encoded.values.bind(update.py()), task.layout())?,
+            model_digest: bound,
+            exact_ranges: encoded.exact_ranges.clone(),
+        })
     }
+}
+
+/// Returns the trainer key's path in the deployment at `directory`.
+pub(crate) fn build_trainer_key_path(directory: &path::Path) -> PathBuf {
+    directory
+        .join(layout::AUTHORITY_DIRECTORY)
+        .join(layout::TRAINER_KEY_FILE)
+}
+
+/// Returns `argument`, or the path in the environment, or the key of the deployment that holds `trust`.
+fn find_trainer_key(argument: Option<PathBuf>, trust: &Bound<'_, PyAny>) -> Option<PathBuf> {
+    let variable = env::var_os(TRAINER_KEY_VARIABLE).filter(|value| !value.is_empty());
+    argument.or(variable.map(PathBuf::from)).or_else(|| {
+        let path = build_trainer_key_path(trust.extract::<PathBuf>().ok()?.parent()?);
+        path.exists().then_some(path)
+    })
 }
 
 /// Accepts one URL or a sequence of them.

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tempfile::TempDir;
 
-use crate::client::Client;
+use crate::client::{Client, build_trainer_key_path};
 use crate::device::{Device, Enroller};
 use crate::errors::{ClusterError, IntoPyResult};
 use crate::runtime::{ProcessLocal, block_on};
@@ -33,7 +33,7 @@ pub(crate) struct LocalCluster {
     /// The deployment's directory, with the nodes' logs in `logs`.
     #[pyo3(get)]
     directory: PathBuf,
-    /// A client of every aggregator.
+    /// A client of every aggregator, with the trainer key.
     #[pyo3(get)]
     client: Py<Client>,
     /// The names that `kill_node` and `start_node` take.
@@ -52,6 +52,7 @@ impl LocalCluster {
     #[new]
     #[pyo3(signature = (
         dimension_or_schema, /, *, round_seconds = None, value_bits = None, max_clients = None,
+        min_member_count = None, norm_bound = None,
         selection_rate = None, aggregator_count = None, retained_rounds = None, tls = false,
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
@@ -60,6 +61,8 @@ impl LocalCluster {
         round_seconds: Option<u32>,
         value_bits: Option<u32>,
         max_clients: Option<u32>,
+        min_member_count: Option<u32>,
+        norm_bound: Option<u64>,
         selection_rate: Option<f64>,
         aggregator_count: Option<usize>,
         retained_rounds: Option<u64>,
@@ -70,6 +73,8 @@ impl LocalCluster {
         let options = InitOptions {
             round_seconds: round_seconds.unwrap_or(defaults.round_seconds),
             max_clients: max_clients.unwrap_or(defaults.max_clients),
+            min_member_count: min_member_count.unwrap_or(defaults.min_member_count),
+            norm_bound,
             selection_rate: selection_rate.unwrap_or(defaults.selection_rate),
             aggregator_count: aggregator_count.unwrap_or(defaults.aggregator_count),
             retained_rounds: retained_rounds.unwrap_or(defaults.retained_rounds),
@@ -92,10 +97,11 @@ impl LocalCluster {
             Arc::new(cluster.get_trust().clone()),
             cluster.get_aggregator_urls(),
         );
+        let key_path = build_trainer_key_path(directory.path());
         Ok(Self {
             client: Py::new(
                 py,
-                Client::create(py, trust, urls, ClientOptions::default())?,
+                Client::create(py, trust, urls, ClientOptions::default(), Some(key_path))?,
             )?,
             directory: directory.path().to_owned(),
             node_names: cluster
@@ -115,6 +121,12 @@ impl LocalCluster {
     #[getter]
     fn trust_path(&self) -> PathBuf {
         self.directory.join(layout::TRUST_FILE)
+    }
+
+    /// The path of the key that assigns models to rounds.
+    #[getter]
+    fn trainer_key_path(&self) -> PathBuf {
+        build_trainer_key_path(&self.directory)
     }
 
     /// Enrols `count` new devices, whose files are deleted with the cluster.

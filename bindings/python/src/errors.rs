@@ -15,6 +15,8 @@ import_exception!(onesum.errors, ConflictingUpdateError);
 import_exception!(onesum.errors, CredentialError);
 import_exception!(onesum.errors, FileError);
 import_exception!(onesum.errors, InvalidUpdateError);
+import_exception!(onesum.errors, InvalidUploadError);
+import_exception!(onesum.errors, ModelConflictError);
 import_exception!(onesum.errors, NotSelectedError);
 import_exception!(onesum.errors, OnesumError);
 import_exception!(onesum.errors, OutcomePendingError);
@@ -30,6 +32,7 @@ import_exception!(onesum.errors, UnavailableError);
 import_exception!(onesum.errors, UpdateReusedError);
 import_exception!(onesum.errors, VerificationError);
 import_exception!(onesum.errors, WaitTimeoutError);
+import_exception!(onesum.errors, WrongModelError);
 
 /// `From` for errors of other crates, which the orphan rule excludes.
 pub(crate) trait IntoPyErr {
@@ -58,18 +61,21 @@ impl IntoPyErr for ClientError {
         let message = self.to_string();
         match self {
             Self::NoUrls | Self::InvalidUrl(_) => PyValueError::new_err(message),
-            Self::ForeignCredential => CredentialError::new_err(message),
+            Self::ForeignCredential | Self::Assignment(_) => CredentialError::new_err(message),
             Self::Submission(SubmissionError::NotSelected(_)) => {
                 convert_refusal(message, ErrorCode::NotSelected)
             }
-            Self::Update(_) | Self::Submission(_) => InvalidUpdateError::new_err(message),
+            Self::WrongModel { .. } => convert_refusal(message, ErrorCode::WrongModel),
+            Self::Update(_) | Self::Submission(_) | Self::InconsistentModel { .. } => {
+                InvalidUpdateError::new_err(message)
+            }
             Self::UpdateReused { round, receipt } => {
-                let receipt = receipt.map(|receipt| Receipt(*receipt));
+                let receipt = receipt.map(|receipt| Receipt::from(*receipt));
                 UpdateReusedError::new_err((message, round.0, receipt))
             }
             Self::StaleUpdate => StaleUpdateError::new_err(message),
             Self::ConflictingUpdate(receipt) => {
-                ConflictingUpdateError::new_err((message, Receipt(*receipt)))
+                ConflictingUpdateError::new_err((message, Receipt::from(*receipt)))
             }
             Self::RoundPassed { .. } => convert_refusal(message, ErrorCode::RoundClosed),
             Self::Refused(problem) => convert_refusal(message, problem.code),
@@ -84,7 +90,9 @@ impl IntoPyErr for ClientError {
                 VerificationError::new_err(message)
             }
             Self::Device(error) => error.into_py_err(),
-            Self::Bundle(_) | Self::File(_) => FileError::new_err(message),
+            Self::Bundle(_) | Self::File(_) | Self::MigrationRequired(_) => {
+                FileError::new_err(message)
+            }
             _ => OnesumError::new_err(message),
         }
     }
@@ -158,6 +166,9 @@ fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
         ErrorCode::NotSelected => NotSelectedError::new_err(arguments),
         ErrorCode::OutcomePending => OutcomePendingError::new_err(arguments),
         ErrorCode::ResultExpired => ResultExpiredError::new_err(arguments),
+        ErrorCode::WrongModel => WrongModelError::new_err(arguments),
+        ErrorCode::InvalidUpload => InvalidUploadError::new_err(arguments),
+        ErrorCode::ModelConflict => ModelConflictError::new_err(arguments),
         _ => RefusedError::new_err(arguments),
     }
 }

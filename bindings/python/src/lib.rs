@@ -9,6 +9,7 @@ mod cluster;
 mod device;
 mod errors;
 mod follower;
+mod model;
 mod results;
 mod runtime;
 mod schema;
@@ -23,7 +24,8 @@ mod _native {
         cluster::LocalCluster,
         device::{Device, Enroller},
         follower::Follower,
-        results::{Outcome, RoundResult, verify_bundle},
+        model::hash_model,
+        results::{MemberSet, Outcome, RoundResult, verify_bundle},
         schema::{EncodedUpdate, Schema, WeightedMean},
         trust::Trust,
         upload::{OpenRound, PreparedUpload, Receipt},

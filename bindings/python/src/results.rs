@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use numpy::PyArray1;
 use onesum_client::Bundle;
-use onesum_protocol::{AbortReason, Hashable, Verdict, VerifiedOutcome};
+use onesum_protocol::{AbortReason, Hashable, VerifiedOutcome};
 use pyo3::prelude::*;
 
 use crate::arrays::export_read_only;
 use crate::errors::RoundAbortedError;
+use crate::model::format_model;
 use crate::runtime::{block_on, run_blocking};
 use crate::trust::Trust;
 use crate::upload::Receipt;
@@ -35,10 +36,22 @@ impl Outcome {
     /// Why the round has no sum, or `None` if it was published.
     #[getter]
     fn abort_reason(&self) -> Option<&'static str> {
-        match self.0.verdict {
-            Verdict::Published { .. } => None,
-            Verdict::Aborted(reason) => Some(format_abort_reason(reason)),
-        }
+        self.0.verdict.abort_reason().map(format_abort_reason)
+    }
+
+    /// The digest of the model that every member named, or `None` if the round had no model.
+    #[getter]
+    fn model_digest(&self) -> Option<String> {
+        format_model(self.0.model_digest)
+    }
+
+    /// The set whose sum the service could unmask although the round was aborted, if any.
+    #[getter]
+    fn released_set(&self) -> Option<MemberSet> {
+        self.0.verdict.released_set().map(|set| MemberSet {
+            count: set.count,
+            root: set.root.to_string(),
+        })
     }
 
     /// The outcome's digest, in hexadecimal. It also covers every earlier outcome.
@@ -63,6 +76,16 @@ impl From<&VerifiedOutcome> for Outcome {
     fn from(outcome: &VerifiedOutcome) -> Self {
         Self(*outcome.outcome())
     }
+}
+
+/// A set of a round's members.
+#[pyclass(frozen, eq, get_all, module = "onesum")]
+#[derive(PartialEq)]
+pub(crate) struct MemberSet {
+    /// The number of members.
+    count: u32,
+    /// The Merkle root of their entries, in hexadecimal.
+    root: String,
 }
 
 /// An outcome with its verified sum.
@@ -130,7 +153,10 @@ pub(crate) fn verify_bundle<'py>(
     receipt: Option<&Receipt>,
 ) -> PyResult<Bound<'py, RoundResult>> {
     let (py, trust) = (trust.py(), Trust::resolve(trust)?);
-    let (audit_trust, receipt) = (Arc::clone(&trust), receipt.map(|receipt| receipt.0.clone()));
+    let (audit_trust, receipt) = (
+        Arc::clone(&trust),
+        receipt.map(|receipt| receipt.signed.clone()),
+    );
     let audit = run_blocking(move || {
         Bundle::read(&directory, &audit_trust.task)?.audit(&audit_trust, receipt.as_ref())
     });

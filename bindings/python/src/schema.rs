@@ -1,21 +1,25 @@
 //! Quantization of named tensors.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use numpy::PyArray1;
 use numpy::prelude::*;
 use onesum_client::DeviceStore;
-use onesum_tensors::{SchemaParameters, TensorSpec};
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use onesum_protocol::{ModelDigest, Update};
+use onesum_tensors::{Model, SchemaParameters, TensorSpec};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyMapping};
 
 use crate::arrays::{
     BorrowedTensor, borrow_array, convert_to_array, export_read_only, export_tensor, get_data_type,
+    list_items,
 };
 use crate::device::Device;
 use crate::errors::{IntoPyResult, InvalidUpdateError, SchemaError};
+use crate::model::{format_model, resolve_model};
 use crate::results::RoundResult;
 use crate::trust::Trust;
 
@@ -105,12 +109,15 @@ impl Schema {
 
     /// Matches `tensors` by name, then clips, weights, rounds and flattens them. The rounding is
     /// keyed by the device's private key and the values, so equal arguments give an equal update.
-    #[pyo3(signature = (tensors, *, weight, device))]
+    ///
+    /// `model` is what the device trained on. It is `None` only if no server sent anything.
+    #[pyo3(signature = (tensors, *, weight, device, model))]
     fn encode(
         &self,
         tensors: &Bound<'_, PyMapping>,
         weight: i64,
         device: &Device,
+        model: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<EncodedUpdate> {
         let py = tensors.py();
         let weight = u32::try_from(weight).map_err(|_| {
@@ -119,6 +126,7 @@ impl Schema {
                 "the weight is out of range; expected 0 to the schema's max_weight of {max_weight}"
             ))
         })?;
+        let model = Model::Digest(resolve_model(model)?);
         let arrays = list_items(tensors)?
             .into_iter()
             .map(|(name, value)| BorrowedTensor::new(name, &value))
@@ -126,11 +134,13 @@ impl Schema {
         let tensors = arrays.iter().map(BorrowedTensor::as_tensor);
         let tensors = tensors.collect::<PyResult<Vec<_>>>()?;
         let device_key = device.0.device().signing_key();
-        let update = py.detach(|| self.0.encode(&tensors, weight, device_key));
+        let update = py.detach(|| self.0.encode(&tensors, weight, device_key, model));
         let update = update.into_py_result()?;
         Ok(EncodedUpdate {
             schema: Arc::clone(&self.0),
-            values: export_read_only(py, update.values),
+            model_digest: update.model_digest(),
+            exact_ranges: update.exact_ranges().to_vec(),
+            values: export_read_only(py, update.values.into_vec()),
             clipped_counts: update.clipped_counts.into_py_dict(py)?.unbind(),
         })
     }
@@ -178,12 +188,23 @@ impl Schema {
 #[pyclass(frozen, module = "onesum")]
 pub(crate) struct EncodedUpdate {
     pub schema: Arc<onesum_tensors::Schema>,
+    pub model_digest: ModelDigest,
+    pub exact_ranges: Vec<Range<usize>>,
     /// The update's integers, as a read-only array.
     #[pyo3(get)]
     pub values: Py<PyArray1<i32>>,
     /// For each tensor that had values beyond its clip, their number.
     #[pyo3(get)]
     clipped_counts: Py<PyDict>,
+}
+
+#[pymethods]
+impl EncodedUpdate {
+    /// The digest of the model that `encode` was given.
+    #[getter(model_digest)]
+    fn get_model_digest(&self) -> Option<String> {
+        format_model(self.model_digest)
+    }
 }
 
 /// The weighted mean of a round's updates.
@@ -193,9 +214,4 @@ pub(crate) struct WeightedMean {
     tensors: Py<PyDict>,
     /// The exact sum of the members' weights.
     total_weight: u64,
-}
-
-fn list_items<'py>(tensors: &Bound<'py, PyMapping>) -> PyResult<Vec<(String, Bound<'py, PyAny>)>> {
-    let items = tensors.items()?.extract();
-    items.map_err(|_| PyTypeError::new_err("every key of tensors must be a string"))
 }

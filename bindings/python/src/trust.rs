@@ -47,6 +47,18 @@ impl Trust {
         self.0.task.parameters().max_clients
     }
 
+    /// The fewest members whose sum is released.
+    #[getter]
+    fn min_member_count(&self) -> u32 {
+        self.0.task.parameters().min_member_count
+    }
+
+    /// The Euclidean norm to which an update is clipped, if any.
+    #[getter]
+    fn norm_bound(&self) -> Option<u64> {
+        self.0.task.parameters().norm_bound
+    }
+
     /// The digest of the task's schema, if it has one.
     #[getter]
     fn schema_digest(&self) -> Option<String> {

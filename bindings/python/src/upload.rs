@@ -5,6 +5,7 @@ use pyo3::prelude::*;
 
 use crate::device::Device;
 use crate::errors::VerificationError;
+use crate::model::resolve_model;
 
 /// The round that takes uploads, as attested enclave replicas announced it.
 #[pyclass(frozen, module = "onesum")]
@@ -35,6 +36,11 @@ impl OpenRound {
         self.0.round.is_selected(device.get_device_id())
     }
 
+    /// Whether the round admits updates that were trained on `model`. Ask before training.
+    fn accepts_model(&self, model: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
+        Ok(self.0.bind_model(resolve_model(model)?).is_ok())
+    }
+
     fn __repr__(&self) -> String {
         let (number, seconds) = (self.round_number(), self.remaining_seconds());
         format!("<onesum.OpenRound round_number={number} remaining_seconds={seconds}>")
@@ -43,70 +49,100 @@ impl OpenRound {
 
 /// A masked update that is tied to its round and ready for `Client.upload`.
 #[pyclass(frozen, module = "onesum")]
-pub(crate) struct PreparedUpload(pub onesum_client::PreparedUpload);
+pub(crate) struct PreparedUpload {
+    pub inner: onesum_client::PreparedUpload,
+    pub base_path: String,
+}
 
 #[pymethods]
 impl PreparedUpload {
     /// The only round that the upload can join.
     #[getter]
     fn round_number(&self) -> u64 {
-        self.0.ticket.round.0
+        self.inner.ticket.round.0
     }
 
     /// The URL path of the upload's PUT request.
     #[getter]
     fn path(&self) -> String {
-        self.0.ticket.build_path()
+        format!("{}{}", self.base_path, self.inner.ticket.build_path())
     }
 
     /// The request's headers, apart from Content-Length.
     #[getter]
     fn headers(&self) -> Vec<(&'static str, String)> {
-        self.0.ticket.build_headers(0)
+        self.inner.ticket.build_headers(0)
     }
 
     /// A copy of the request's body.
     #[getter]
     fn body(&self) -> &[u8] {
-        &self.0.body
+        &self.inner.body
+    }
+
+    /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
+    #[getter]
+    fn is_clipped(&self) -> bool {
+        self.inner.is_clipped
     }
 }
 
 /// An aggregator's signed promise that an update is saved.
 #[pyclass(frozen, eq, module = "onesum")]
-#[derive(PartialEq)]
-pub(crate) struct Receipt(pub onesum_protocol::Receipt);
+pub(crate) struct Receipt {
+    pub signed: onesum_protocol::Receipt,
+    /// Whether the update was scaled down to the task's `norm_bound`. It is `None` unless `submit` or
+    /// `upload` returned the receipt, and is not part of its bytes. Never send it to a server.
+    #[pyo3(get)]
+    pub is_clipped: Option<bool>,
+}
+
+impl From<onesum_protocol::Receipt> for Receipt {
+    fn from(signed: onesum_protocol::Receipt) -> Self {
+        Self {
+            signed,
+            is_clipped: None,
+        }
+    }
+}
+
+impl PartialEq for Receipt {
+    fn eq(&self, other: &Self) -> bool {
+        self.signed == other.signed
+    }
+}
 
 #[pymethods]
 impl Receipt {
     /// Every call that takes a receipt checks its signature, so decoding does not.
     #[new]
-    fn new(data: &[u8]) -> PyResult<Self> {
+    #[pyo3(signature = (data, is_clipped = None))]
+    fn new(data: &[u8], is_clipped: Option<bool>) -> PyResult<Self> {
         let receipt = onesum_protocol::Receipt::from_bytes(data);
         receipt
-            .map(Self)
+            .map(|signed| Self { signed, is_clipped })
             .map_err(|error| VerificationError::new_err(error.to_string()))
     }
 
     /// The round that has the update.
     #[getter]
     fn round_number(&self) -> u64 {
-        self.0.statement.round.0
+        self.signed.statement.round.0
     }
 
     /// The member's pseudonym, in hexadecimal.
     #[getter]
     fn device_id(&self) -> String {
-        self.0.statement.device_id.to_string()
+        self.signed.statement.device_id.to_string()
     }
 
     /// The contents of a receipt file, which `Receipt(data)` and `onesum verify` read.
     fn __bytes__(&self) -> Vec<u8> {
-        self.0.to_bytes()
+        self.signed.to_bytes()
     }
 
-    fn __getnewargs__(&self) -> (Vec<u8>,) {
-        (self.__bytes__(),)
+    fn __getnewargs__(&self) -> (Vec<u8>, Option<bool>) {
+        (self.__bytes__(), self.is_clipped)
     }
 
     fn __repr__(&self) -> String {

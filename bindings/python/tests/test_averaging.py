@@ -44,11 +44,11 @@ def test_the_mean_is_right_for_large_weights_and_a_disconnected_device(
     models = [draw_model(random) for _ in devices]
     weights = random.integers(MAX_WEIGHT - 100, MAX_WEIGHT, member_count, endpoint=True).tolist()
     updates = [
-        SCHEMA.encode(model, weight=weight, device=device)
+        SCHEMA.encode(model, weight=weight, device=device, model=None)
         for model, weight, device in zip(models, weights, devices, strict=True)
     ]
 
-    lost_update = SCHEMA.encode(MODEL, weight=MAX_WEIGHT, device=dropout)
+    lost_update = SCHEMA.encode(MODEL, weight=MAX_WEIGHT, device=dropout, model=None)
     upload = client.prepare_upload(dropout, lost_update, client.fetch_open_round())
     headers = {**dict(upload.headers), "content-length": str(len(upload.body))}
     with closing(http.client.HTTPConnection(urlsplit(client.urls[0]).netloc)) as connection:
@@ -81,7 +81,7 @@ def test_another_model_version_is_refused_before_the_upload(
     schema = onesum.Schema(model, clip=CLIP, max_weight=MAX_WEIGHT)
     assert schema.dimension == client.trust.dimension
     with pytest.raises(onesum.SchemaMismatchError, match=SCHEMA.digest):
-        client.submit(device, schema.encode(model, weight=1, device=device))
+        client.submit(device, schema.encode(model, weight=1, device=device, model=None))
     assert client.fetch_receipt(client.fetch_open_round().round_number, device) is None
 
 

@@ -11,6 +11,7 @@ from unittest.mock import MagicMock
 import numpy as np
 import pytest
 from flwr.app import (
+    Array,
     ArrayRecord,
     ConfigRecord,
     Context,
@@ -31,24 +32,38 @@ from flwr.common import (
     Status,
     ndarrays_to_parameters,
 )
+from flwr.common.config import get_project_dir
+from flwr.common.serde import message_from_proto, message_to_proto
 from flwr.compat.common import recorddict_compat
 from flwr.server import LegacyContext
 from flwr.server import strategy as legacy_strategies
 from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
 from flwr.serverapp import Grid
 from flwr.serverapp import strategy as strategies
+from flwr.supercore.run import Run
 from flwr.supercore.task_identity import TaskIdentity
 from support import ROUND_SECONDS
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
 from onesum.flower._instruction import RECORD_KEY, Instruction
+from onesum.flower._model import hash_train_message
 
 MODEL = [np.zeros(4, np.float32)]
 TRAINED_MODEL = [np.ones(4, np.float32)]
 PARAMETERS = ndarrays_to_parameters(MODEL)
 SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000)
 SECRET = "a typed word"
+PROJECT_FILE = """
+[project]
+name = "app"
+version = "1.0.0"
+
+[tool.flwr.app]
+publisher = "test"
+components = { serverapp = "app:server", clientapp = "app:client" }
+config = { epochs = 2, lr = 0.1 }
+"""
 
 Handler = Callable[[Message, Context], Message]
 
@@ -88,6 +103,7 @@ def context(device: onesum.Device) -> Context:
 def grid() -> Any:
     """A grid with two nodes, which fails the test if a message is sent."""
     grid = MagicMock(Grid)
+    grid.run = Run.create_empty(1)
     grid.get_node_ids.return_value = [1, 2]
     grid.send_and_receive.side_effect = AssertionError("nodes were told to train")
     return grid
@@ -98,6 +114,19 @@ def build_message(message_type: str, content: RecordDict | None = None) -> Messa
     if message_type == "train":
         content[RECORD_KEY] = Instruction(1, SCHEMA).to_record()
     return Message(content, 1, message_type)
+
+
+def assign_round(cluster: onesum.LocalCluster, content: RecordDict | None = None) -> Message:
+    """Opens a round that admits the returned train message."""
+    round_number, message = cluster.close_round() + 1, build_message("train", content)
+    del message.content[RECORD_KEY]
+    cluster.client.assign_model(round_number, hash_train_message(message, {}))
+    message.content[RECORD_KEY] = Instruction(round_number, SCHEMA).to_record()
+    return message
+
+
+def is_member(client: onesum.Client, device: onesum.Device) -> bool:
+    return client.fetch_receipt(client.fetch_open_round().round_number, device) is not None
 
 
 def build_app(handler: Handler, *mods: Any) -> ClientApp:
@@ -139,11 +168,11 @@ def check_fixed_error(app: ClientApp, message: Message, context: Context) -> Non
 
 
 def test_a_train_reply_is_empty_by_default(
-    client: onesum.Client, context: Context, device: onesum.Device
+    cluster: onesum.LocalCluster, client: onesum.Client, context: Context, device: onesum.Device
 ) -> None:
-    reply = build_app(reply_with_model, OnesumMod(client))(build_message("train"), context)
+    reply = build_app(reply_with_model, OnesumMod(client))(assign_round(cluster), context)
     assert collect_values(reply) == {}
-    assert client.fetch_receipt(1, device)
+    assert is_member(client, device)
 
 
 def test_other_replies_have_no_metrics_by_default(client: onesum.Client, context: Context) -> None:
@@ -154,10 +183,10 @@ def test_other_replies_have_no_metrics_by_default(client: onesum.Client, context
 
 
 def test_only_listed_metrics_are_sent_and_never_the_training_weight(
-    client: onesum.Client, context: Context
+    cluster: onesum.LocalCluster, client: onesum.Client, context: Context
 ) -> None:
     mod = OnesumMod(client, public_metrics=["loss", "num-examples"])
-    reply = build_app(reply_with_model, mod)(build_message("train"), context)
+    reply = build_app(reply_with_model, mod)(assign_round(cluster), context)
     assert collect_values(reply) == {"loss": 0.25}
     reply = build_app(reply_with_metrics, mod)(build_message("evaluate"), context)
     assert collect_values(reply) == {"loss": 0.25, "num-examples": 7}
@@ -209,7 +238,9 @@ def test_a_legacy_client_sends_no_model_and_only_listed_metrics(
     assert (result.loss, result.num_examples, result.metrics) == (0.25, 7, {})
 
 
-def test_a_legacy_status_message_stays_on_the_node(client: onesum.Client, context: Context) -> None:
+def test_a_legacy_status_message_stays_on_the_node(
+    cluster: onesum.LocalCluster, client: onesum.Client, context: Context
+) -> None:
     class Trainer(Client):
         def fit(self, ins: FitIns) -> FitRes:
             status = Status(Code(ins.config["code"]), SECRET)
@@ -220,7 +251,7 @@ def test_a_legacy_status_message_stays_on_the_node(client: onesum.Client, contex
 
     def build_fit_message(code: Code) -> Message:
         instruction = FitIns(PARAMETERS, {"code": code.value})
-        return build_message("train", recorddict_compat.fitins_to_recorddict(instruction, True))
+        return assign_round(cluster, recorddict_compat.fitins_to_recorddict(instruction, True))
 
     app = ClientApp(create_client, mods=[OnesumMod(client)])
     check_fixed_error(app, build_fit_message(Code.FIT_NOT_IMPLEMENTED), context)
@@ -228,26 +259,139 @@ def test_a_legacy_status_message_stays_on_the_node(client: onesum.Client, contex
 
 
 def test_local_noise_is_added_before_the_upload_or_nothing_is_uploaded(
-    client: onesum.Client, context: Context, device: onesum.Device
+    cluster: onesum.LocalCluster, client: onesum.Client, context: Context, device: onesum.Device
 ) -> None:
+    message = assign_round(cluster)
     mods = [LocalDpMod(1.0, 1.0, 10.0, 0.01), OnesumMod(client)]
     with pytest.raises(onesum.OnesumError, match="first"):
-        build_app(reply_with_model, *mods)(build_message("train"), context)
-    assert client.fetch_receipt(1, device) is None
+        build_app(reply_with_model, *mods)(message, context)
+    assert not is_member(client, device)
 
-    build_app(reply_with_model, *reversed(mods))(build_message("train"), context)
+    build_app(reply_with_model, *reversed(mods))(message, context)
     with pytest.raises(onesum.ConflictingUpdateError):
-        client.submit(device, SCHEMA.encode(name_tensors(TRAINED_MODEL), weight=7, device=device))
+        client.submit(
+            device,
+            SCHEMA.encode(
+                name_tensors(TRAINED_MODEL),
+                weight=7,
+                device=device,
+                model=hash_train_message(message, {}),
+            ),
+        )
 
 
 def test_a_node_with_a_restored_device_file_takes_part(
-    client: onesum.Client, context: Context, device: onesum.Device, tmp_path: Path
+    cluster: onesum.LocalCluster,
+    client: onesum.Client,
+    context: Context,
+    device: onesum.Device,
+    tmp_path: Path,
 ) -> None:
-    update = SCHEMA.encode(name_tensors(MODEL), weight=1, device=device)
+    cluster.close_round()
+    update = SCHEMA.encode(name_tensors(MODEL), weight=1, device=device, model=None)
     client.prepare_upload(device, update, client.fetch_open_round())
     context.node_config["onesum-device"] = str(shutil.copy(device.path, tmp_path))
-    build_app(reply_with_model, OnesumMod(client))(build_message("train"), context)
-    assert client.fetch_receipt(1, device)
+    build_app(reply_with_model, OnesumMod(client))(assign_round(cluster), context)
+    assert is_member(client, device)
+
+
+def build_instruction() -> RecordDict:
+    arrays = ArrayRecord([*MODEL, *TRAINED_MODEL])
+    config = ConfigRecord({"lr": 1.0, "seed": b"\x01"})
+    return RecordDict({"arrays": arrays, "config": config, "limits": MetricRecord({"steps": 5})})
+
+
+ALTERED_RECORDS: dict[str, dict[str, Any]] = {
+    "model": {"arrays": ArrayRecord([*MODEL, *MODEL])},
+    "array order": {"arrays": ArrayRecord({"1": Array(TRAINED_MODEL[0]), "0": Array(MODEL[0])})},
+    "learning rate": {"config": ConfigRecord({"lr": 0.0, "seed": b"\x01"})},
+    "number type": {"config": ConfigRecord({"lr": 1, "seed": b"\x01"})},
+    "bytes type": {"config": ConfigRecord({"lr": 1.0, "seed": "01"})},
+    "metric": {"limits": MetricRecord({"steps": 0})},
+    "record type": {"limits": ConfigRecord({"steps": 5})},
+    "extra record": {"extra": ConfigRecord()},
+}
+
+
+@pytest.mark.parametrize("alteration", [*ALTERED_RECORDS, "run config", "group", "action"])
+def test_a_node_with_another_instruction_is_no_member_and_keeps_its_update(
+    cluster: onesum.LocalCluster,
+    context: Context,
+    device: onesum.Device,
+    caplog: pytest.LogCaptureFixture,
+    alteration: str,
+) -> None:
+    app = build_app(reply_with_model, OnesumMod(cluster.client))
+    app.train("frozen")(reply_with_model)
+    altered = Message(
+        RecordDict(
+            {
+                **assign_round(cluster, build_instruction()).content,
+                **ALTERED_RECORDS.get(alteration, {}),
+            }
+        ),
+        1,
+        "train.frozen" if alteration == "action" else "train",
+        group_id="7" if alteration == "group" else None,
+    )
+    run_config: dict[str, Any] = {"lr": 0.0} if alteration == "run config" else {}
+    check_fixed_error(app, altered, Context(1, 1, context.node_config, RecordDict(), run_config))
+    assert "WrongModelError" in caplog.text
+    assert not is_member(cluster.client, device)
+
+    # The handler returns the same update, which a later round would refuse if it were used up.
+    app(assign_round(cluster, build_instruction()), context)
+    assert is_member(cluster.client, device)
+
+
+def test_the_digest_survives_serialization() -> None:
+    message = Message(build_instruction(), 1, "train")
+    received = message_from_proto(message_to_proto(message))
+    assert hash_train_message(received, {}) == hash_train_message(message, {})
+
+
+def test_a_strategy_with_per_node_settings_sends_nothing(client: onesum.Client, grid: Grid) -> None:
+    class Personalized(strategies.FedAvg):
+        def configure_train(self, *args: Any, **kwargs: Any) -> list[Message]:
+            contents = [RecordDict({"config": ConfigRecord({"lr": lr})}) for lr in (0.0, 1.0)]
+            return [Message(content, 1, "train") for content in contents]
+
+    with pytest.raises(ValueError, match="a round admits one model"):
+        OnesumStrategy(Personalized(), client, SCHEMA).start(grid, ArrayRecord(MODEL))
+
+
+def test_a_server_without_the_trainer_key_sends_nothing(client: onesum.Client, grid: Grid) -> None:
+    strategy = OnesumStrategy(strategies.FedAvg(), onesum.Client(client.trust, client.urls), SCHEMA)
+    with pytest.raises(onesum.CredentialError, match="ONESUM_TRAINER_KEY"):
+        strategy.start(grid, ArrayRecord(MODEL))
+
+
+def test_the_strategy_binds_the_run_config_and_skips_a_round_with_another_model(
+    cluster: onesum.LocalCluster,
+    context: Context,
+    device: onesum.Device,
+    grid: Any,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setenv("FLWR_HOME", str(tmp_path))
+    run = grid.run
+    run.fab_id, run.fab_version, run.override_config = "test/app", "1.0.0", {"lr": 0.5}
+    app_directory = get_project_dir(run.fab_id, run.fab_version, run.fab_hash)
+    app_directory.mkdir(parents=True)
+    (app_directory / "pyproject.toml").write_text(PROJECT_FILE)
+    context = Context(1, 1, context.node_config, RecordDict(), {"lr": 0.5, "epochs": 2})
+
+    def exchange_messages(messages: list[Message], **options: Any) -> list[Message]:
+        cluster.close_round()
+        build_app(reply_with_model, OnesumMod(cluster.client))(messages[0], context)
+        raise InterruptedError
+
+    grid.send_and_receive.side_effect = exchange_messages
+    assign_round(cluster, build_instruction())
+    with pytest.raises(InterruptedError):
+        OnesumStrategy(strategies.FedAvg(), cluster.client, SCHEMA).start(grid, ArrayRecord(MODEL))
+    assert is_member(cluster.client, device)
 
 
 def build_strategy(module: Any, name: str) -> Any:

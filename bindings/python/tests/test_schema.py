@@ -23,7 +23,7 @@ SCHEMA = onesum.Schema(TENSORS, clip=1.0, max_weight=100, max_magnitudes={"count
 
 
 def encode_values(tensors: Mapping[str, Array], device: onesum.Device) -> Array:
-    return SCHEMA.encode(tensors, weight=7, device=device).values
+    return SCHEMA.encode(tensors, weight=7, device=device, model=None).values
 
 
 def replace_last_value(name: str, value: float) -> dict[str, Array]:
@@ -59,7 +59,7 @@ def test_devices_round_independently(cluster: onesum.LocalCluster) -> None:
     tensors = {"weight": np.full(1_000, 0.3)}
     schema = onesum.Schema(tensors, clip=1, max_weight=1, value_bits=4)
     first, second = (
-        schema.encode(tensors, weight=1, device=device).values
+        schema.encode(tensors, weight=1, device=device, model=None).values
         for device in cluster.enroll_devices(2)
     )
     assert set(first[1:]) == {2, 3}
@@ -79,8 +79,8 @@ def test_rounding_does_not_depend_on_the_public_device_id(
     )
     assert first.id != second.id
     np.testing.assert_array_equal(
-        schema.encode(tensors, weight=1, device=first).values,
-        schema.encode(tensors, weight=1, device=second).values,
+        schema.encode(tensors, weight=1, device=first, model=None).values,
+        schema.encode(tensors, weight=1, device=second, model=None).values,
     )
 
 
@@ -88,7 +88,7 @@ def test_the_caller_chooses_the_range_and_learns_what_was_clipped(device: onesum
     values = np.array([-9.0, 0.5, 3.0, 1.0])
     tensors = {"narrow": values, "wide": values, "widest": values}
     schema = onesum.Schema(tensors, clip=1, max_weight=1, clips={"wide": 4, "widest": 9})
-    update = schema.encode(tensors, weight=1, device=device)
+    update = schema.encode(tensors, weight=1, device=device, model=None)
     assert update.clipped_counts == {"narrow": 2, "wide": 1}
     mean = schema.decode_sum(update.values.astype(np.int64)).tensors
     np.testing.assert_allclose(mean["narrow"], [-1, 0.5, 1, 1], atol=1e-8)
@@ -119,7 +119,7 @@ def test_an_invalid_tensor_is_refused_by_name(
 @pytest.mark.parametrize("weight", [-1, 101, 2**32 + 1])
 def test_a_weight_out_of_range_is_refused(device: onesum.Device, weight: int) -> None:
     with pytest.raises(onesum.InvalidUpdateError, match="max_weight of 100"):
-        SCHEMA.encode(TENSORS, weight=weight, device=device)
+        SCHEMA.encode(TENSORS, weight=weight, device=device, model=None)
 
 
 def test_an_invalid_schema_is_refused() -> None:
@@ -139,9 +139,12 @@ def test_a_schema_survives_json_and_pickle() -> None:
 def test_numpy_copies_nothing_while_encoding_or_decoding(device: onesum.Device) -> None:
     tensors = {"weight": np.ones((1_000, 500), np.float32)}
     schema = onesum.Schema(tensors, clip=1, max_weight=1)
-    total = schema.encode(tensors, weight=1, device=device).values.astype(np.int64)
+    total = schema.encode(tensors, weight=1, device=device, model=None).values.astype(np.int64)
     tracemalloc.start()
-    _ = schema.encode(tensors, weight=1, device=device).values, schema.decode_sum(total).tensors
+    _ = (
+        schema.encode(tensors, weight=1, device=device, model=None).values,
+        schema.decode_sum(total).tensors,
+    )
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < tensors["weight"].nbytes / 10

@@ -4,6 +4,7 @@ import pickle
 import shutil
 import socket
 import threading
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -131,12 +132,19 @@ def test_a_device_enrols_a_key_that_it_keeps(cluster: onesum.LocalCluster, tmp_p
     assert cluster.client.submit(device, UPDATE).device_id == device.id
 
 
-def test_another_deployment_is_not_trusted(client: onesum.Client, device: onesum.Device) -> None:
+def test_another_deployment_is_not_trusted(
+    cluster: onesum.LocalCluster, client: onesum.Client, device: onesum.Device
+) -> None:
     with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS) as other:
         with pytest.raises(onesum.CredentialError):
             other.client.submit(device, UPDATE)
-        with pytest.raises(onesum.VerificationError):
+        with pytest.raises(onesum.RefusedError):
             onesum.Client(client.trust, other.client.urls).submit(device, UPDATE)
+        own_text, other_text = (each.trust_path.read_text("utf-8") for each in (cluster, other))
+        own_key, other_key = (tomllib.loads(text)["url_key"] for text in (own_text, other_text))
+        trust = onesum.Trust.from_toml(own_text.replace(own_key, other_key))
+        with pytest.raises(onesum.VerificationError):
+            onesum.Client(trust, other.client.urls).submit(device, UPDATE)
 
 
 def test_the_task_limits_selection_and_value_bits() -> None:

@@ -2,6 +2,7 @@
 
 use crate::key::Seed;
 use crate::keystream::derive_digest;
+use crate::layout::Layout;
 use crate::round::UploadId;
 
 /// The first bytes of a body. They are all that the enclave needs of it.
@@ -52,6 +53,21 @@ impl Header {
             tag,
         }
     }
+}
+
+/// Whether `body` is the one that `body_digest` covers, for a device that has stored its upload.
+pub fn is_body_intact(layout: &Layout, body: &[u8], body_digest: &[u8; 32]) -> bool {
+    let Some((header, rest)) = body
+        .split_first_chunk()
+        .filter(|_| body.len() == layout.upload_size())
+    else {
+        return false;
+    };
+    let header = Header::from_bytes(header);
+    let (masked, proof) = rest.split_at(rest.len() - layout.proof_size());
+    header.compute_body_digest() == *body_digest
+        && create_masked_hasher().update(masked).finalize() == header.masked_digest
+        && compute_proof_digest(proof) == header.proof_digest
 }
 
 /// Starts the digest of `y`. Zeros replace the header, so that a body's aligned chunks are whole

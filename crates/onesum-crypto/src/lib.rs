@@ -114,7 +114,7 @@ pub use batch::{AcceptedBatch, BatchError, BatchOutcome, StagedUpload, check_bat
 pub use challenge::Challenge;
 pub use clipping::{ClippedUpdate, clip_outside_ranges};
 pub use device::{Restart, UploadClaim, prepare_upload};
-pub use header::Header;
+pub use header::{Header, is_body_intact};
 pub use key::{KeySum, Seed};
 pub use layout::{Layout, MIN_CLIENTS};
 pub use pedersen::Commitment;

@@ -17,6 +17,7 @@ import onesum.RoundResult
 import onesum.UrlConnectionStack
 import onesum.awaitResult
 import onesum.awaitRound
+import onesum.hashModel
 import onesum.runTransfer
 
 fun main(arguments: Array<String>) {
@@ -30,6 +31,7 @@ fun main(arguments: Array<String>) {
 
 private class App(val directory: File, stackName: String, val weight: UInt, val killPoint: String?) {
     val participant = Participant(readConfig(directory))
+    val model = hashModel(readBuffer(directory.resolve("model.bin")))
 
     val platformStack =
         when (stackName) {
@@ -65,9 +67,9 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
 
     fun prepareUpload() =
         participant.awaitRound(stack).use { round ->
-            check(participant.isSelected(round))
+            check(participant.isSelected(round) && round.acceptsModel(model))
             val trainingToken = participant.beginTraining()
-            participant.quantizeFloats(readBuffer(directory.resolve("tensor.bin")), weight).use { update ->
+            participant.quantizeFloats(readBuffer(directory.resolve("tensor.bin")), weight, model).use { update ->
                 reachKillPoint("quantized")
                 println("preparing")
                 participant.prepareUpdate(round, update, trainingToken).also { reachKillPoint("prepared") }
@@ -76,6 +78,7 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
 
     fun saveResult(result: RoundResult) {
         if (result.getAbortReason() == null) {
+            check(result.getModelDigest() == model)
             val sum = allocateBuffer(participant.getTask().dimension.toInt() * Long.SIZE_BYTES)
             assertByteOrderRefused { result.copySum(sum.slice()) }
             result.copySum(sum)
@@ -113,8 +116,8 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
     }
 }
 
-/** Maps `.../v1/rounds/7/updates/ID` to `updates`, and `.../v1/rounds/current` to `current`. */
+/** Maps `.../rounds/7/updates/ID` to `updates`, and `.../rounds/current` to `current`. */
 private fun getResourceName(url: String): String {
-    val segments = url.substringAfter("/v1/rounds/").substringBefore('?').split('/')
+    val segments = url.substringAfter("/rounds/").substringBefore('?').split('/')
     return segments.getOrElse(1) { segments[0] }
 }

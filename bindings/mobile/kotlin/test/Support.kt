@@ -29,10 +29,10 @@ fun readBuffer(file: File): ByteBuffer = file.readBytes().let { allocateBuffer(i
 
 fun writeBuffer(file: File, buffer: ByteBuffer) = file.outputStream().use { it.channel.write(buffer) }
 
-fun Participant.quantizeFloats(elements: ByteBuffer, weight: UInt): QuantizedUpdate =
+fun Participant.quantizeFloats(elements: ByteBuffer, weight: UInt, model: String? = null): QuantizedUpdate =
     TensorSet().use { tensors ->
         tensors.addTensor(TENSOR_NAME, DataType.FLOAT32, listOf((elements.remaining() / Float.SIZE_BYTES).toUInt()), elements)
-        quantizeTensors(tensors, weight)
+        quantizeTensors(tensors, weight, model)
     }
 
 fun assertByteOrderRefused(call: () -> Unit) =

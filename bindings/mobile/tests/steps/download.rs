@@ -8,7 +8,11 @@ use onesum_mobile::{
     AbortReason, DataType, HttpReply, HttpRequest, OnesumError, ReplyBody, Step, TensorSet,
 };
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Document, Hashable, MemberList};
+use onesum_protocol::{
+    Certificate, Digest, Document, Hashable, MemberList, ModelDigest, Outcome, Verdict,
+    join_result, split_result,
+};
+use onesum_tensors::Model;
 
 use crate::support::{
     Publication, ROUND, TENSOR_NAME, build_first_outcome, build_reply, build_schema,
@@ -24,8 +28,9 @@ fn tensors_come_back_as_their_mean() {
     tensors
         .add_tensor(TENSOR_NAME.into(), DataType::Float32, shape, elements)
         .unwrap();
-    let update = participant.quantize_tensors(&tensors, 50).unwrap();
-    let entry = app.save_upload(participant.prepare_update(&app.find_round(ROUND), &update, None));
+    let update = participant.quantize_tensors(&tensors, 50, None).unwrap();
+    let submission =
+        app.save_upload(participant.prepare_update(&app.find_round(ROUND), &update, None));
     let tensors = [onesum_tensors::Tensor::new(
         TENSOR_NAME,
         [ELEMENT_COUNT],
@@ -33,9 +38,9 @@ fn tensors_come_back_as_their_mean() {
     )];
     let file = DeviceFile::open(Path::new(&app.config.directory).join("device.json")).unwrap();
     let encoded = build_schema(ELEMENT_COUNT)
-        .encode(&tensors, 50, file.device().signing_key())
+        .encode(&tensors, 50, file.device().signing_key(), Model::None)
         .unwrap();
-    let publication = Publication::new(&app.fixture, entry, &encoded.values);
+    let publication = Publication::new(&app.fixture, submission, ModelDigest::NONE);
 
     assert_error!(
         participant.verify_result(ROUND.0),
@@ -60,12 +65,12 @@ fn tensors_come_back_as_their_mean() {
     result.copy_sum(bytemuck::cast_slice_mut(&mut sum)).unwrap();
     assert!(
         sum.into_iter()
-            .eq(encoded.values.iter().map(|&value| 1000 * i64::from(value)))
+            .eq(encoded.values.iter().map(|&value| i64::from(value)))
     );
     let (mean, mut output) = (result.decode_mean().unwrap(), vec![0_f32; ELEMENT_COUNT]);
     mean.copy_tensor(TENSOR_NAME, bytemuck::cast_slice_mut(&mut output))
         .unwrap();
-    assert_eq!(mean.get_total_weight(), 50_000);
+    assert_eq!(mean.get_total_weight(), 50);
     assert!(
         output
             .iter()
@@ -188,13 +193,17 @@ fn refused_proof_falls_back_to_the_list_which_proves_an_omission() {
 
 #[test]
 fn certified_sum_that_is_wrong_fails_verification() {
-    let app = App::create();
-    let entry = app.save_upload(app.prepare(ROUND, &generate_update(1)));
-    download_until(
-        &app,
-        &Publication::new(&app.fixture, entry, &generate_update(2)),
-        "nothing",
-    );
+    let (app, mut publication) = create_member();
+    let (mut values, opening) = split_result(&publication.sum, ELEMENT_COUNT + 1).unwrap();
+    values[3] += 1;
+    publication.sum = join_result(&values, opening);
+    let mut outcome = read_outcome(&publication);
+    let Verdict::Published { sum_digest, .. } = &mut outcome.verdict else {
+        unreachable!()
+    };
+    *sum_digest = Digest::hash_bytes(&publication.sum);
+    publication.outcome = app.fixture.certify(outcome).to_bytes();
+    download_until(&app, &publication, "nothing");
     assert_error!(
         app.launch().verify_result(ROUND.0),
         VerificationFailed,
@@ -212,15 +221,43 @@ fn expired_result_ends_the_transfer() {
     );
 }
 
+#[test]
+fn abort_names_its_released_set() {
+    let (app, mut publication) = create_member();
+    let mut outcome = read_outcome(&publication);
+    outcome.verdict = Verdict::Aborted {
+        reason: onesum_protocol::AbortReason::CommitmentMismatch,
+        released: Some(outcome.members),
+    };
+    publication.outcome = app.fixture.certify(outcome).to_bytes();
+    download_until(&app, &publication, "nothing");
+    let released = app
+        .launch()
+        .verify_result(ROUND.0)
+        .unwrap()
+        .get_released_set()
+        .unwrap();
+    assert_eq!(
+        (released.count, released.root),
+        (1_000, outcome.members.root.to_string())
+    );
+}
+
+fn read_outcome(publication: &Publication) -> Outcome {
+    Certificate::<Outcome>::from_bytes(&publication.outcome)
+        .unwrap()
+        .statement
+}
+
 fn create_member() -> (App, Publication) {
     let (app, update) = (App::create(), generate_update(1));
-    let entry = app.save_upload(app.prepare(ROUND, &update));
-    let publication = Publication::new(&app.fixture, entry, &update);
+    let submission = app.save_upload(app.prepare(ROUND, &update));
+    let publication = Publication::new(&app.fixture, submission, ModelDigest::NONE);
     (app, publication)
 }
 
 /// Serves requests, and returns the first whose URL contains `url_part`.
-fn download_until(app: &App, publication: &Publication, url_part: &str) -> Option<HttpRequest> {
+pub fn download_until(app: &App, publication: &Publication, url_part: &str) -> Option<HttpRequest> {
     let mut step: Result<Step, OnesumError> = app.launch().download_result(ROUND.0, false);
     while let Step::Send { request } = step.unwrap() {
         if request.url.contains(url_part) {

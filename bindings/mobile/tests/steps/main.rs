@@ -2,6 +2,7 @@
 //! if the app were killed between any two.
 
 mod download;
+mod model;
 mod setup;
 #[path = "../support/mod.rs"]
 mod support;
@@ -16,8 +17,8 @@ use onesum_mobile::{
 };
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, Entry, RoundNumber};
-use support::{ROUND, announce_round, build_reply, expect_request, get_entry};
+use onesum_protocol::{Document, Entry, ModelDigest, RoundNumber, Submission};
+use support::{ROUND, announce_model, build_reply, expect_request, read_submission};
 use tempfile::TempDir;
 
 const ELEMENT_COUNT: usize = 99;
@@ -76,10 +77,14 @@ impl App {
     }
 
     fn find_round(&self, round: RoundNumber) -> Arc<OpenRound> {
+        self.find_round_with_model(round, ModelDigest::NONE)
+    }
+
+    fn find_round_with_model(&self, round: RoundNumber, model: ModelDigest) -> Arc<OpenRound> {
         let request = expect_request::<()>(Ok(self.launch().find_round()));
         match self.reply(
             &request,
-            build_reply(200, announce_round(&self.fixture, round)),
+            build_reply(200, announce_model(&self.fixture, round, model)),
         ) {
             Ok(Step::RoundFound { round }) => round,
             step => panic!("expected a round, got {step:?}"),
@@ -89,7 +94,7 @@ impl App {
     fn prepare(&self, round: RoundNumber, update: &[i32]) -> Result<Step, OnesumError> {
         let round = self.find_round(round);
         self.launch()
-            .prepare_integers(&round, bytemuck::cast_slice(update), None)
+            .prepare_integers(&round, bytemuck::cast_slice(update), None, None)
     }
 
     /// Answers an upload or a lookup in [`ROUND`] with the receipt of `entry`.
@@ -99,14 +104,14 @@ impl App {
     }
 
     /// Finishes the upload that `step` starts.
-    fn save_upload(&self, step: Result<Step, OnesumError>) -> Entry {
+    fn save_upload(&self, step: Result<Step, OnesumError>) -> Submission {
         let request = expect_request(step);
-        let entry = get_entry(&request);
+        let submission = read_submission(&request);
         assert!(matches!(
-            self.grant_receipt(&request, &entry),
+            self.grant_receipt(&request, &submission.entry),
             Ok(Step::Saved { .. })
         ));
-        entry
+        submission
     }
 
     fn build_task_path(&self, name: &str) -> std::path::PathBuf {

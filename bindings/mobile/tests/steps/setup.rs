@@ -111,7 +111,7 @@ fn round_and_request_of_another_task_are_refused() {
     let (round, update) = (other_app.find_round(ROUND), generate_update(1));
     let step = app
         .launch()
-        .prepare_integers(&round, bytemuck::cast_slice(&update), None);
+        .prepare_integers(&round, bytemuck::cast_slice(&update), None, None);
     assert_error!(step, InvalidArgument, "another task");
     assert_error!(
         app.fail(&expect_request(other_app.prepare(ROUND, &update))),
@@ -181,7 +181,7 @@ fn same_tensors_cannot_join_a_second_round() {
             shape,
             &buffer[byte_offset..],
         )?;
-        let update = app.launch().quantize_tensors(&tensors, 5)?;
+        let update = app.launch().quantize_tensors(&tensors, 5, None)?;
         app.launch()
             .prepare_update(&app.find_round(round), &update, None)
     };
@@ -200,7 +200,7 @@ fn invalid_tensor_is_named() {
             vec![length],
             &vec![0; byte_count],
         )?;
-        app.launch().quantize_tensors(&tensors, 1)
+        app.launch().quantize_tensors(&tensors, 1, None)
     };
     assert_error!(
         quantize(DataType::Float32, 99, 395),

@@ -3,10 +3,9 @@
 use std::{fs, thread};
 
 use onesum_mobile::{HttpReply, HttpRequest, OnesumError, Step, UploadInfo, UploadStatus};
-use onesum_protocol::Digest;
 use onesum_protocol::api::{ErrorCode, OFFSET_HEADER, Problem};
 
-use crate::support::{ROUND, expect_request, get_entry};
+use crate::support::{ROUND, expect_request, get_entry, read_submission};
 use crate::{App, assert_error, build_problem, encode_problem, generate_update, get_host};
 
 #[test]
@@ -14,7 +13,20 @@ fn receipt_is_kept_and_the_body_deleted() {
     let app = App::create();
     let request = expect_request(app.prepare(ROUND, &generate_update(1)));
     let entry = get_entry(&request);
-    assert_eq!(Digest::hash_bytes(&read_body(&request)), entry.body_digest);
+    let base_path = app.fixture.trust.build_base_path().unwrap();
+    assert!(
+        request
+            .url
+            .contains(&format!("{base_path}/rounds/2/updates/"))
+    );
+    assert!(
+        app.fixture
+            .sum_submissions(
+                &app.fixture.derive_round(ROUND),
+                &[read_submission(&request)]
+            )
+            .is_ok()
+    );
     assert_status(&app, UploadStatus::Pending);
 
     app.grant_receipt(&request, &entry).unwrap();
@@ -79,13 +91,17 @@ fn upload_gives_up_only_without_progress() {
     }
     assert_error!(break_upload(&upload, 30), Unavailable, "connection reset");
     assert_status(&app, UploadStatus::Pending);
-    app.save_upload(app.launch().resume_upload(ROUND.0));
+    let lookup = expect_request(app.launch().resume_upload(ROUND.0));
+    app.grant_receipt(&lookup, &get_entry(&lookup)).unwrap();
+    assert_status(&app, UploadStatus::Saved);
 }
 
 #[test]
 fn final_refusal_is_remembered_and_uses_up_the_update() {
     type Variant = fn(String) -> OnesumError;
-    let cases: [(_, Variant); 3] = [
+    let cases: [(_, Variant); 5] = [
+        (ErrorCode::InvalidUpload, OnesumError::InvalidUpload),
+        (ErrorCode::WrongModel, OnesumError::WrongModel),
         (ErrorCode::RoundClosed, OnesumError::RoundClosed),
         (ErrorCode::RoundFull, OnesumError::RoundFull),
         (ErrorCode::Revoked, OnesumError::Revoked),
@@ -131,8 +147,12 @@ fn restored_phone_takes_only_updates_trained_afterwards() {
     fs::copy(old_path, new_path).unwrap();
     let prepare = |app: &App, round, seed, token: &str| {
         let (round, update) = (app.find_round(round), generate_update(seed));
-        app.launch()
-            .prepare_integers(&round, bytemuck::cast_slice(&update), Some(token.into()))
+        app.launch().prepare_integers(
+            &round,
+            bytemuck::cast_slice(&update),
+            Some(token.into()),
+            None,
+        )
     };
     let old_token = old_phone.launch().begin_training().unwrap();
     old_phone.save_upload(prepare(&old_phone, ROUND, 1, &old_token));
@@ -221,6 +241,24 @@ fn damaged_files_are_storage_errors() {
     );
 }
 
+#[test]
+fn body_is_sent_again_after_wrong_digest_only_if_it_is_intact() {
+    let app = App::create();
+    let upload = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let lookup = expect_request(app.reply(&upload, build_problem(ErrorCode::WrongDigest)));
+    let body = read_body(&expect_request(app.reply(&lookup, report_prefix(0))));
+    // The header, the masked update and the proof each have their own digest.
+    for index in [95, 96, body.len() - 1] {
+        let mut damaged = body.clone();
+        damaged[index] ^= 1;
+        fs::write(app.build_task_path("2.body"), damaged).unwrap();
+        assert_error!(app.reply(&lookup, report_prefix(0)), Storage, "damaged");
+        assert_status(&app, UploadStatus::Pending);
+    }
+    app.launch().delete_round(ROUND.0).unwrap();
+    app.save_upload(app.prepare(ROUND, &generate_update(1)));
+}
+
 fn read_body(request: &HttpRequest) -> Vec<u8> {
     fs::read(request.body_path.as_ref().unwrap()).unwrap()
 }
@@ -234,6 +272,10 @@ fn assert_status(app: &App, status: UploadStatus) {
     let round = ROUND.0;
     assert_eq!(
         app.launch().list_uploads(),
-        Ok(vec![UploadInfo { round, status }])
+        Ok(vec![UploadInfo {
+            round,
+            status,
+            is_clipped: false
+        }])
     );
 }

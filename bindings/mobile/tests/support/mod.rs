@@ -4,17 +4,16 @@
 
 pub mod jvm;
 
+use std::fs;
 use std::path::Path;
 
 use onesum_client::verify_outcome;
-use onesum_crypto::Commitment;
-use onesum_crypto::v1::Blinding;
 use onesum_mobile::{HttpReply, HttpRequest, Participant, ParticipantConfig, ReplyBody, Step};
 use onesum_protocol::api::{CurrentRound, ENTRY_HEADER, decode_base64, encode_base64};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Credential, DeviceId, Digest, Document, Entry, Hashable, MIN_MEMBER_COUNT, MemberList, Outcome,
-    RoundNumber, Trust, Verdict, encode_sum,
+    Credential, Digest, Document, Entry, Hashable, MIN_MEMBER_COUNT, MemberList, ModelDigest,
+    Outcome, RoundNumber, Submission, Trust,
 };
 use onesum_tensors::{DataType, Schema, SchemaParameters, TensorSpec};
 
@@ -75,9 +74,15 @@ pub fn enrol_participant(participant: &Participant, fixture: &Fixture) {
         .unwrap();
 }
 
-/// Builds the body of the reply to `GET /v1/rounds/current`.
+/// Builds the body of the reply to `GET BASE/rounds/current`.
 pub fn announce_round(fixture: &Fixture, round: RoundNumber) -> Vec<u8> {
+    announce_model(fixture, round, ModelDigest::NONE)
+}
+
+/// [`announce_round`] for a round with a model.
+pub fn announce_model(fixture: &Fixture, round: RoundNumber, model_digest: ModelDigest) -> Vec<u8> {
     let current = CurrentRound {
+        model_digest,
         round,
         duration_ms: 180_000,
         remaining_ms: 100_000,
@@ -111,9 +116,16 @@ pub fn get_entry(request: &HttpRequest) -> Entry {
     decode_base64(&request.headers[ENTRY_HEADER]).unwrap()
 }
 
-/// The certified result of [`ROUND`], in which 1,000 members sent one update.
-///
-/// The other members' entries are copies under other ids, so it passes the phone check but no audit.
+/// Reads what an upload from offset 0 would send.
+pub fn read_submission(request: &HttpRequest) -> Submission {
+    Submission {
+        entry: get_entry(request),
+        body: fs::read(request.body_path.as_ref().unwrap()).unwrap(),
+        is_clipped: false,
+    }
+}
+
+/// The certified result of [`ROUND`], in which one of 1,000 members sent an update.
 pub struct Publication {
     pub outcome: Vec<u8>,
     pub previous_outcome: Vec<u8>,
@@ -122,31 +134,19 @@ pub struct Publication {
 }
 
 impl Publication {
-    /// `entry` is the first member, and was prepared from `update`.
-    pub fn new(fixture: &Fixture, entry: Entry, update: &[i32]) -> Self {
-        let (round, round_key) = (fixture.derive_round(ROUND), fixture.derive_round_key(ROUND));
-        let secrets = round_key.decapsulate(&round, entry.device_id(), &entry.encapsulation);
-        let blinding = &secrets.as_ref().unwrap().blinding;
-        let commitment = Commitment::from_bytes(&entry.commitment).unwrap();
-        let (mut blinding_sum, mut commitment_sum) = (Blinding::default(), Commitment::default());
-        let (mut members, mut member) = (MemberList::default(), entry);
-        for index in 0..MIN_MEMBER_COUNT {
-            members.push(member).unwrap();
-            member.credential.enrolment.device_id = DeviceId(u128::from(index).to_be_bytes());
-            blinding_sum += blinding;
-            commitment_sum += commitment;
+    /// Validates `submission` as the service does, for a round with `model_digest`.
+    pub fn new(fixture: &Fixture, submission: Submission, model_digest: ModelDigest) -> Self {
+        let round = fixture.derive_round(ROUND).with_model(model_digest);
+        let mut members = MemberList::default();
+        members.push(submission.entry).unwrap();
+        for index in 1..MIN_MEMBER_COUNT {
+            members
+                .push(fixture.sign_cheap_entry(&round, index.into()))
+                .unwrap();
         }
-        let multiply = |&value| i64::from(value) * i64::from(MIN_MEMBER_COUNT);
-        let sum = encode_sum(&update.iter().map(multiply).collect::<Vec<_>>());
         let previous = build_first_outcome(fixture);
-        let outcome = Outcome {
-            verdict: Verdict::Published {
-                commitment_sum: commitment_sum.to_bytes(),
-                blinding_sum: blinding_sum.to_bytes(),
-                sum_digest: Digest::hash_bytes(&sum),
-            },
-            ..fixture.build_aborted_outcome(&round, previous.digest(), &members)
-        };
+        let (outcome, sum) =
+            fixture.publish_sum(&round, previous.digest(), &members, &[submission]);
         let outcome = fixture.certify(outcome).to_bytes();
         verify_outcome(&fixture.trust.task, ROUND, &outcome).unwrap();
         Self {
@@ -159,7 +159,7 @@ impl Publication {
 
     /// Answers as an honest aggregator would.
     pub fn serve_request(&self, request: &HttpRequest) -> HttpReply {
-        let path = request.url.split_once("/v1/rounds/").unwrap().1;
+        let path = request.url.split_once("/rounds/").unwrap().1;
         let body = match path.split_once('?').map_or(path, |(path, _)| path) {
             "1/outcome" => self.previous_outcome.clone(),
             "2/outcome" => self.outcome.clone(),

@@ -8,6 +8,7 @@ from onesum._native import (
     Enroller,
     Follower,
     LocalCluster,
+    MemberSet,
     OpenRound,
     Outcome,
     PreparedUpload,
@@ -17,6 +18,7 @@ from onesum._native import (
     Trust,
     WeightedMean,
     __version__,
+    hash_model,
     verify_bundle,
 )
 from onesum.errors import (
@@ -25,6 +27,8 @@ from onesum.errors import (
     CredentialError,
     FileError,
     InvalidUpdateError,
+    InvalidUploadError,
+    ModelConflictError,
     NotSelectedError,
     OnesumError,
     OutcomePendingError,
@@ -40,6 +44,7 @@ from onesum.errors import (
     UpdateReusedError,
     VerificationError,
     WaitTimeoutError,
+    WrongModelError,
 )
 
 __all__ = [
@@ -54,7 +59,10 @@ __all__ = [
     "FileError",
     "Follower",
     "InvalidUpdateError",
+    "InvalidUploadError",
     "LocalCluster",
+    "MemberSet",
+    "ModelConflictError",
     "NotSelectedError",
     "OnesumError",
     "OpenRound",
@@ -78,6 +86,8 @@ __all__ = [
     "VerificationError",
     "WaitTimeoutError",
     "WeightedMean",
+    "WrongModelError",
     "__version__",
+    "hash_model",
     "verify_bundle",
 ]

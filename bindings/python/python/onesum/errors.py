@@ -40,7 +40,7 @@ class FileError(OnesumError):
 
 
 class CredentialError(OnesumError):
-    """A device has no credential, or one for another key or from another authority."""
+    """A device's credential or the trainer key is missing, or is not valid for the task."""
 
 
 class UpdateReusedError(OnesumError):
@@ -78,6 +78,18 @@ class RoundClosedError(RefusedError):
 
 class NotSelectedError(RefusedError):
     """The device is not in the round's cohort. The update is still unused."""
+
+
+class WrongModelError(RefusedError):
+    """The round admits another model. An update that was not yet prepared is still unused."""
+
+
+class InvalidUploadError(RefusedError):
+    """The upload arrived intact and failed validation. The device cannot join this round."""
+
+
+class ModelConflictError(RefusedError):
+    """The round already has another model or a member, so it cannot be assigned this model."""
 
 
 class OutcomePendingError(RefusedError):

@@ -7,10 +7,10 @@ use std::{fs, thread};
 
 use futures::{StreamExt, stream};
 use onesum_client::{Client, DeviceStore, MemoryDevice, SubmitOptions, Wait};
-use onesum_cluster::{Cluster, Enroller, InitOptions};
+use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions};
 use onesum_mobile::ParticipantConfig;
-use onesum_protocol::{Device, MIN_MEMBER_COUNT, RoundNumber};
-use onesum_tensors::{Schema, Tensor};
+use onesum_protocol::{Device, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
+use onesum_tensors::{Model, Schema, Tensor};
 use tokio::runtime::Runtime;
 
 use crate::phone::Phone;
@@ -23,6 +23,7 @@ const ELEMENT_COUNT: usize = 40_000;
 /// Enough for the other members and about 20 launches on two busy cores.
 const ROUND_SECONDS: u32 = 60;
 
+const MODEL_FILE: &[u8] = b"the model and its training settings";
 const MEMBER_PHONE_COUNT: u32 = 4;
 const CONCURRENT_UPLOAD_COUNT: usize = 200;
 
@@ -49,6 +50,17 @@ fn killed_phones_join_a_published_round() {
         .block_on(cluster.wait_until_ready(Duration::from_secs(120)))
         .unwrap();
     let client = Client::new(cluster.get_trust().clone(), cluster.get_aggregator_urls()).unwrap();
+    let trainer_key = Deployment::open(cluster.get_directory())
+        .unwrap()
+        .read_trainer_key()
+        .unwrap();
+    runtime
+        .block_on(client.assign_model(
+            RoundNumber::FIRST,
+            ModelDigest::hash_model(MODEL_FILE),
+            &trainer_key,
+        ))
+        .unwrap();
     let enroller = killed.enroller.clone();
     let mut expected_sum = thread::scope(|scope| {
         scope.spawn(|| {
@@ -182,6 +194,7 @@ fn install_phone(
         ..build_config(&directory, cluster.get_trust(), schema)
     };
     write_inputs(&directory, &config, &generate_tensor(ELEMENT_COUNT, weight));
+    fs::write(directory.join("model.bin"), MODEL_FILE).unwrap();
     Phone {
         directory,
         stack_name,
@@ -218,9 +231,15 @@ async fn submit_other_members(client: &Client, enroller: &Enroller, schema: &Sch
 fn encode_tensor(schema: &Schema, tensor: &[f32], weight: u32, device: &Device) -> Vec<i32> {
     let tensors = [Tensor::new(TENSOR_NAME, [tensor.len()], tensor)];
     schema
-        .encode(&tensors, weight, device.signing_key())
+        .encode(
+            &tensors,
+            weight,
+            device.signing_key(),
+            Model::Digest(ModelDigest::hash_model(MODEL_FILE)),
+        )
         .unwrap()
         .values
+        .into_vec()
 }
 
 fn add_update(sum: &mut [i64], update: &[i32]) {

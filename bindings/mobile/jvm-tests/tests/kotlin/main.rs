@@ -7,11 +7,10 @@ mod support;
 
 use std::fs;
 
-use onesum_crypto::{Commitment, KeySum, unmask_sum, verify_opening};
 use onesum_mobile::Participant;
-use onesum_protocol::Entry;
 use onesum_protocol::api::decode_base64;
 use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Entry, Submission};
 use support::ROUND;
 use support::jvm::{Jvm, write_inputs};
 use tempfile::TempDir;
@@ -32,14 +31,17 @@ fn upload_matches_its_commitment_although_another_thread_writes_the_buffer() {
     let entry: Entry = decode_base64(jvm.read_line().unwrap()).unwrap();
     let body = fs::read(jvm.read_line().unwrap()).unwrap();
 
-    let (round, round_key) = (fixture.derive_round(ROUND), fixture.derive_round_key(ROUND));
-    let secrets = round_key.decapsulate(&round, entry.device_id(), &entry.encapsulation);
-    let (secrets, layout) = (secrets.unwrap(), round.task().layout());
-    let mut key_sum = KeySum::default();
-    key_sum.add_seed(&secrets.mask_seed);
-    let update = unmask_sum(layout, &round.descriptor_digest().0, &key_sum, 1, &body).unwrap();
-    let commitment = Commitment::from_bytes(&entry.commitment).unwrap();
-    verify_opening(layout, 1, &update, &secrets.blinding, &commitment).unwrap();
+    let submission = Submission {
+        entry,
+        body,
+        is_clipped: false,
+    };
+    assert_eq!(
+        fixture
+            .sum_submissions(&fixture.derive_round(ROUND), &[submission])
+            .err(),
+        None
+    );
 }
 
 fn create_enrolled_directory(element_count: usize) -> (TempDir, Fixture) {

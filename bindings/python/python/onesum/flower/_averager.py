@@ -8,8 +8,17 @@ from typing import Any
 import numpy as np
 from flwr.app import Message, RecordDict
 
-from onesum import Client, RoundAbortedError, Schema, WeightedMean
+from onesum import (
+    Client,
+    ModelConflictError,
+    RoundAbortedError,
+    RoundClosedError,
+    Schema,
+    VerificationError,
+    WeightedMean,
+)
 from onesum.flower._instruction import RECORD_KEY, Instruction
+from onesum.flower._model import describe_train_message, hash_train_message
 
 logger = logging.getLogger(__name__)
 
@@ -23,19 +32,38 @@ class Averager:
         self._schema = schema
         self._train_seconds = train_seconds
         self._round_number = 0
+        self._model_digest: str | None = None
 
-    def assign_round(self, messages: list[Message]) -> None:
-        """Directs the nodes to the open round if it has time left, and otherwise to the next."""
+    def assign_round(self, messages: list[Message], run_config: Mapping[str, object]) -> None:
+        """Assigns the model of `messages` to the first usable round, and directs the nodes to it."""
+        expected = describe_train_message(messages[0], run_config)
+        if any(describe_train_message(message, run_config) != expected for message in messages):
+            raise ValueError(
+                "the strategy sends different arrays or config values to different nodes, but a "
+                "round admits one model; put per-node settings in each node's node_config"
+            )
+        self._model_digest = hash_train_message(messages[0], run_config)
+        self._round_number = self._choose_round()
+        while True:
+            try:
+                self._client.assign_model(self._round_number, self._model_digest)
+                break
+            except (ModelConflictError, RoundClosedError):
+                # An earlier run may have used it. A round too far ahead raises another error.
+                self._round_number += 1
+        record = Instruction(self._round_number, self._schema).to_record()
+        for message in messages:
+            message.content = RecordDict({**message.content, RECORD_KEY: record})
+
+    def _choose_round(self) -> int:
+        """Returns the open round if it has time left, and otherwise the next."""
         open_round = self._client.fetch_open_round()
         required_seconds = self._train_seconds
         if required_seconds is None:
             required_seconds = open_round.duration_seconds / 2
         is_too_late = open_round.remaining_seconds <= required_seconds
         # An aggregator that lags can still offer the round that was just fetched.
-        self._round_number = max(open_round.round_number + is_too_late, self._round_number + 1)
-        record = Instruction(self._round_number, self._schema).to_record()
-        for message in messages:
-            message.content = RecordDict({**message.content, RECORD_KEY: record})
+        return max(open_round.round_number + is_too_late, self._round_number + 1)
 
     def fetch_mean(self, replies: Iterable[Message]) -> WeightedMean | None:
         """Waits for the assigned round, and returns its mean unless it was aborted."""
@@ -43,6 +71,10 @@ class Averager:
         if errors:
             logger.warning("%d nodes failed, the first with: %r", len(errors), errors[0].reason)
         result = self._client.fetch_result(self._round_number)
+        if result.abort_reason is None and result.model_digest != self._model_digest:
+            raise VerificationError(
+                f"{result!r} has the model {result.model_digest}; expected {self._model_digest}"
+            )
         try:
             return self._schema.decode(result)
         except RoundAbortedError:

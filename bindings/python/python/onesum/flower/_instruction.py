@@ -8,7 +8,7 @@ from flwr.app import ConfigRecord
 from onesum import OnesumError, Schema
 
 RECORD_KEY = "onesum"
-VERSION = 1
+VERSION = 2
 
 
 @dataclass(frozen=True)

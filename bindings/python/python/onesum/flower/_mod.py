@@ -11,6 +11,7 @@ from flwr.clientapp.typing import ClientAppCallable
 from onesum import Client, Device, InvalidUpdateError, OnesumError
 from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
+from onesum.flower._model import hash_train_message
 from onesum.flower._reply import FIT_STATUS_KEY, check_success, select_public_content
 from onesum.flower._tensors import name_tensors
 
@@ -41,6 +42,9 @@ class OnesumMod:
     that `public_metrics` does not name. The mod must be first in `mods`. It stores the latest
     receipt in `context.state["onesum"]["receipt"]`. Any failure raises, and Flower then reports a
     dropout.
+
+    The update is signed with the digest of the train message and the run config. A node that was
+    sent other ones than the round's members submits nothing.
 
     Args:
         client: A client with the node's own copy of the trust file.
@@ -109,17 +113,23 @@ class OnesumMod:
         message.content = RecordDict(
             {key: record for key, record in message.content.items() if key != RECORD_KEY}
         )
+        # The app may modify the message, so this comes first.
+        model = hash_train_message(message, context.run_config)
         reply = train(message, context)
         check_success(reply)
 
         weight_key = LEGACY_WEIGHT_KEY if FIT_STATUS_KEY in reply.content else self._weighted_by_key
         arrays, weight = remove_arrays(reply.content), remove_weight(reply.content, weight_key)
-        update = instruction.schema.encode(name_tensors(arrays), weight=weight, device=device)
+        update = instruction.schema.encode(
+            name_tensors(arrays), weight=weight, device=device, model=model
+        )
         if update.clipped_counts:
             logger.warning("values beyond the schema's clip, by tensor: %s", update.clipped_counts)
         receipt = self._client.submit(
             device, update, round_number=instruction.round_number, training_token=training_token
         )
+        if receipt.is_clipped:
+            logger.warning("the update was scaled down to the task's norm_bound")
         context.state[RECORD_KEY] = ConfigRecord({"receipt": bytes(receipt)})
         return reply
 

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from flwr.app import ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
+from flwr.common.config import get_fused_config
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import Result, Strategy
 
@@ -21,7 +22,7 @@ class OnesumStrategy(Strategy):
 
     Args:
         strategy: A strategy that needs only the weighted mean, such as FedAvg or FedAdam.
-        client: A client of the task.
+        client: A client of the task, with its trainer key.
         schema: The schema that the task pins.
         train_seconds: The time that nodes need to train and upload. A onesum round with less time
             left is skipped. The default is half a round.
@@ -66,7 +67,9 @@ class OnesumStrategy(Strategy):
             )
         messages = list(self._strategy.configure_train(server_round, arrays, config, grid))
         self._first_message = next(iter(messages), None)
-        self._averager.assign_round(messages)
+        if messages:
+            # A strategy has no Context. This is how Flower computes `context.run_config`.
+            self._averager.assign_round(messages, get_fused_config(grid.run))
         return messages
 
     def aggregate_train(

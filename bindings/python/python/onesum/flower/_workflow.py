@@ -24,7 +24,7 @@ class OnesumWorkflow:
     differential privacy on the server, or needs single updates, raises ValueError.
 
     Args:
-        client: A client of the task.
+        client: A client of the task, with its trainer key.
         schema: The schema that the task pins, from `name_tensors` of the parameter list.
         train_seconds: As for `OnesumStrategy`.
         timeout: How long to wait for the nodes' replies, in seconds. Replies carry only metrics.
@@ -67,7 +67,7 @@ class OnesumWorkflow:
             )
             for proxy, fit_instruction in tasks
         ]
-        self._averager.assign_round(messages)
+        self._averager.assign_round(messages, context.run_config)
         replies = list(grid.send_and_receive(messages, timeout=self._timeout))
         mean = self._averager.fetch_mean(replies)
         if mean is None:
