@@ -2,8 +2,6 @@
 
 mod support;
 
-use std::fs;
-
 use onesum_client::{ClientError, DeviceFile, prepare_upload, read_trust_file};
 use onesum_mobile::{OnesumError, Participant, ParticipantConfig, Step, UploadStatus};
 use onesum_protocol::api::{ErrorCode, Problem};
