@@ -35,3 +35,9 @@ extended, and another node may be committing the device's earlier attempt. So th
 The next round's window was short by the fixed 0.6 s between deadline and close. Announcing the next round at the deadline would remove that
 gap, but binds a device's update to a round that an extension could postpone. Instead the round closes when every node has reported its flush.
 An upload whose last byte arrives after that, and which the 0.6 s used to save, now misses the round.
+
+## One seed in 200,000
+
+The first 200,000 seeds of the simulation had one violation. A tick of the dead leader, held back by a partition, applied just after its successor's
+first read. The successor took it for a sign of life, and recorded no restart. A dead leader's writes all require the same version, so at most
+one can apply, and a process now needs to see two changes.

@@ -15,7 +15,7 @@ const RENEWAL_DELAY: Duration = Duration::from_millis(400);
 /// Another process takes the lease once the clock has not changed for this long.
 const LEASE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// A process that has never seen it change waits this long instead, so that one which was running
+/// A process that has never seen it renewed waits this long instead, so that one which was running
 /// beside the last leader comes first.
 const RESTART_LEASE_TIMEOUT: Duration = Duration::from_millis(2_500);
 
@@ -39,24 +39,27 @@ pub(super) enum LeaseState {
 pub(super) struct LeaseObserver {
     /// The latest record, and when this process first read it.
     last_change: Option<(Clock, Instant)>,
-    has_seen_renewal: bool,
+    change_count: u64,
 }
 
 impl LeaseObserver {
     /// Takes the clock record as `process` read it at `now`.
     pub fn observe_clock(&mut self, now: Instant, process: ProcessId, clock: &Clock) -> LeaseState {
-        self.has_seen_renewal |= self
+        let has_changed = self
             .last_change
             .take_if(|(last, _)| last != clock)
             .is_some();
+        self.change_count += u64::from(has_changed);
+        // One change proves nothing: a write that was in flight can apply after its writer has died.
+        let has_seen_renewal = self.change_count > 1;
         let age = now - self.last_change.get_or_insert((*clock, now)).1;
         match clock.leader {
             None => LeaseState::Vacant,
             Some(leader) if leader == process => LeaseState::Held {
                 is_renewal_due: age >= RENEWAL_DELAY,
             },
-            Some(_) if self.has_seen_renewal && age < LEASE_TIMEOUT => LeaseState::Foreign,
-            Some(_) if self.has_seen_renewal => LeaseState::Expired,
+            Some(_) if has_seen_renewal && age < LEASE_TIMEOUT => LeaseState::Foreign,
+            Some(_) if has_seen_renewal => LeaseState::Expired,
             Some(_) if age < RESTART_LEASE_TIMEOUT => LeaseState::Unknown,
             Some(_) => LeaseState::Abandoned,
         }

@@ -230,6 +230,17 @@ fn lost_replies_do_not_cancel_the_extension_after_a_restart() {
 }
 
 #[test]
+fn a_late_write_of_the_dead_leader_does_not_cancel_the_extension_after_a_restart() {
+    let mut simulation = Simulation::new(180);
+    simulation.run(160.0, 0..3, 1_000);
+    simulation.restart(0..3);
+    simulation.run(0.5, 0..3, 1_000);
+    simulation.clock.tick_count += 1;
+    simulation.run(150.0, 0..3, 1_000);
+    assert_eq!(simulation.close_seconds, [295.2]);
+}
+
+#[test]
 fn a_round_that_fills_just_after_a_restart_gets_the_same_extension() {
     for member_count in [999, 1_000] {
         let mut simulation = Simulation::new(180);
