@@ -19,9 +19,11 @@ const MAX_CLIENTS: u32 = 40_000;
 /// The survivors of 30% dropouts. Work that is done once a round is divided among them.
 const MEMBER_COUNT: u32 = 28_000;
 /// Prio3 and plain Pedersen take most of a minute for each update.
-const SAMPLE_COUNT: u32 = 2;
+const SAMPLE_COUNT: usize = 2;
+/// The uploads that one of three onesum aggregators checks at once, which share a fixed cost.
+const BATCH_LENGTH: usize = 26;
 
-/// The cost of `SAMPLE_COUNT` updates.
+/// The cost of all the updates of one run.
 #[derive(Default)]
 struct Cost {
     client: Duration,
@@ -40,31 +42,34 @@ fn main() -> anyhow::Result<()> {
         .and_then(|text| text.parse().ok())
         .context("usage: onesum-peers DIMENSION")?;
     let layout = Layout::new(dimension, 32, MAX_CLIENTS, None)?;
-    let updates: Vec<Vec<i32>> = (0..SAMPLE_COUNT)
+    let batch: Vec<Vec<i32>> = (0..BATCH_LENGTH)
         .map(|_| rand::rng().random_iter().take(dimension).collect())
         .collect();
-    let expected_sum: Vec<i64> = (0..dimension)
-        .map(|index| updates.iter().map(|update| i64::from(update[index])).sum())
-        .collect();
+    let samples = &batch[..SAMPLE_COUNT];
 
-    let print_row = |name: &str, (sum, cost): (Vec<i64>, Cost)| {
+    let print_row = |name: &str, updates: &[Vec<i32>], (sum, cost): (Vec<i64>, Cost)| {
+        let update_count = u32::try_from(updates.len())?;
+        let expected_sum: Vec<i64> = (0..dimension)
+            .map(|index| updates.iter().map(|update| i64::from(update[index])).sum())
+            .collect();
         ensure!(sum == expected_sum, "{name} computed a wrong sum");
         let convert_to_ms = |time: Duration| time.as_secs_f64() * 1e3;
         println!(
             "| {name} | {:.0} | {:.2} | {:.1} | {:.3} |",
-            convert_to_ms(cost.client / SAMPLE_COUNT),
-            cost.upload_bytes as f64 / f64::from(SAMPLE_COUNT) / 1e6,
-            convert_to_ms((cost.server + cost.trusted) / SAMPLE_COUNT + cost.round / MEMBER_COUNT),
-            convert_to_ms(cost.trusted / SAMPLE_COUNT),
+            convert_to_ms(cost.client / update_count),
+            cost.upload_bytes as f64 / f64::from(update_count) / 1e6,
+            convert_to_ms((cost.server + cost.trusted) / update_count + cost.round / MEMBER_COUNT),
+            convert_to_ms(cost.trusted / update_count),
         );
         Ok(())
     };
     // The first round fills the tables that a process computes once.
-    validated::run_round(&layout, &updates)?;
-    print_row("onesum", validated::run_round(&layout, &updates)?)?;
+    validated::run_round(&layout, samples)?;
+    print_row("onesum", &batch, validated::run_round(&layout, &batch)?)?;
     print_row(
         "AES masks, no commitment",
-        textbook::run_round(&layout, None, &updates)?,
+        samples,
+        textbook::run_round(&layout, None, samples)?,
     )?;
     for (name, create_scheme) in [
         (
@@ -75,10 +80,15 @@ fn main() -> anyhow::Result<()> {
     ] {
         print_row(
             name,
-            textbook::run_round(&layout, Some(create_scheme(&layout)), &updates)?,
+            samples,
+            textbook::run_round(&layout, Some(create_scheme(&layout)), samples)?,
         )?;
     }
-    print_row("Prio3SumVec", prio3::run_round(dimension, &updates)?)
+    print_row(
+        "Prio3SumVec",
+        samples,
+        prio3::run_round(dimension, samples)?,
+    )
 }
 
 /// Runs `operation` and adds its CPU time to `total`.

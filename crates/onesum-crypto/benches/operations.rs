@@ -5,8 +5,8 @@
 mod timing;
 
 use std::num::NonZeroUsize;
-use std::ops::Range;
 
+use onesum_crypto::testing::MemoryUpload;
 use onesum_crypto::*;
 use rand::prelude::*;
 use timing::measure;
@@ -31,23 +31,6 @@ fn main() {
     }
     for dimension in [2, 1000, 100_000] {
         measure_round(dimension);
-    }
-}
-
-#[derive(Clone)]
-struct Upload(ProvenUpload, Vec<u8>);
-
-impl StagedUpload for &Upload {
-    fn proven_upload(&self) -> &ProvenUpload {
-        &self.0
-    }
-
-    fn read_range<'a>(
-        &'a self,
-        range: Range<usize>,
-        _scratch: &'a mut Vec<u8>,
-    ) -> std::io::Result<&'a [u8]> {
-        Ok(&self.1[range])
     }
 }
 
@@ -116,10 +99,14 @@ fn measure_round(dimension: usize) {
     } else {
         BATCH_LENGTH
     };
-    let uploads = vec![Upload(proven, body); batch_length];
+    let bodies = vec![body; batch_length];
+    let uploads = Vec::from_iter(bodies.iter().map(|body| MemoryUpload {
+        proven: proven.clone(),
+        body,
+    }));
     let [_, batch] = [batch_length, 1].map(|length| {
         measure(&format!("check_batch of {length}"), run_count, || {
-            check_batch(&round, uploads[..length].iter().collect())
+            check_batch(&round, uploads[..length].to_vec())
                 .unwrap()
                 .accepted
         })
