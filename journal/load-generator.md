@@ -80,3 +80,25 @@ would have excused every phone that the server kept waiting.
 The first idea was for each shard to report a partial sum, or a fingerprint of one. But updates follow
 from the seed, so each shard can compare the whole sum exactly, and reports stay small. The merge only
 has to confirm that the outcomes agree and that the shards' members add up to the certified count.
+
+## Validated uploads
+
+A proof covers the whole masked update, so phones can no longer share commitments. The shared segments
+remain, as `reuse_segments`, because they still make the expected sum cheap. Two savings are left. Neither
+was timed by itself.
+
+- A complete body is written straight into a pooled buffer, for the reason under [Memory](#memory).
+- A phone that will stop early sends a tagged header and then zeros, from a mapping that it never writes.
+  A fifth of the full-size scenario's uploads then need neither a proof nor a pooled buffer.
+
+With 2,400 phones of 2,000,000 values at a load average near 95, the generator took 146 s of CPU for about
+1,700 complete uploads, in the test profile. The arrival model puts the full-size peak at 50 GB of bodies.
+
+Honest updates are narrowed to fit a norm bound. Letting the client clip them would have made the expected
+sum depend on the product's own clipping.
+
+To corrupt a replica's replies, a switch in the launcher would have shipped in the product, and the partition
+proxies see only ciphertext. So a proxy for each aggregator ends TLS with the launcher's own key. In a run of
+3,000 phones it altered 713 replies, and the aggregators counted 713. At a load average above 100, two such
+rounds gave 4,627 and 379, with a median of 18 s to a receipt: the replica answered about every upload's
+query, and most answers were discarded. Reporting both counts is what showed that.
