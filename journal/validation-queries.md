@@ -14,6 +14,10 @@ watermarks. The launcher's one queue refused its 257th call, and a client had 32
 The client picks the replica with the fewest calls in flight. A hedged call keeps its slot until it ends, so a hung replica needs
 no detector: of 40 sequential queries, one waits 250 ms. A dead replica fails at once and so looks idle, which is why there is a cooldown.
 
+Hedging without a budget was a mistake. Once queueing alone exceeded 250 ms, every query went to several replicas, and a simulated
+round on a saturated host had a median wait of 18 s for a receipt. Hedges to busy replicas are now limited to a tenth of the queries.
+A hedge to an idle replica is free, so light traffic cannot exhaust the budget.
+
 ## Locked memory
 
 With two cached challenges at 2^25 values, a query aborted the process under the 8 MiB `RLIMIT_MEMLOCK`. The limit counts mapped

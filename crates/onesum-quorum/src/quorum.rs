@@ -43,10 +43,17 @@ pub(crate) struct Connection {
     link: Arc<dyn ReplicaLink>,
     call_slots: Arc<Semaphore>,
     /// Separate from `call_slots`, so that no vote waits for a validation query.
-    pub query_slots: Arc<Semaphore>,
+    query_slots: Arc<Semaphore>,
     pub peak_memory_bytes: Mutex<Option<u64>>,
     /// The count in the replica's last status.
     pub ratchet_export_count: Mutex<u64>,
+}
+
+impl Connection {
+    /// The validation queries that the replica has yet to answer.
+    pub fn count_queries_in_flight(&self) -> usize {
+        MAX_CALLS_IN_FLIGHT - self.query_slots.available_permits()
+    }
 }
 
 impl Quorum {

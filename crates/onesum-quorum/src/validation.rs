@@ -3,7 +3,6 @@
 //! A call keeps its slot until it ends, even after another replica has answered. An unresponsive
 //! replica therefore looks busy, and is avoided long before its calls time out.
 
-use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -29,6 +28,13 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The wait for a reply before one more replica is asked.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 
+/// Each query earns one credit, and a hedge to a busy replica costs this many. Without a budget,
+/// overloaded replicas would each receive every query.
+const HEDGE_COST: usize = 10;
+
+/// Enough to hedge every active query once.
+const MAX_HEDGE_CREDITS: usize = MAX_ACTIVE_QUERIES * HEDGE_COST;
+
 /// How long after a failure a replica is asked only if the others fail too.
 const FAILURE_COOLDOWN: Duration = Duration::from_secs(1);
 
@@ -37,6 +43,7 @@ pub(crate) struct QueryBalancer {
     active_slots: Semaphore,
     /// Rotates the choice among equally busy replicas.
     query_count: AtomicUsize,
+    hedge_credits: Mutex<usize>,
     /// By replica index.
     failure_times: Mutex<[Option<Instant>; REPLICA_COUNT]>,
 }
@@ -46,8 +53,26 @@ impl Default for QueryBalancer {
         Self {
             active_slots: Semaphore::new(MAX_ACTIVE_QUERIES),
             query_count: AtomicUsize::default(),
+            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
             failure_times: Mutex::default(),
         }
+    }
+}
+
+impl QueryBalancer {
+    fn add_hedge_credit(&self) {
+        let mut credits = self.hedge_credits.lock();
+        *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
+    }
+
+    /// Returns whether the budget covered one hedge.
+    fn spend_hedge_credits(&self) -> bool {
+        let mut credits = self.hedge_credits.lock();
+        let is_covered = *credits >= HEDGE_COST;
+        if is_covered {
+            *credits -= HEDGE_COST;
+        }
+        is_covered
     }
 }
 
@@ -64,6 +89,7 @@ impl Quorum {
         let balancer = &self.0.query_balancer;
         let slot = timeout(QUEUE_TIMEOUT, balancer.active_slots.acquire()).await;
         let _slot = slot.map_err(|_| QuorumError::QueryQueueTimeout(QUEUE_TIMEOUT))?;
+        balancer.add_hedge_credit();
         let mut candidates: Vec<u8> = list_replicas().collect();
         candidates
             .rotate_left(balancer.query_count.fetch_add(1, Ordering::Relaxed) % REPLICA_COUNT);
@@ -72,7 +98,11 @@ impl Quorum {
         let request = Request::ValidateUpload(query.clone());
         let (mut pending, mut failures) = (FuturesUnordered::new(), Vec::new());
         loop {
-            if let Some(index) = self.select_replica(&candidates) {
+            if let Some(index) = self.select_replica(&candidates)
+                && (pending.is_empty()
+                    || self.0.connections[usize::from(index)].count_queries_in_flight() == 0
+                    || balancer.spend_hedge_credits())
+            {
                 candidates.retain(|candidate| *candidate != index);
                 pending.push((self.send_query(index, &request)).map(move |result| (index, result)));
             }
@@ -91,8 +121,10 @@ impl Quorum {
             let index = usize::from(replica_index);
             let has_failed =
                 failure_times[index].is_some_and(|time| time.elapsed() < FAILURE_COOLDOWN);
-            let free_slot_count = self.0.connections[index].query_slots.available_permits();
-            (has_failed, Reverse(free_slot_count))
+            (
+                has_failed,
+                self.0.connections[index].count_queries_in_flight(),
+            )
         })
     }
 

@@ -1,12 +1,16 @@
 //! Validation queries, with replicas that are down, hung, excluded or corrupt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use onesum_protocol::AbortReason::StorageLost;
 use onesum_protocol::{Round, RoundChallenge, ValidationQuery};
 use onesum_quorum::testing::{TestReplicas, build_query};
-use onesum_quorum::{Quorum, QuorumError};
+use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -98,6 +102,30 @@ async fn queued_queries_time_out_while_every_replica_hangs() {
         Err(QuorumError::QueryQueueTimeout(_))
     ));
     assert!(start.elapsed() < Duration::from_secs(41));
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_leaves_overloaded_replicas_most_of_their_throughput() {
+    const SERVICE_TIME: Duration = Duration::from_millis(50);
+    struct SerialLink(Mutex<Arc<dyn ReplicaLink>>);
+
+    #[async_trait]
+    impl ReplicaLink for SerialLink {
+        async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+            let link = self.0.lock().await;
+            sleep(SERVICE_TIME).await;
+            link.send_request(request).await
+        }
+    }
+
+    let (enclave, _, round) = start_round().await;
+    let links = (enclave.to_links()).map(|link| Arc::new(SerialLink(link.into())) as _);
+    let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
+    let (query, start) = (build_first_query(&enclave, &round), Instant::now());
+    let replies = join_all((0..1_000).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
+    let slowdown = start.elapsed().div_duration_f64(SERVICE_TIME * 1_000 / 4);
+    assert!(slowdown < 1.2, "{slowdown}");
+    assert!(replies.iter().all(Result::is_ok));
 }
 
 fn build_first_query(enclave: &TestReplicas, round: &Round) -> ValidationQuery {
