@@ -165,7 +165,7 @@ impl Committer {
         }
         if !proven.is_empty() {
             // The trainer may have set the model since these uploads began.
-            let model = self.settle_model(log.round()).await?;
+            let model = self.view.head().map(|head| head.get_model(log.round()));
             proven.retain(|upload| Some(upload.pending.model) == model);
             let checked = state.running_sum.add_uploads(round, proven).await?;
             for (upload, error) in checked.refused {
@@ -177,27 +177,17 @@ impl Committer {
                     UploadError::Damaged => self.losses.record_loss(),
                 }
             }
-            if !checked.accepted.is_empty() {
-                self.progress.start_batch();
-                match self
-                    .save_batch(state, log, &checked.accepted, checked.checkpoint)
+            if !checked.accepted.is_empty()
+                && !self
+                    .try_add_members(state, log, &checked.accepted, checked.checkpoint)
                     .await?
-                {
-                    Some(stored) => {
-                        // Whatever the answer is, the log now names this checkpoint.
-                        let _ = self
-                            .watermarks
-                            .persist_member_prefix(log, log.count_members())
-                            .await;
-                        state.running_sum.commit_checkpoint(stored);
-                    }
-                    None => retried.extend(
-                        checked
-                            .accepted
-                            .into_iter()
-                            .map(|upload| upload.map_content(Ok)),
-                    ),
-                }
+            {
+                retried.extend(
+                    checked
+                        .accepted
+                        .into_iter()
+                        .map(|upload| upload.map_content(Ok)),
+                );
             }
         }
         if !refused.is_empty() {
@@ -206,10 +196,35 @@ impl Committer {
         Ok(retried)
     }
 
-    /// Returns the model of `round`, which from now on has none unless the trainer has set one.
-    async fn settle_model(&self, round: RoundNumber) -> Result<Option<ModelDigest>> {
-        let get_model = || self.view.get_or_set_model(round, ModelDigest::NONE);
-        self.failures.retry_step("append", get_model).await
+    /// Returns whether `uploads`, which name one model and are included in `sum`, became members.
+    async fn try_add_members(
+        &self,
+        state: &mut CommitState,
+        log: &RoundLog,
+        uploads: &[QueuedUpload<ProvenBody>],
+        sum: Arc<BlobBuffer>,
+    ) -> Result<bool> {
+        self.progress.start_batch();
+        // From its first member on, a round has no model unless the trainer has set one.
+        let get_model = || self.view.get_or_set_model(log.round(), ModelDigest::NONE);
+        let model = self.failures.retry_step("append", get_model).await?;
+        if uploads
+            .iter()
+            .any(|upload| Some(upload.pending.model) != model)
+        {
+            state.running_sum.discard_batch();
+            return Ok(false);
+        }
+        let Some(stored) = self.save_batch(state, log, uploads, sum).await? else {
+            return Ok(false);
+        };
+        // Whatever the answer is, the log now names this checkpoint.
+        let _ = self
+            .watermarks
+            .persist_member_prefix(log, log.count_members())
+            .await;
+        state.running_sum.commit_checkpoint(stored);
+        Ok(true)
     }
 
     async fn save_refusals(

@@ -2,7 +2,7 @@
 //!
 //! A receipt is derived from the ledger's log or from a certified member list, never from the
 //! progress of a request. So a receipt cannot precede its commit, and every node gives the same one.
-//! Until the outcome, a receipt or a final refusal also waits for a watermark that implies it.
+//! Until the outcome, each final answer but a failed validation waits for a watermark that implies it.
 
 use std::sync::Arc;
 

@@ -130,8 +130,13 @@ impl RunningSum {
 
     /// Deletes a sum that the log does not name, and that no transaction in flight can make it name.
     pub fn discard_checkpoint(&mut self, sum: StoredSum) {
-        self.working = None;
+        self.discard_batch();
         self.delete_checkpoint(sum);
+    }
+
+    /// Undoes the last [`Self::add_uploads`].
+    pub fn discard_batch(&mut self) {
+        self.working = None;
     }
 
     fn delete_checkpoint(&mut self, sum: StoredSum) {

@@ -1,6 +1,7 @@
 //! A round has one model, which only the trainer sets.
 
 use onesum_protocol::api::{self, CurrentRound, ErrorCode};
+use onesum_protocol::testing::Fault;
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
 use tokio::io::AsyncWriteExt;
 
@@ -81,12 +82,22 @@ async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_assignment_wins_against_an_upload_in_progress_and_loses_against_a_member() {
+async fn an_assignment_wins_against_refused_and_unfinished_uploads_and_loses_against_a_member() {
     let cluster = Cluster::new(2);
     let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
     let phone = cluster
         .prepare_phones(&cluster.fetch_open_round(&node).await, 1)
         .remove(0);
+    let device = fixture.derive_device(0);
+    let faulty = Phone::prepare_faulty(
+        &cluster.fetch_open_round(&node).await,
+        device,
+        Fault::WrongCommitment,
+    );
+    assert_eq!(
+        get_code(node.upload(&faulty).await),
+        Some(ErrorCode::InvalidUpload)
+    );
     let mut stream = send_prefix(&node, &phone, 1).await;
     wait_for_prefix(&node, &phone, 1).await;
     assert_eq!(
