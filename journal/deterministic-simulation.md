@@ -32,12 +32,13 @@ curve arithmetic in the product; a restarted replica, for one, must receive its 
 
 ## The five defects
 
-First failing seed. For 0.1.0's aggregator these are seeds of the first version of the simulation.
+First failing seed. For 0.1.0's aggregator these are seeds of the first version of the simulation. Seeds shift with
+every change to the code. For the halt, it is the first seed whose trace shows the refused vote; others halt on deleted checkpoints.
 
 | Defect | In 0.1.0's aggregator | Put back by its patch |
 |---|---|---|
 | A restore publishes without receipted updates | 9 | 9 |
-| A restore after the release halts the task | 502 | 72 |
+| A restore after the release halts the task | 502 | 136 |
 | A stale view answers `outcome_pending` | 1 | 10 |
 | A crash loop holds a round open | 48 | 51 |
 | A failed ledger call cancels the extension after a total restart | 8167 | 35 |
