@@ -2,6 +2,8 @@
 //!
 //! Every phone starts as its round opens, so a slow machine has the whole round for the load.
 
+#[path = "support/cores.rs"]
+mod cores;
 #[path = "support/program.rs"]
 mod program;
 
@@ -88,8 +90,9 @@ fn read_report(directory: &Path) -> Report {
     serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
 }
 
-#[test]
-fn phones_of_every_behavior_give_an_exact_sum() {
+#[tokio::test]
+async fn phones_of_every_behavior_give_an_exact_sum() {
+    let _permit = cores::reserve_cores().await;
     let directory = create_directory();
     assert_exit_code(
         start_simulate(
@@ -171,20 +174,28 @@ fn run_faulty_phones(assignment: &str) -> Report {
     report
 }
 
-/// The runs are one test, because two cores cannot carry them at once.
-#[test]
-fn every_round_publishes_despite_faulty_phones_and_a_faulty_replica() {
+#[tokio::test]
+async fn every_round_publishes_despite_faulty_phones() {
+    let _permit = cores::reserve_cores().await;
     let rounds = run_faulty_phones("round_count=3").rounds;
     assert_eq!(rounds.len(), 3);
     assert_ne!(rounds[0].model_digest, rounds[1].model_digest);
+}
 
+#[tokio::test]
+async fn a_round_publishes_with_one_replica_down() {
+    let _permit = cores::reserve_cores().await;
     let processes = run_faulty_phones("faults.down_replica=1")
         .overall
         .measures
         .server
         .processes;
     assert!(processes.contains_key("enclave-0") && !processes.contains_key("enclave-1"));
+}
 
+#[tokio::test]
+async fn corrupted_validation_replies_refuse_no_honest_phone() {
+    let _permit = cores::reserve_cores().await;
     let corruption = run_faulty_phones("faults.corrupted_replica=2")
         .corruption
         .unwrap();
@@ -194,8 +205,9 @@ fn every_round_publishes_despite_faulty_phones_and_a_faulty_replica() {
     );
 }
 
-#[test]
-fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
+#[tokio::test]
+async fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
+    let _permit = cores::reserve_cores().await;
     let directory = create_directory();
     let arguments = "scenario.toml --report report.json --set phone_count=20 --set round_count=2 --set cluster.round_seconds=5";
     assert_exit_code(start_simulate(directory.path(), arguments), 3);
@@ -210,6 +222,7 @@ fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
 
 #[tokio::test]
 async fn shards_of_a_running_deployment_merge_into_one_report() {
+    let _permit = cores::reserve_cores().await;
     let temporary = create_directory();
     let directory = temporary.path();
     let options = InitOptions {

@@ -1,12 +1,13 @@
 //! Runs `onesum simulate` in a temporary directory, alone on the machine's cores.
 
+#[path = "../support/cores.rs"]
+mod cores;
 #[path = "../support/program.rs"]
 mod program;
 
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::process::Stdio;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use onesum_cluster::{Cluster, InitOptions};
@@ -16,19 +17,11 @@ use onesum_sim::history::{Event, read_history};
 use program::get_program;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use url::Url;
 
 /// Generous, because it only turns a hang into a failure.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
-
-const CORES_PER_TEST: usize = 4;
-
-/// Rounds have deadlines, so only as many tests run at once as the machine has cores for.
-static RUNNING_TESTS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().unwrap().get();
-    Semaphore::new((core_count / CORES_PER_TEST).max(1))
-});
 
 pub struct Workspace {
     directory: TempDir,
@@ -46,7 +39,7 @@ pub struct Deployment {
 impl Workspace {
     /// Writes `scenario` to `scenario.toml`.
     pub async fn create(scenario: &str) -> Self {
-        let _permit = RUNNING_TESTS.acquire().await.unwrap();
+        let _permit = cores::reserve_cores().await;
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
         Self { directory, _permit }
