@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .bundle import audit_bundle, read_file
 from .errors import VerificationError
-from .messages import AbortReason
+from .messages import Aborted
 from .trust import parse_trust
 
 EXIT_PUBLISHED = 0
@@ -26,11 +26,15 @@ def main(arguments: Sequence[str] | None = None) -> int:
         print(f"error: {error}", file=sys.stderr)
         return EXIT_FAILED
 
-    subject = f"round {outcome.descriptor.round}, with {outcome.member_count} members,"
-    if isinstance(outcome.verdict, AbortReason):
-        print(f"verified: {subject} was aborted: {outcome.verdict.name.lower()}")
+    subject = f"round {outcome.descriptor.round}, with {outcome.members.count} members,"
+    if isinstance(outcome.verdict, Aborted):
+        print(f"verified: {subject} was aborted: {outcome.verdict.reason.name.lower()}")
+        if released := outcome.verdict.released:
+            print(f"verified: the key of a set of {released.count} members was released")
         return EXIT_ABORTED
-    print(f"verified: {subject} published a sum of {trust.task.layout.dimension} values")
+    print(f"verified: {subject} published a sum of {trust.task.parameters.dimension} values")
+    if any(outcome.model_digest):
+        print(f"verified: every member signed the model {outcome.model_digest.hex()}")
     if receipt is not None:
         print("verified: the sum includes the receipted update")
     return EXIT_PUBLISHED

@@ -1,38 +1,41 @@
 """The four parts of docs/protocol.md#verifying-a-result, with their checks in that order.
 
-Parts 2 to 4 take an `Outcome` that `verify_outcome` returned.
+`task` is the trust file's. Parts 2 to 4 take an `Outcome` that `verify_outcome` returned.
 """
 
 from collections.abc import Iterable, Sequence
 
 from .blake3 import hash_bytes
-from .codec import decode_sum
-from .commitment import compute_commitment
 from .curve import GROUP_ORDER
 from .ed25519 import is_valid_signature
-from .entries import verify_entries
+from .entries import EntryContext, verify_entries
 from .errors import VerificationError, require
+from .layout import select_layout
+from .mask import Round
 from .merkle import compute_root, is_valid_path
 from .messages import (
+    Aborted,
     AbortReason,
     Descriptor,
     Entry,
     Outcome,
-    Published,
+    PublishedV1,
     Receipt,
     decode_inclusion_proof,
     decode_member_list,
     decode_outcome,
     decode_receipt,
 )
+from .result import verify_result, verify_result_v1
 from .ristretto import decode_element
-from .trust import MIN_MEMBER_COUNT, REPLICA_COUNT, Task, Trust
+from .trust import REPLICA_COUNT, Task, Trust
 
 
 def verify_certificate(
     task: Task, descriptor: Descriptor, digest: bytes, votes: Sequence[tuple[int, bytes]]
 ) -> None:
     """Runs the check `certificate` on the statement that has `descriptor` and `digest`."""
+    task = task.get_round_task(descriptor.round)
     require(
         descriptor.task_digest == task.digest,
         "certificate",
@@ -63,13 +66,16 @@ def verify_outcome(
         "round",
         f"the outcome is for round {round_number}; expected {expected_round}",
     )
-    minimum = MIN_MEMBER_COUNT if isinstance(outcome.verdict, Published) else 0
-    maximum = task.layout.max_clients
+    task = task.get_round_task(round_number)
+    minimum = 0 if isinstance(outcome.verdict, Aborted) else task.min_member_count
+    maximum = task.parameters.max_clients
     require(
-        minimum <= outcome.member_count <= maximum,
+        minimum <= outcome.members.count <= maximum,
         "member_count",
-        f"the outcome has {outcome.member_count} members; expected {minimum} to {maximum}",
+        f"the outcome has {outcome.members.count} members; expected {minimum} to {maximum}",
     )
+    if isinstance(outcome.verdict, Aborted) and outcome.version == 2:
+        _verify_released_set(task, outcome, outcome.verdict)
     if round_number == 1:
         require(outcome.previous_digest == bytes(32), "chain", "round 1 has a previous_digest")
     elif previous_document is not None:
@@ -78,9 +84,9 @@ def verify_outcome(
 
 
 def verify_sum(task: Task, outcome: Outcome, document: bytes) -> list[int]:
-    """Part 2. Returns the verified values of the sum document."""
-    published, layout = outcome.verdict, task.layout
-    if not isinstance(published, Published):
+    """Part 2. Returns the verified sum of the result file."""
+    published = outcome.verdict
+    if isinstance(published, Aborted):
         raise VerificationError("sum_digest", "the round was aborted, so it has no sum")
     require(
         hash_bytes(document) == published.sum_digest,
@@ -88,26 +94,16 @@ def verify_sum(task: Task, outcome: Outcome, document: bytes) -> list[int]:
         "the sum is not the one that the outcome certifies",
     )
     require(
-        decode_element(published.commitment_sum) is not None
-        and published.blinding_sum < GROUP_ORDER,
+        decode_element(published.commitment_sum) is not None,
         "opening_encoding",
-        "commitment_sum or blinding_sum is not canonical",
+        "commitment_sum is not canonical",
     )
-    values = decode_sum(document, layout.dimension)
-    half_range = 1 << (layout.value_bits - 1)
-    minimum, maximum = -outcome.member_count * half_range, outcome.member_count * (half_range - 1)
-    for value in (min(values), max(values)):
-        require(
-            minimum <= value <= maximum,
-            "range",
-            f"the sum has the value {value}; expected {minimum} to {maximum}",
-        )
-    require(
-        compute_commitment(layout, values, published.blinding_sum) == published.commitment_sum,
-        "opening",
-        "the sum and blinding_sum do not open commitment_sum",
-    )
-    return values
+    if isinstance(published, PublishedV1):
+        is_canonical = published.blinding_sum < GROUP_ORDER
+        require(is_canonical, "opening_encoding", "blinding_sum is not canonical")
+        return verify_result_v1(task.parameters, published, outcome.members.count, document)
+    round = Round(select_layout(task.parameters), outcome.descriptor.digest)
+    return verify_result(round, published, outcome.members.count, document)
 
 
 def verify_member_list(task: Task, outcome: Outcome, document: bytes) -> list[Entry]:
@@ -118,22 +114,23 @@ def verify_member_list(task: Task, outcome: Outcome, document: bytes) -> list[En
         "the member list is not the one that the outcome certifies",
     )
     entries = decode_member_list(document)
-    count = outcome.member_count
+    count = outcome.members.count
     require(len(entries) == count, "list", f"it has {len(entries)} entries; expected {count}")
     root = compute_root([entry.digest for entry in entries])
-    require(root == outcome.member_root, "list", "its Merkle root is not the certified root")
-    commitment_sum = verify_entries(task, outcome.descriptor, entries)
-    if isinstance(outcome.verdict, Published):
+    require(root == outcome.members.root, "list", "its Merkle root is not the certified root")
+    context = _build_entry_context(task, outcome)
+    commitment_sum = verify_entries(context, entries)
+    if not isinstance(outcome.verdict, Aborted):
         require(
             commitment_sum == outcome.verdict.commitment_sum,
             "commitment_sum",
             "the entries' commitments do not add up to the certified commitment_sum",
         )
-    elif outcome.verdict is not AbortReason.STORAGE_LOST:
+    elif (reason := outcome.verdict.reason) is not AbortReason.STORAGE_LOST:
         require(
-            (count < MIN_MEMBER_COUNT) == (outcome.verdict is AbortReason.TOO_FEW_MEMBERS),
+            (count < context.task.min_member_count) == (reason is AbortReason.TOO_FEW_MEMBERS),
             "abort_reason",
-            f"{outcome.verdict.name.lower()} is impossible with {count} members",
+            f"{reason.name.lower()} is impossible with {count} members",
         )
     return entries
 
@@ -141,7 +138,8 @@ def verify_member_list(task: Task, outcome: Outcome, document: bytes) -> list[En
 def verify_receipt(trust: Trust, outcome: Outcome, document: bytes) -> Receipt:
     """Part 4, up to the check `receipt_round`."""
     receipt = decode_receipt(document)
-    require(receipt.task_digest == trust.task.digest, "receipt_task", "it is for another task")
+    task = trust.task.get_round_task(receipt.round)
+    require(receipt.task_digest == task.digest, "receipt_task", "it is for another task")
     require(
         receipt.signer in trust.receipt_keys
         and is_valid_signature(receipt.signer, receipt.digest, receipt.signature),
@@ -162,7 +160,7 @@ def verify_inclusion_proof(outcome: Outcome, receipt: Receipt, document: bytes) 
     entry = proof.entry
     require(
         is_valid_path(
-            entry.digest, proof.index, proof.path, outcome.member_count, outcome.member_root
+            entry.digest, proof.index, proof.path, outcome.members.count, outcome.members.root
         )
         and entry.device_id == receipt.device_id,
         "inclusion_proof",
@@ -171,22 +169,57 @@ def verify_inclusion_proof(outcome: Outcome, receipt: Receipt, document: bytes) 
     return entry
 
 
-def verify_receipted_entry(outcome: Outcome, receipt: Receipt, members: Iterable[Entry]) -> None:
-    """Runs the check `receipted_entry` on verified `members`, unless storage was lost."""
+def verify_receipted_entry(
+    task: Task, outcome: Outcome, receipt: Receipt, members: Iterable[Entry]
+) -> None:
+    """Runs the checks `receipted_entry` and `model` on verified `members`."""
     receipted = (receipt.device_id, receipt.entry_digest)
+    entry = next((entry for entry in members if (entry.device_id, entry.digest) == receipted), None)
+    if entry is None:
+        require(
+            outcome.abort_reason is AbortReason.STORAGE_LOST,
+            "receipted_entry",
+            f"the receipted entry of device {receipt.device_id.hex()} is not a member; "
+            "keep the receipt and the bundle, which prove the omission",
+        )
+        return
+    digest = _build_entry_context(task, outcome).compute_statement_digest(entry.signed_bytes)
     require(
-        outcome.verdict is AbortReason.STORAGE_LOST
-        or any((entry.device_id, entry.digest) == receipted for entry in members),
-        "receipted_entry",
-        f"the receipted entry of device {receipt.device_id.hex()} is not a member; "
-        "keep the receipt and the bundle, which prove the omission",
+        is_valid_signature(entry.device_key, digest, entry.signature),
+        "model",
+        "the receipted entry did not sign the outcome's descriptor and model_digest",
     )
+
+
+def _build_entry_context(task: Task, outcome: Outcome) -> EntryContext:
+    descriptor = outcome.descriptor
+    return EntryContext(task.get_round_task(descriptor.round), descriptor, outcome.model_digest)
+
+
+def _verify_released_set(task: Task, outcome: Outcome, aborted: Aborted) -> None:
+    reason, released = aborted.reason, aborted.released
+    if reason is not AbortReason.STORAGE_LOST:
+        expected = outcome.members if reason is AbortReason.COMMITMENT_MISMATCH else None
+        require(released == expected, "released", f"it contradicts {reason.name.lower()}")
+    if released is not None:
+        minimum, maximum = task.min_member_count, task.parameters.max_clients
+        require(
+            minimum <= released.count <= maximum,
+            "released",
+            f"the released set has {released.count} members; expected {minimum} to {maximum}",
+        )
 
 
 def _decode_certified_outcome(task: Task, document: bytes) -> Outcome:
     certificate = decode_outcome(document)
     outcome = certificate.statement
     verify_certificate(task, outcome.descriptor, outcome.digest, certificate.votes)
+    version = task.get_round_task(outcome.descriptor.round).version
+    require(
+        outcome.version == version,
+        "certificate",
+        f"it has version {outcome.version}; its round has version {version}",
+    )
     return outcome
 
 

@@ -7,8 +7,10 @@ from pathlib import Path
 from . import audit
 from .codec import encode_sum
 from .errors import VerificationError, require
-from .messages import ENTRY_BYTES, Outcome, Published
+from .layout import select_layout
+from .messages import ENTRY_BYTES, Outcome, PublishedV2
 from .npy import MAX_HEADER_BYTES, decode_npy
+from .result import compute_opening_size_limit
 from .trust import Trust
 
 # The limit on a trust file, a manifest, a certificate or a receipt.
@@ -20,26 +22,38 @@ _MANIFEST = "bundle.json"
 def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None = None) -> Outcome:
     """Runs the full audit, and returns the verified outcome, whether published or aborted."""
     task = trust.task
-    round_number = _parse_manifest(read_file(directory / _MANIFEST))
+    version, round_number = _parse_manifest(read_file(directory / _MANIFEST))
     outcome = audit.verify_outcome(
         task,
         read_file(directory / "outcome.bin"),
         round_number,
         read_file(directory / "previous-outcome.bin") if round_number > 1 else None,
     )
+    require(
+        version == outcome.version,
+        _MANIFEST,
+        f"it has version {version}; the outcome has version {outcome.version}",
+    )
+
+    opening_path, opening = directory / "opening.bin", b""
+    if isinstance(outcome.verdict, PublishedV2):
+        max_bytes = compute_opening_size_limit(select_layout(task.parameters))
+        opening = read_file(opening_path, max_bytes)
+    else:
+        require(not opening_path.exists(), "file", f"{opening_path} does not belong to the outcome")
 
     # A sum beside an aborted outcome fails part 2, so that no unverified values can be loaded.
-    sum_path, dimension = directory / "sum.npy", task.layout.dimension
-    if isinstance(outcome.verdict, Published) or sum_path.exists():
+    sum_path, dimension = directory / "sum.npy", task.parameters.dimension
+    if outcome.abort_reason is None or sum_path.exists():
         values = decode_npy(read_file(sum_path, MAX_HEADER_BYTES + 8 * dimension), dimension)
-        audit.verify_sum(task, outcome, encode_sum(values))
+        audit.verify_sum(task, outcome, encode_sum(values) + opening)
 
-    max_list_bytes = 9 + ENTRY_BYTES * task.layout.max_clients
+    max_list_bytes = 9 + ENTRY_BYTES * task.parameters.max_clients
     list_document = read_file(directory / "members.bin", max_list_bytes)
     members = audit.verify_member_list(task, outcome, list_document)
     if receipt_document is not None:
         receipt = audit.verify_receipt(trust, outcome, receipt_document)
-        audit.verify_receipted_entry(outcome, receipt, members)
+        audit.verify_receipted_entry(task, outcome, receipt, members)
     return outcome
 
 
@@ -56,8 +70,8 @@ def read_file(path: Path, max_bytes: int = MAX_SMALL_FILE_BYTES) -> bytes:
     return content
 
 
-def _parse_manifest(content: bytes) -> int:
-    """Returns the expected round."""
+def _parse_manifest(content: bytes) -> tuple[int, int]:
+    """Returns the expected protocol version and round."""
     try:
         # An object becomes a tuple of its pairs, because a dictionary would hide a repeated key.
         pairs = json.loads(content.decode("utf-8-sig"), object_pairs_hook=tuple)
@@ -67,9 +81,9 @@ def _parse_manifest(content: bytes) -> int:
     require(
         manifest.keys() == {"version", "round"}
         and all(type(value) is int for value in manifest.values())
-        and manifest["version"] == 1
+        and manifest["version"] in (1, 2)
         and 1 <= manifest["round"] < 2**64,
         _MANIFEST,
-        'expected exactly {"version": 1, "round": N}, with an integer N from 1',
+        'expected exactly {"version": 1 or 2, "round": N}, with an integer N from 1',
     )
-    return int(manifest["round"])
+    return manifest["version"], manifest["round"]

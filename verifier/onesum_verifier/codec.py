@@ -10,6 +10,9 @@ T = TypeVar("T")
 
 _VERSION = 1
 _SUM_MAGIC = b"1SSM"
+_SUM_HEADER_BYTES = 10
+# Only these documents have a version 2.
+_CERTIFICATE_MAGICS = (b"1SRL", b"1SOC")
 # This many values of any width fill a whole number of bytes.
 _GROUP_SIZE = 8
 
@@ -21,6 +24,7 @@ class Reader:
         self._document = document
         self._name = name
         self.offset = 0
+        self.version = _VERSION
 
     def require(self, condition: bool, detail: str) -> None:
         """Fails the check `decode`, naming the document, unless `condition` holds."""
@@ -35,6 +39,10 @@ class Reader:
     def read_integer(self, size: int) -> int:
         """Reads an unsigned integer of `size` bytes."""
         return int.from_bytes(self.read_bytes(size), "little")
+
+    def read_signed_integers(self, count: int, size: int) -> list[int]:
+        """Reads `count` signed integers of `size` bytes each."""
+        return [int.from_bytes(self.read_bytes(size), "little", signed=True) for _ in range(count)]
 
     def read_tag(self, field: str, variant_count: int) -> int:
         """Reads a `u8` that is below `variant_count`."""
@@ -54,18 +62,33 @@ class Reader:
 def decode_document(document: bytes, magic: bytes, name: str, read: Callable[[Reader], T]) -> T:
     """Checks the header, reads the structure with `read`, and requires that no byte is left."""
     reader = Reader(document, name)
-    actual_magic, version = reader.read_bytes(4), reader.read_integer(1)
+    actual_magic, reader.version = reader.read_bytes(4), reader.read_integer(1)
     reader.require(actual_magic == magic, f"has magic {actual_magic!r}; expected {magic!r}")
-    reader.require(version == _VERSION, f"has version {version}; expected {_VERSION}")
+    versions = [1, 2] if magic in _CERTIFICATE_MAGICS else [_VERSION]
+    reader.require(
+        reader.version in versions, f"has version {reader.version}; expected one of {versions}"
+    )
     structure = read(reader)
     trailing_count = len(document) - reader.offset
     reader.require(trailing_count == 0, f"has {trailing_count} trailing bytes")
     return structure
 
 
+def compute_signed_width(values: Sequence[int]) -> int:
+    """Returns the fewest bits that hold each of `values` in two's complement."""
+    return 1 + max(max(values, default=0), ~min(values, default=0)).bit_length()
+
+
+def split_result(content: bytes, dimension: int) -> tuple[bytes, bytes]:
+    """Returns the sum document and the opening document of a result file."""
+    width = Reader(content, "the sum").read_bytes(_SUM_HEADER_BYTES)[-1]
+    size = _SUM_HEADER_BYTES + -(-dimension * width // 8)
+    return content[:size], content[size:]
+
+
 def encode_sum(values: Sequence[int]) -> bytes:
     """Returns the unique sum document of `values`, which are signed 64-bit integers."""
-    width = 1 + max(max(values, default=0), ~min(values, default=0)).bit_length()
+    width = compute_signed_width(values)
     mask = (1 << width) - 1
     packed = bytearray()
     for start in range(0, len(values), _GROUP_SIZE):

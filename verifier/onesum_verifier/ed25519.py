@@ -10,7 +10,7 @@ from typing import NamedTuple
 from .curve import GROUP_ORDER, D, P, Point, compute_ratio_root, has_small_order, sum_multiples
 
 _Y_MASK = (1 << 255) - 1
-_BASE_POINT_ENCODING = (4 * pow(5, -1, P) % P).to_bytes(32, "little")
+BASE_POINT_ENCODING = (4 * pow(5, -1, P) % P).to_bytes(32, "little")
 _WEIGHT_BITS = 128
 _CACHED_KEY_COUNT = 4096
 
@@ -36,7 +36,7 @@ def are_valid_signatures(batch: Iterable[SignedDigest]) -> bool:
     terms: list[tuple[int, Point]] = []
     key_scalars: defaultdict[bytes, int] = defaultdict(int)
     for public_key, digest, signature in batch:
-        r_point = _decode_point(signature[:32])
+        r_point = decode_point(signature[:32])
         s = int.from_bytes(signature[32:], "little")
         if r_point is None or s >= GROUP_ORDER:
             return False
@@ -44,7 +44,7 @@ def are_valid_signatures(batch: Iterable[SignedDigest]) -> bool:
         weight = 1 + secrets.randbits(_WEIGHT_BITS)
         terms.append((weight, r_point))
         key_scalars[public_key] += weight * k
-        key_scalars[_BASE_POINT_ENCODING] -= weight * s
+        key_scalars[BASE_POINT_ENCODING] -= weight * s
     for public_key, scalar in key_scalars.items():
         key_point = _decode_key(public_key)
         if key_point is None:
@@ -60,7 +60,7 @@ def is_strong_key(public_key: bytes) -> bool:
     return is_canonical and point is not None and not has_small_order(point)
 
 
-def _decode_point(encoding: bytes) -> Point | None:
+def decode_point(encoding: bytes) -> Point | None:
     value = int.from_bytes(encoding, "little")
     y = (value & _Y_MASK) % P
     is_square, x = compute_ratio_root(y * y - 1, D * y * y + 1)
@@ -71,4 +71,4 @@ def _decode_point(encoding: bytes) -> Point | None:
     return (x, y, 1, x * y % P)
 
 
-_decode_key = lru_cache(_CACHED_KEY_COUNT)(_decode_point)
+_decode_key = lru_cache(_CACHED_KEY_COUNT)(decode_point)

@@ -1,6 +1,7 @@
 """The entry checks (docs/protocol.md#entry)."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from .blake3 import derive_key
 from .curve import IDENTITY, P, Point, add_points
@@ -21,52 +22,66 @@ _SMALL_ORDER_ENCAPSULATIONS = (
 )
 
 
-def verify_entries(task: Task, descriptor: Descriptor, entries: Sequence[Entry]) -> bytes:
+@dataclass(frozen=True)
+class EntryContext:
+    """What the entries of one round are checked against."""
+
+    task: Task  # The task of the round.
+    descriptor: Descriptor
+    model_digest: bytes  # Empty in version 1.
+
+    def compute_statement_digest(self, signed_bytes: bytes) -> bytes:
+        """Returns the digest of the `EntryStatement` for an entry's first 208 bytes."""
+        statement = self.descriptor.digest + signed_bytes + self.model_digest
+        return derive_key(f"onesum v{self.task.version} entry statement", statement)
+
+
+def verify_entries(context: EntryContext, entries: Sequence[Entry]) -> bytes:
     """Runs the check `entries`, and returns the encoded sum of the entries' commitments."""
     total = IDENTITY
     for start in range(0, len(entries), _BATCH_SIZE):
         batch = entries[start : start + _BATCH_SIZE]
         has_valid_signatures = are_valid_signatures(
-            item for entry in batch for item in _list_signatures(task, descriptor, entry)
+            item for entry in batch for item in _list_signatures(context, entry)
         )
         verify = _verify_fields if has_valid_signatures else verify_entry
         for index, entry in enumerate(batch, start):
             try:
-                total = add_points(total, verify(task, descriptor, entry))
+                total = add_points(total, verify(context, entry))
             except VerificationError as error:
                 detail = f"entry {index}, of device {entry.device_id.hex()}, fails {error}"
                 raise VerificationError("entries", detail) from error
     return encode_element(total)
 
 
-def verify_entry(task: Task, descriptor: Descriptor, entry: Entry) -> Point:
+def verify_entry(context: EntryContext, entry: Entry) -> Point:
     """Runs every entry check in order, and returns the entry's commitment."""
-    credential, statement = _list_signatures(task, descriptor, entry)
+    credential, statement = _list_signatures(context, entry)
     require(is_valid_signature(*credential), "credential", "enrolment_key did not sign it")
     require(
         is_valid_signature(*statement),
         "entry_signature",
-        f"device_key did not sign the entry for round {descriptor.round}",
+        f"device_key did not sign the entry for round {context.descriptor.round} and its model",
     )
-    return _verify_fields(task, descriptor, entry)
+    return _verify_fields(context, entry)
 
 
-def is_selected(task: Task, descriptor: Descriptor, device_id: bytes) -> bool:
+def is_selected(context: EntryContext, device_id: bytes) -> bool:
     """Returns whether the round of `descriptor` selects `device_id`."""
-    sample = derive_key("onesum v1 selection", descriptor.selection_seed + device_id, 8)
-    return int.from_bytes(sample, "little") % PARTS_PER_MILLION < task.selection_ppm
+    sample = derive_key("onesum v1 selection", context.descriptor.selection_seed + device_id, 8)
+    return int.from_bytes(sample, "little") % PARTS_PER_MILLION < context.task.selection_ppm
 
 
-def _list_signatures(task: Task, descriptor: Descriptor, entry: Entry) -> list[SignedDigest]:
+def _list_signatures(context: EntryContext, entry: Entry) -> list[SignedDigest]:
     enrolment = derive_key("onesum v1 enrolment", entry.device_id + entry.device_key)
-    statement = derive_key("onesum v1 entry statement", descriptor.digest + entry.signed_bytes)
+    statement = context.compute_statement_digest(entry.signed_bytes)
     return [
-        SignedDigest(task.enrolment_key, enrolment, entry.credential_signature),
+        SignedDigest(context.task.enrolment_key, enrolment, entry.credential_signature),
         SignedDigest(entry.device_key, statement, entry.signature),
     ]
 
 
-def _verify_fields(task: Task, descriptor: Descriptor, entry: Entry) -> Point:
+def _verify_fields(context: EntryContext, entry: Entry) -> Point:
     """Runs the entry checks that follow the two signatures, and returns the commitment."""
     require(is_strong_key(entry.device_key), "device_key", "it is not a strong Ed25519 key")
     encapsulation = int.from_bytes(entry.encapsulation, "little")
@@ -76,9 +91,9 @@ def _verify_fields(task: Task, descriptor: Descriptor, entry: Entry) -> Point:
         "it is not a canonical X25519 point of large order",
     )
     require(
-        is_selected(task, descriptor, entry.device_id),
+        is_selected(context, entry.device_id),
         "selection",
-        f"round {descriptor.round} does not select the device",
+        f"round {context.descriptor.round} does not select the device",
     )
     commitment = decode_element(entry.commitment)
     if commitment is None:

@@ -1,4 +1,4 @@
-"""The AES-256-CTR keystream of docs/cryptography-v1.md#keystream.
+"""The AES-256-CTR keystream of docs/cryptography.md#notation.
 
 All blocks are encrypted together. Plane i holds byte i of every block, so a table lookup is one
 `bytes.translate` and an XOR is one operation on large integers.
@@ -8,14 +8,31 @@ from .blake3 import derive_key
 
 _BLOCK_BYTES = 16
 _ROUND_COUNT = 14
+_READ_AHEAD_BLOCKS = 64
 
 
-def read_keystream(label: str, material: bytes, nonce: int, offset: int, size: int) -> bytes:
-    """Returns `size` bytes of `stream(label, material, nonce)`, starting at `offset`."""
-    prefix = nonce.to_bytes(8, "little")
-    indexes = range(offset // _BLOCK_BYTES, -(-(offset + size) // _BLOCK_BYTES))
-    counters = b"".join(prefix + index.to_bytes(8, "big") for index in indexes)
-    return encrypt_blocks(derive_key(label, material), counters)[offset % _BLOCK_BYTES :][:size]
+class Keystream:
+    """A cursor over `stream(label, material, nonce)`, from the AES block `block_index` on."""
+
+    def __init__(self, label: str, material: bytes, nonce: int, block_index: int = 0) -> None:
+        self._key = derive_key(label, material)
+        self._prefix = nonce.to_bytes(8, "little")
+        self._block_index = block_index
+        self._buffer = b""
+
+    def read_bytes(self, size: int) -> bytes:
+        """Reads the next `size` bytes."""
+        if size > len(self._buffer):
+            start = self._block_index
+            self._block_index += size // _BLOCK_BYTES + _READ_AHEAD_BLOCKS
+            counters = (index.to_bytes(8, "big") for index in range(start, self._block_index))
+            self._buffer += encrypt_blocks(self._key, b"".join(self._prefix + c for c in counters))
+        output, self._buffer = self._buffer[:size], self._buffer[size:]
+        return output
+
+    def read_integer(self, size: int) -> int:
+        """Reads an unsigned integer of `size` bytes."""
+        return int.from_bytes(self.read_bytes(size), "little")
 
 
 def encrypt_blocks(key: bytes, blocks: bytes) -> bytes:

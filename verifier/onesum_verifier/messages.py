@@ -63,9 +63,23 @@ class InclusionProof:
 
 
 @dataclass(frozen=True)
-class Published:
+class MemberSet:
+    count: int
+    root: bytes
+
+
+@dataclass(frozen=True)
+class PublishedV1:
     commitment_sum: bytes
     blinding_sum: int
+    sum_digest: bytes
+
+
+@dataclass(frozen=True)
+class PublishedV2:
+    commitment_sum: bytes
+    key_digest: bytes
+    masked_sum_digest: bytes
     sum_digest: bytes
 
 
@@ -76,14 +90,26 @@ class AbortReason(Enum):
 
 
 @dataclass(frozen=True)
+class Aborted:
+    reason: AbortReason
+    released: MemberSet | None
+
+
+@dataclass(frozen=True)
 class Outcome:
+    version: int
     descriptor: Descriptor
     previous_digest: bytes
-    member_count: int
-    member_root: bytes
+    members: MemberSet
     list_digest: bytes
-    verdict: Published | AbortReason
+    model_digest: bytes  # Empty in version 1.
+    verdict: PublishedV1 | PublishedV2 | Aborted
     digest: bytes
+
+    @property
+    def abort_reason(self) -> AbortReason | None:
+        """None if the outcome is published."""
+        return self.verdict.reason if isinstance(self.verdict, Aborted) else None
 
 
 def decode_outcome(document: bytes) -> Certificate[Outcome]:
@@ -176,21 +202,35 @@ def _read_inclusion_proof(reader: Reader) -> InclusionProof:
 def _read_outcome(reader: Reader) -> Outcome:
     start = reader.offset
     return Outcome(
+        version=reader.version,
         descriptor=read_descriptor(reader),
         previous_digest=reader.read_bytes(32),
-        member_count=reader.read_integer(4),
-        member_root=reader.read_bytes(32),
+        members=_read_member_set(reader),
         list_digest=reader.read_bytes(32),
+        model_digest=reader.read_bytes(32) if reader.version == 2 else b"",
         verdict=_read_verdict(reader),
-        digest=reader.hash_since(start, "onesum v1 outcome"),
+        digest=reader.hash_since(start, f"onesum v{reader.version} outcome"),
     )
 
 
-def _read_verdict(reader: Reader) -> Published | AbortReason:
+def _read_member_set(reader: Reader) -> MemberSet:
+    return MemberSet(count=reader.read_integer(4), root=reader.read_bytes(32))
+
+
+def _read_verdict(reader: Reader) -> PublishedV1 | PublishedV2 | Aborted:
     if reader.read_tag("verdict", 2) == 1:
-        return AbortReason(reader.read_tag("abort reason", len(AbortReason)))
-    return Published(
+        reason = AbortReason(reader.read_tag("abort reason", len(AbortReason)))
+        has_release = reader.version == 2 and reader.read_tag("released tag", 2) == 1
+        return Aborted(reason, _read_member_set(reader) if has_release else None)
+    if reader.version == 1:
+        return PublishedV1(
+            commitment_sum=reader.read_bytes(32),
+            blinding_sum=reader.read_integer(32),
+            sum_digest=reader.read_bytes(32),
+        )
+    return PublishedV2(
         commitment_sum=reader.read_bytes(32),
-        blinding_sum=reader.read_integer(32),
+        key_digest=reader.read_bytes(32),
+        masked_sum_digest=reader.read_bytes(32),
         sum_digest=reader.read_bytes(32),
     )

@@ -3,18 +3,19 @@
 import re
 import struct
 import tomllib
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, replace
 from functools import cached_property
 
 from .blake3 import derive_key
-from .commitment import Layout
 from .ed25519 import is_strong_key
 from .errors import VerificationError, require
+from .layout import MAX_SLOT_BITS, Parameters, compute_max_norm
 
 MIN_MEMBER_COUNT = 1000
 MAX_MEMBER_COUNT = 500_000
 MAX_DIMENSION = 2**25
 REPLICA_COUNT = 4
+OWNER_COUNT = 3
 PARTS_PER_MILLION = 1_000_000
 
 _CHECK = "trust file"
@@ -24,24 +25,40 @@ _CHECK = "trust file"
 class Task:
     """The part of the trust file that signatures cover."""
 
-    layout: Layout
+    version: int
+    parameters: Parameters
     selection_ppm: int
     schema_digest: bytes | None
     enrolment_key: bytes
     voting_keys: list[bytes]
+    min_member_count: int = MIN_MEMBER_COUNT
+    first_round: int = 1
 
     def encode(self) -> bytes:
         """Returns the encoding of the `Task` structure."""
-        layout = self.layout
-        integers = (layout.dimension, layout.value_bits, layout.max_clients, self.selection_ppm)
-        schema = b"\0" if self.schema_digest is None else b"\1" + self.schema_digest
-        keys = b"".join([self.enrolment_key, *self.voting_keys])
-        return struct.pack("<4I", *integers) + schema + keys
+        dimension, value_bits, max_clients, norm_bound = astuple(self.parameters)
+        encoding = struct.pack("<4I", dimension, value_bits, max_clients, self.selection_ppm)
+        encoding += b"\0" if self.schema_digest is None else b"\1" + self.schema_digest
+        encoding += b"".join([self.enrolment_key, *self.voting_keys])
+        if self.version == 2:
+            encoding += struct.pack("<I", self.min_member_count)
+            encoding += b"\0" if norm_bound is None else struct.pack("<BQ", 1, norm_bound)
+            encoding += struct.pack("<Q", self.first_round)
+        return encoding
 
     @cached_property
     def digest(self) -> bytes:
         """The task digest."""
-        return derive_key("onesum v1 task", self.encode())
+        return derive_key(f"onesum v{self.version} task", self.encode())
+
+    def get_round_task(self, round_number: int) -> "Task":
+        """Returns the task of a round (docs/protocol.md#the-task-of-a-round)."""
+        if self.first_round == 1 or round_number >= self.first_round:
+            return self
+        parameters = replace(self.parameters, norm_bound=None)
+        return replace(
+            self, version=1, parameters=parameters, min_member_count=MIN_MEMBER_COUNT, first_round=1
+        )
 
 
 @dataclass(frozen=True)
@@ -52,6 +69,10 @@ class Trust:
     platform_keys: list[bytes]
     measurements: list[bytes]
     receipt_keys: list[bytes]
+    # The rest are empty in version 1.
+    url_key: bytes
+    owner_keys: list[bytes]
+    trainer_keys: list[bytes]
 
 
 def parse_trust(content: bytes) -> Trust:
@@ -60,30 +81,36 @@ def parse_trust(content: bytes) -> Trust:
         table = _Table(tomllib.loads(content.decode("utf-8-sig")))
     except (ValueError, RecursionError) as error:
         raise VerificationError(_CHECK, f"it is not TOML in UTF-8: {error}") from error
-    table.take_integer("version", 1, 1)
+    version = table.take_integer("version", 1, 2)
     trust = Trust(
-        task=parse_task(table.take_value("task")),
+        task=parse_task(table.take_value("task"), version),
         platform_keys=table.take_list("platform_keys", REPLICA_COUNT),
         measurements=table.take_list("measurements"),
         receipt_keys=table.take_list("receipt_keys"),
+        url_key=table.take_bytes("url_key", 16) if version == 2 else b"",
+        owner_keys=table.take_list("owner_keys", OWNER_COUNT) if version == 2 else [],
+        trainer_keys=table.take_list("trainer_keys") if version == 2 else [],
     )
     if "tls_authority" in table:
         is_string = isinstance(table.take_value("tls_authority"), str)
         require(is_string, _CHECK, "tls_authority must be a string")
     table.require_empty()
-    task = trust.task
-    for key in [task.enrolment_key, *task.voting_keys, *trust.platform_keys, *trust.receipt_keys]:
+    are_distinct = len(set(trust.owner_keys)) == len(trust.owner_keys)
+    require(are_distinct, _CHECK, "owner_keys must be distinct")
+    keys = [trust.task.enrolment_key, *trust.task.voting_keys, *trust.platform_keys]
+    for key in keys + trust.receipt_keys + trust.owner_keys + trust.trainer_keys:
         require(is_strong_key(key), _CHECK, f"{key.hex()} is not a strong Ed25519 key")
     return trust
 
 
-def parse_task(fields: object) -> Task:
+def parse_task(fields: object, version: int) -> Task:
     """Converts the `[task]` table."""
     if not isinstance(fields, dict):
         raise VerificationError(_CHECK, "task must be a table")
     table = _Table(fields)
     task = Task(
-        layout=Layout(
+        version=version,
+        parameters=Parameters(
             dimension=table.take_integer("dimension", 1, MAX_DIMENSION),
             value_bits=table.take_integer("value_bits", 2, 32),
             max_clients=table.take_integer("max_clients", MIN_MEMBER_COUNT, MAX_MEMBER_COUNT),
@@ -93,6 +120,8 @@ def parse_task(fields: object) -> Task:
         enrolment_key=table.take_bytes("enrolment_key"),
         voting_keys=table.take_list("voting_keys", REPLICA_COUNT),
     )
+    if version == 2:
+        task = _add_version_2_fields(task, table)
     table.require_empty()
     are_distinct = len({task.enrolment_key, *task.voting_keys}) == 1 + REPLICA_COUNT
     require(are_distinct, _CHECK, "enrolment_key and voting_keys must be five distinct keys")
@@ -113,20 +142,35 @@ class _Table(dict[str, object]):
             raise VerificationError(_CHECK, f"{key} must be {expected}")
         return value
 
-    def take_bytes(self, key: str) -> bytes:
-        return _parse_hexadecimal(key, self.take_value(key))
+    def take_bytes(self, key: str, size: int = 32) -> bytes:
+        return _parse_hexadecimal(key, self.take_value(key), size)
 
     def take_list(self, key: str, length: int | None = None) -> list[bytes]:
         items = self.take_value(key)
         if not isinstance(items, list) or not items or length not in (None, len(items)):
             raise VerificationError(_CHECK, f"{key} must list {length or 'one or more'} values")
-        return [_parse_hexadecimal(f"each of {key}", item) for item in items]
+        return [_parse_hexadecimal(f"each of {key}", item, 32) for item in items]
 
     def require_empty(self) -> None:
         require(not self, _CHECK, f"unknown keys {sorted(self)}")
 
 
-def _parse_hexadecimal(name: str, value: object) -> bytes:
-    if not isinstance(value, str) or not re.fullmatch("[0-9a-fA-F]{64}", value):
-        raise VerificationError(_CHECK, f"{name} must be a string of 64 hexadecimal digits")
+def _add_version_2_fields(task: Task, table: _Table) -> Task:
+    parameters = task.parameters
+    if "norm_bound" in table:
+        max_norm = compute_max_norm(parameters.dimension, parameters.value_bits)
+        parameters = replace(parameters, norm_bound=table.take_integer("norm_bound", 1, max_norm))
+    require(
+        parameters.slot_bits <= MAX_SLOT_BITS,
+        _CHECK,
+        f"the task needs slots of {parameters.slot_bits} bits; the limit is {MAX_SLOT_BITS}",
+    )
+    floor = table.take_integer("min_member_count", MIN_MEMBER_COUNT, parameters.max_clients)
+    first_round = table.take_integer("first_round", 1, 2**64 - 1)
+    return replace(task, parameters=parameters, min_member_count=floor, first_round=first_round)
+
+
+def _parse_hexadecimal(name: str, value: object, size: int) -> bytes:
+    if not isinstance(value, str) or not re.fullmatch("[0-9a-fA-F]{2}" * size, value):
+        raise VerificationError(_CHECK, f"{name} must be a string of {2 * size} hexadecimal digits")
     return bytes.fromhex(value)

@@ -1,100 +1,95 @@
-"""Checks test-vectors/crypto-v1.json against docs/cryptography-v1.md."""
+"""Checks test-vectors/crypto.json and layouts.json against docs/cryptography.md."""
 
-import struct
-
-import mask
 import pytest
-from vectors import CRYPTO, Case, get_bytes
+import upload
+from upload import Upload, encode_signed, encode_unsigned
+from vectors import Case, add_vectors, build_updates, format_layout, get_bytes, read_vectors
 
-from onesum_verifier import commitment
+from onesum_verifier import mask
 from onesum_verifier.blake3 import hash_bytes
-from onesum_verifier.curve import GROUP_ORDER
-from onesum_verifier.ristretto import encode_element
+from onesum_verifier.codec import compute_signed_width
+from onesum_verifier.commitment import commit_fields
+from onesum_verifier.layout import MAX_SLOT_BITS, Parameters, ceil_divide, select_layout
+from onesum_verifier.ring import PRIMES
 
-CONTEXT = get_bytes(CRYPTO, "context")
-STEPS = CRYPTO["steps"]
-# Masking is slow in Python. The cases up to this size already span two blocks of the mask.
-MAX_MASKED_DIMENSION = 100_000
-MASK_CASES = [case for case in CRYPTO["rounds"] if case["dimension"] <= MAX_MASKED_DIMENSION]
+CRYPTO = read_vectors("crypto.json")
 
 
-def format_layout(case: Case) -> str:
-    return f"{case['dimension']}-{case['value_bits']}-{case['max_clients']}"
-
-
-def test_commitment_steps() -> None:
-    for index, expected in enumerate(STEPS["generators_prefix"]):
-        assert encode_element(commitment.derive_generator(index)).hex() == expected
-    assert_prefix(commitment.derive_multipliers(0), "multipliers_prefix")
-    assert_prefix(commitment.hash_values([1, 2, 3]), "hash_of_1_2_3_prefix")
-
-
-def test_mask_steps() -> None:
-    key = mask.derive_mask_key(get_bytes(STEPS, "seed"))
-    evaluations = mask.sample_evaluations(CONTEXT, 1, 9)
-    assert_prefix(list(key), "key_prefix")
-    assert_prefix(evaluations, "block_1_prime_9_evaluations_prefix")
-    assert hash_integers("I", evaluations) == STEPS["block_1_prime_9_evaluations_blake3"]
-    assert_prefix(mask.evaluate_prf(key, CONTEXT, 0), "prf_prefix")
+def test_layouts() -> None:
+    for case in read_vectors("layouts.json"):
+        dimension, value_bits, max_clients, norm_bound = case["task"]
+        parameters = Parameters(dimension, value_bits, max_clients, norm_bound or None)
+        if case.keys() == {"task"}:
+            assert parameters.slot_bits > MAX_SLOT_BITS
+            continue
+        layout = select_layout(parameters)
+        computed = {
+            "S": parameters.slot_bits,
+            "L": layout.slots_per_coefficient,
+            "P": layout.prime_count,
+            "B": layout.block_count,
+            "W": layout.block_width,
+            "H": layout.hash_length,
+            "F": layout.hash_field_bits,
+            "tau_x": parameters.value_threshold,
+            "tau_e": layout.noise_threshold,
+            "beta_e": layout.noise_bound,
+            "upload_size": layout.upload_size,
+        }
+        assert computed == {field: int(case[field]) for field in computed}, parameters
 
 
 @pytest.mark.parametrize("case", CRYPTO["rounds"], ids=format_layout)
-def test_commitments(case: Case) -> None:
-    layout, updates = get_layout(case), build_updates(case)
-    assert layout.is_hashed == case["is_hashed"]
-    blindings = [int.from_bytes(get_bytes(c, "blinding"), "little") for c in case["clients"]]
-    for client, update, blinding in zip(case["clients"], updates, blindings, strict=True):
-        assert commitment.compute_commitment(layout, update, blinding).hex() == client["commitment"]
+def test_round(case: Case) -> None:
+    fields = ("dimension", "value_bits", "max_clients", "norm_bound")
+    parameters = Parameters(*(case[field] for field in fields))
+    layout = select_layout(parameters)
+    round = mask.Round(layout, get_bytes(CRYPTO, "context"))
+    clients = zip(case["clients"], build_updates(case), strict=True)
+    first, second = (check_upload(round, client, update) for client, update in clients)
 
-    blinding_sum, values = sum(blindings) % GROUP_ORDER, add_vectors(updates)
-    assert blinding_sum.to_bytes(32, "little").hex() == case["blinding_sum"]
-    opening = commitment.compute_commitment(layout, values, blinding_sum)
-    assert opening.hex() == case["commitment_sum"]
-
-
-@pytest.mark.parametrize("case", MASK_CASES, ids=format_layout)
-def test_masks(case: Case) -> None:
-    layout, updates = get_layout(case), build_updates(case)
-    keys, uploads = [], []
-    for client, update in zip(case["clients"], updates, strict=True):
-        seed = get_bytes(client, "seed")
-        keys.append(list(mask.derive_mask_key(seed)))
-        uploads.append(mask.compute_upload(layout, seed, CONTEXT, update))
-        body = mask.encode_words(uploads[-1])
-        assert (len(body), body[:32].hex()) == (case["upload_size"], client["upload_first_word"])
-        assert hash_bytes(body).hex() == client["upload_blake3"]
-
-    key_sum = add_vectors(keys)
-    masked_sum = [word % mask.WORD_MODULUS for word in add_vectors(uploads)]
-    values = mask.unmask_sum(layout, tuple(key_sum), CONTEXT, masked_sum, len(keys))
-    assert hash_integers("q", key_sum) == case["key_sum_blake3"]
-    assert hash_bytes(mask.encode_words(masked_sum)).hex() == case["masked_sum_blake3"]
-    assert hash_integers("q", values) == case["sum_blake3"]
-    assert values == add_vectors(updates)
-
-
-def assert_prefix(values: list[int], field: str) -> None:
-    assert values[: len(STEPS[field])] == [int(item) for item in STEPS[field]]
-
-
-def get_layout(case: Case) -> commitment.Layout:
-    return commitment.Layout(case["dimension"], case["value_bits"], case["max_clients"])
-
-
-def build_updates(case: Case) -> list[list[int]]:
-    modulus = 1 << case["value_bits"]
-    return [
-        [
-            (client["update_start"] + index * client["update_step"]) % modulus - modulus // 2
-            for index in range(case["dimension"])
-        ]
-        for client in case["clients"]
+    slots, noise = (
+        add_vectors([first.slots, second.slots]),
+        add_vectors([first.noise, second.noise]),
+    )
+    key_sum = add_vectors([first.key, second.key])
+    hash_sum = add_vectors([first.hash_values, second.hash_values])
+    masked_sum = [
+        [[value % prime for value in add_vectors(blocks)] for blocks in zip(*pair, strict=True)]
+        for prime, pair in zip(PRIMES, zip(first.masked, second.masked, strict=True), strict=False)
     ]
+    commitment_sum = commit_fields(hash_sum, layout.hash_field_bits)
+    checkpoint = round.digest + commitment_sum + encode_unsigned([2], 4)
+    checkpoint += encode_unsigned(hash_sum, 8) + upload.encode_tiles(masked_sum)
+    noise_size = ceil_divide(compute_signed_width(noise), 8)
+    result = bytes([noise_size]) + encode_signed(slots, ceil_divide(parameters.slot_bits, 8))
+    result += encode_signed(noise, noise_size) + encode_signed(key_sum, 4)
+    computed = {
+        "commitment_sum": commitment_sum,
+        "key_digest": mask.compute_key_digest(key_sum),
+        "masked_sum_digest": mask.compute_masked_sum_digest(round, masked_sum),
+        "checkpoint_blake3": hash_bytes(checkpoint),
+        "result_blake3": hash_bytes(result + encode_unsigned(hash_sum, 8)),
+    }
+    assert computed == {field: get_bytes(case, field) for field in computed}
+    assert slots[: min(4, parameters.dimension)] == case["sum_prefix"]
 
 
-def add_vectors(vectors: list[list[int]]) -> list[int]:
-    return [sum(column) for column in zip(*vectors, strict=True)]
-
-
-def hash_integers(format_code: str, values: list[int]) -> str:
-    return hash_bytes(struct.pack(f"<{len(values)}{format_code}", *values)).hex()
+def check_upload(round: mask.Round, client: Case, update: list[int]) -> Upload:
+    seed, identifier = get_bytes(client, "seed"), get_bytes(client, "id")
+    prepared = upload.prepare_upload(round, seed, identifier, update)
+    header, challenge_seed = prepared.body[:96], get_bytes(CRYPTO, "challenge_seed")
+    reply = upload.compute_reply(round, seed, identifier, header, challenge_seed)
+    computed = {
+        "key_material": upload.derive_key_material(update, seed, 1),
+        "key_digest": mask.compute_key_digest(prepared.key),
+        "y_prefix": prepared.body[96:112],
+        "h_prefix": encode_unsigned(prepared.hash_values[:4], 4),
+        "header": header,
+        "body_digest": prepared.body_digest,
+        "commitment": prepared.commitment,
+        "reply_blake3": hash_bytes(reply),
+    }
+    assert computed == {field: get_bytes(client, field) for field in computed}
+    assert prepared.slots[: min(4, len(update))] == client["clipped_prefix"]
+    return prepared

@@ -1,70 +1,135 @@
-"""Checks test-vectors/protocol.json against docs/protocol.md."""
+"""Checks both versions' protocol.json against docs/protocol.md."""
 
 from collections.abc import Callable
+from dataclasses import asdict, dataclass
 
 import device
-import mask
+import mask_v1
 import pytest
-from vectors import PROTOCOL, TRUST, Case, get_bytes, get_name
+from vectors import OPENING, PROTOCOL, PROTOCOL_V1, TRUST, Case, get_bytes, get_name, migrate_trust
 
-from onesum_verifier import audit, codec, entries, merkle, messages
+from onesum_verifier import audit, codec, commitment_v1, entries, merkle, messages
 from onesum_verifier.blake3 import derive_key, hash_bytes
-from onesum_verifier.commitment import compute_commitment
 from onesum_verifier.curve import GROUP_ORDER
+from onesum_verifier.ed25519 import is_valid_signature
 from onesum_verifier.errors import VerificationError
-from onesum_verifier.trust import parse_task
+from onesum_verifier.trust import Trust, parse_task, parse_trust
 
-TASK = TRUST.task
-DESCRIPTOR = messages.read_descriptor(
-    codec.Reader(get_bytes(PROTOCOL["round"], "descriptor"), "the descriptor")
+
+@dataclass(frozen=True)
+class Suite:
+    """The vectors of one version, under one trust file."""
+
+    name: str
+    vectors: Case
+    trust: Trust
+
+    @property
+    def context(self) -> entries.EntryContext:
+        """That of round 2."""
+        case = self.vectors["round"]
+        reader = codec.Reader(get_bytes(case, "descriptor"), "the descriptor")
+        task, descriptor = self.trust.task.get_round_task(2), messages.read_descriptor(reader)
+        return entries.EntryContext(task, descriptor, bytes.fromhex(case.get("model_digest", "")))
+
+
+VERSION_1 = Suite("v1", PROTOCOL_V1, parse_trust(PROTOCOL_V1["trust"].encode()))
+VERSION_2 = Suite("v2", PROTOCOL, TRUST)
+MIGRATED = Suite(
+    "migrated", PROTOCOL_V1, parse_trust(migrate_trust(PROTOCOL_V1["trust"], 4).encode())
 )
+SUITES = [VERSION_1, VERSION_2, MIGRATED]
+
+parametrize_suites = pytest.mark.parametrize("suite", SUITES, ids=lambda suite: suite.name)
 
 
-def test_tasks() -> None:
-    assert parse_task(PROTOCOL["tasks"][0]["parameters"]) == TASK
-    for case in PROTOCOL["tasks"]:
-        task = parse_task(case["parameters"])
+def parametrize_cases(field: str) -> pytest.MarkDecorator:
+    parameters = [
+        pytest.param(suite, case, id=f"{suite.name}: {case['name']}")
+        for suite in SUITES
+        for case in suite.vectors[field]
+    ]
+    return pytest.mark.parametrize(("suite", "case"), parameters)
+
+
+@parametrize_suites
+def test_tasks(suite: Suite) -> None:
+    cases, version = suite.vectors["tasks"], suite.vectors["version"]
+    assert parse_task(cases[0]["parameters"], version) == suite.context.task
+    for case in cases:
+        task = parse_task(case["parameters"], version)
         assert (task.encode().hex(), task.digest.hex()) == (case["encoding"], case["digest"])
 
 
-def test_round() -> None:
+@parametrize_suites
+def test_round(suite: Suite) -> None:
+    case, descriptor = suite.vectors["round"], suite.context.descriptor
+    assert descriptor.digest.hex() == case["descriptor_digest"]
+    assert device.derive_key_pair(get_bytes(case, "round_ikm"))[1] == descriptor.round_public_key
+
+
+def test_model_assignment() -> None:
     case = PROTOCOL["round"]
-    assert DESCRIPTOR.digest.hex() == case["descriptor_digest"]
-    assert device.derive_key_pair(get_bytes(case, "round_ikm"))[1] == DESCRIPTOR.round_public_key
+    model_digest = derive_key("onesum v2 model", get_bytes(case, "model"))
+    assert model_digest.hex() == case["model_digest"]
+    document, signer = get_bytes(case, "model_assignment"), TRUST.trainer_keys[0]
+    statement = TRUST.task.digest + (2).to_bytes(8, "little") + model_digest
+    assert document[:-64] == b"1SMA\1" + statement + signer
+    digest = derive_key("onesum v2 model assignment", statement)
+    assert is_valid_signature(signer, digest, document[-64:])
 
 
-def test_selection() -> None:
-    for case in PROTOCOL["selection"]:
-        is_selected = entries.is_selected(TASK, DESCRIPTOR, get_bytes(case, "device_id"))
-        assert is_selected == case["selected"]
+@parametrize_suites
+def test_selection(suite: Suite) -> None:
+    for case in suite.vectors["selection"]:
+        assert entries.is_selected(suite.context, get_bytes(case, "device_id")) == case["selected"]
+
+
+@parametrize_suites
+def test_submission_digests(suite: Suite) -> None:
+    case = suite.vectors["submission"]
+    entry = decode_entry(case)
+    computed = {
+        "credential": b"1SCR\1" + entry.signed_bytes[:112],
+        "enrolment_digest": derive_key("onesum v1 enrolment", entry.signed_bytes[:48]),
+        "entry_statement_digest": suite.context.compute_statement_digest(entry.signed_bytes),
+        "entry_digest": entry.digest,
+        "receipt_statement_digest": messages.decode_receipt(get_bytes(case, "receipt")).digest,
+    }
+    assert computed == {field: get_bytes(case, field) for field in computed}
 
 
 def test_submission() -> None:
     case = PROTOCOL["submission"]
-    entry = decode_entry(case)
-    receipt = messages.decode_receipt(get_bytes(case, "receipt"))
-    ephemeral_material, round_key = get_bytes(case, "ephemeral_ikm"), DESCRIPTOR.round_public_key
-    info = b"onesum v1 member secrets" + DESCRIPTOR.digest + entry.device_id
+    key_file, credential = get_bytes(case, "device_key_file"), get_bytes(case, "credential")
+    submission = device.prepare_submission(
+        VERSION_2.context, key_file, credential, case["update"], get_bytes(case, "random_bytes")
+    )
+    computed = asdict(submission)
+    computed["body_blake3"] = hash_bytes(computed.pop("body"))
+    assert computed == {field: get_bytes(case, field) for field in computed}
+
+
+def test_submission_v1() -> None:
+    case, descriptor = PROTOCOL_V1["submission"], VERSION_1.context.descriptor
+    entry, task = decode_entry(case), VERSION_1.trust.task.parameters
+    layout = commitment_v1.Layout(task.dimension, task.value_bits, task.max_clients)
+    ephemeral_material, round_key = get_bytes(case, "ephemeral_ikm"), descriptor.round_public_key
+    info = b"onesum v1 member secrets" + descriptor.digest + entry.device_id
     seed = device.export_secret(ephemeral_material, round_key, info, b"mask seed", 32)
     blinding_bytes = device.export_secret(ephemeral_material, round_key, info, b"blinding", 64)
     blinding = int.from_bytes(blinding_bytes, "little") % GROUP_ORDER
-    words = mask.compute_upload(TASK.layout, seed, DESCRIPTOR.digest, case["update"])
-    statement = DESCRIPTOR.digest + entry.signed_bytes
+    words = mask_v1.compute_upload(layout, seed, descriptor.digest, case["update"])
     computed = {
         "hpke_info": info,
         "mask_seed": seed,
         "blinding_bytes": blinding_bytes,
         "blinding": blinding.to_bytes(32, "little"),
-        "body": mask.encode_words(words),
-        "credential": b"1SCR\1" + entry.signed_bytes[:112],
-        "enrolment_digest": derive_key("onesum v1 enrolment", entry.signed_bytes[:48]),
-        "entry_statement_digest": derive_key("onesum v1 entry statement", statement),
-        "entry_digest": entry.digest,
-        "receipt_statement_digest": receipt.digest,
+        "body": mask_v1.encode_words(words),
     }
     assert computed == {field: get_bytes(case, field) for field in computed}
     assert entry.encapsulation == device.derive_key_pair(ephemeral_material)[1]
-    assert entry.commitment == compute_commitment(TASK.layout, case["update"], blinding)
+    assert entry.commitment == commitment_v1.compute_commitment(layout, case["update"], blinding)
     assert entry.body_digest == hash_bytes(computed["body"])
 
 
@@ -84,43 +149,48 @@ def test_sums() -> None:
         assert codec.decode_sum(document, len(case["values"])) == case["values"]
 
 
-def test_published_round() -> None:
-    case = PROTOCOL["published"]
-    outcome = audit.verify_outcome(TASK, get_bytes(case, "outcome"), 2, None)
+@parametrize_suites
+def test_published_round(suite: Suite) -> None:
+    case, task = suite.vectors["published"], suite.trust.task
+    outcome = audit.verify_outcome(task, get_bytes(case, "outcome"), 2, None)
     assert outcome.digest.hex() == case["outcome_digest"]
-    assert audit.verify_sum(TASK, outcome, get_bytes(case, "sum")) == case["values"]
+    result = get_bytes(case, "sum") + (OPENING if outcome.version == 2 else b"")
+    assert audit.verify_sum(task, outcome, result) == case["values"]
 
-    assert isinstance(outcome.verdict, messages.Published)
-    blinding_sum = outcome.verdict.blinding_sum.to_bytes(32, "little")
-    expected_release = (
-        get_bytes(PROTOCOL["round"], "descriptor")
-        + outcome.member_count.to_bytes(4, "little")
-        + outcome.member_root
-        + outcome.verdict.commitment_sum
-        + derive_key("onesum v1 blinding sum", blinding_sum)
-    )
+    verdict, members = outcome.verdict, outcome.members
+    assert not isinstance(verdict, messages.Aborted)
+    expected = get_bytes(suite.vectors["round"], "descriptor")
+    expected += members.count.to_bytes(4, "little") + members.root + verdict.commitment_sum
+    if isinstance(verdict, messages.PublishedV1):
+        expected += derive_key(
+            "onesum v1 blinding sum", verdict.blinding_sum.to_bytes(32, "little")
+        )
+    else:
+        expected += verdict.key_digest + verdict.masked_sum_digest + outcome.model_digest
     release = codec.decode_document(
         get_bytes(case, "release"),
         b"1SRL",
         "the release",
-        lambda reader: messages.read_certificate(reader, lambda _: reader.read_bytes(204)),
+        lambda reader: messages.read_certificate(
+            reader, lambda _: reader.read_bytes(len(expected))
+        ),
     )
-    assert release.statement == expected_release
-    digest = derive_key("onesum v1 release", release.statement)
+    assert release.statement == expected
+    digest = derive_key(f"onesum v{outcome.version} release", release.statement)
     assert digest.hex() == case["release_digest"]
-    audit.verify_certificate(TASK, DESCRIPTOR, digest, release.votes)
+    audit.verify_certificate(task, outcome.descriptor, digest, release.votes)
 
 
-@pytest.mark.parametrize("case", PROTOCOL["announcements"], ids=get_name)
-def test_announcement(case: Case) -> None:
+@parametrize_cases("announcements")
+def test_announcement(suite: Suite, case: Case) -> None:
     document = get_bytes(case, "announcement")
-    check = find_failing_check(lambda: device.verify_announcement(TRUST, document))
+    check = find_failing_check(lambda: device.verify_announcement(suite.trust, document))
     assert check == case["failing_step"]
 
 
-@pytest.mark.parametrize("case", PROTOCOL["entries"], ids=get_name)
-def test_entry(case: Case) -> None:
-    check = find_failing_check(lambda: entries.verify_entry(TASK, DESCRIPTOR, decode_entry(case)))
+@parametrize_cases("entries")
+def test_entry(suite: Suite, case: Case) -> None:
+    check = find_failing_check(lambda: entries.verify_entry(suite.context, decode_entry(case)))
     assert check == case["failing_step"]
 
 
@@ -128,30 +198,41 @@ def test_entry(case: Case) -> None:
 def test_batch_agrees_with_single_verification(case: Case) -> None:
     valid = decode_entry(PROTOCOL["submission"])
     check = find_failing_check(
-        lambda: entries.verify_entries(TASK, DESCRIPTOR, [valid, decode_entry(case), valid])
+        lambda: entries.verify_entries(VERSION_2.context, [valid, decode_entry(case), valid])
     )
     assert check == {None: None, "decode": "decode"}.get(case["failing_step"], "entries")
 
 
-@pytest.mark.parametrize("case", PROTOCOL["results"], ids=get_name)
-def test_result(case: Case) -> None:
-    assert find_failing_check(lambda: verify_result(case)) == case["failing_step"]
+@parametrize_cases("results")
+def test_result(suite: Suite, case: Case) -> None:
+    assert find_failing_check(lambda: verify_result(suite.trust, case)) == case["failing_step"]
 
 
-def verify_result(case: Case) -> None:
+@pytest.mark.parametrize("case", PROTOCOL["migrated_results"], ids=get_name)
+def test_result_near_first_round(case: Case) -> None:
+    trust = parse_trust(PROTOCOL["migrated_trust"].encode())
+    assert find_failing_check(lambda: verify_result(trust, case)) == case["failing_step"]
+
+
+def verify_result(trust: Trust, case: Case) -> None:
+    task = trust.task
     previous = get_bytes(case, "previous_outcome") if "previous_outcome" in case else None
-    outcome = audit.verify_outcome(TASK, get_bytes(case, "outcome"), case["round"], previous)
+    outcome = audit.verify_outcome(task, get_bytes(case, "outcome"), case["round"], previous)
     members = []
     if "sum" in case:
-        audit.verify_sum(TASK, outcome, get_bytes(case, "sum"))
+        result = get_bytes(case, "sum")
+        if edit := case.get("opening"):
+            result += OPENING[: edit["start"]] + get_bytes(edit, "replacement")
+            result += OPENING[edit["end"] :]
+        audit.verify_sum(task, outcome, result)
     if "members" in case:
-        members = audit.verify_member_list(TASK, outcome, get_bytes(case, "members"))
+        members = audit.verify_member_list(task, outcome, get_bytes(case, "members"))
     if "receipt" in case:
-        receipt = audit.verify_receipt(TRUST, outcome, get_bytes(case, "receipt"))
+        receipt = audit.verify_receipt(trust, outcome, get_bytes(case, "receipt"))
         if "inclusion_proof" in case:
             proof = get_bytes(case, "inclusion_proof")
             members = [audit.verify_inclusion_proof(outcome, receipt, proof)]
-        audit.verify_receipted_entry(outcome, receipt, members)
+        audit.verify_receipted_entry(task, outcome, receipt, members)
 
 
 def decode_entry(case: Case) -> messages.Entry:
