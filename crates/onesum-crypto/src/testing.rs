@@ -195,6 +195,22 @@ pub fn prepare_dropout_header(round: &RoundParameters, id: &[u8], seed: Seed) ->
     Header::new(&seed, &round.derive_upload_id(id), [0; 32], [0; 32])
 }
 
+/// Gives `body` the header of its remaining bytes, of any length, and returns the body's digest.
+pub fn rewrite_header(
+    round: &RoundParameters,
+    id: &[u8],
+    seed: &Seed,
+    body: &mut [u8],
+) -> [u8; 32] {
+    let mut resized = body.to_vec();
+    resized.resize(round.layout.upload_size(), 0);
+    let writer = BodyWriter::new(round, id, &mut resized);
+    let (masked_digest, _) = writer.derive_matrix();
+    let body_digest = writer.write_header(seed, masked_digest);
+    body[..Header::SIZE].copy_from_slice(&resized[..Header::SIZE]);
+    body_digest
+}
+
 /// The fields of a result.
 pub struct ResultParts<'a> {
     /// Every slot, including the padding.
