@@ -1,15 +1,19 @@
-"""Runs a round on real processes, and saves its bundle and one member's receipt."""
+"""Runs clusters and rounds on real processes."""
 
 import contextlib
 import json
 import os
+import socket
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
 from vectors import REPOSITORY
+
+from onesum_verifier.trust import Trust, parse_trust
 
 BINARY = Path(os.environ.get("ONESUM_BINARY", REPOSITORY / "target/debug/onesum")).resolve()
 TIMEOUT_SECONDS = 600
@@ -17,14 +21,14 @@ TIMEOUT_SECONDS = 600
 # A round that a slow machine cannot fill is aborted, and the next length is tried.
 _ROUND_SECONDS = (8, 32, 128)
 _EXIT_ABORTED = 3
-# The dimension is the smallest whose commitment is hashed, and not a multiple of the ring degree.
+# Unlike that of the protocol vectors, this layout has several slots and a hash of full length.
 _SCENARIO = """
 phone_count = 1020
-cluster = { dimension = 10241, aggregator_count = 1, round_seconds = %d, directory = "cluster" }
+cluster = { dimension = 30001, aggregator_count = 1, round_seconds = %d, directory = "cluster" }
 arrivals = { paced_window_share = 0.3 }
 links = { median_uplink_mbit_s = 100, sigma = 0 }
 downloads = { member_share = 0 }
-generator = { reuse_commitments = true }
+generator = { reuse_segments = true }
 """
 
 
@@ -42,15 +46,36 @@ def save_live_round(scratch_directory: Path, output_directory: Path) -> None:
     cluster, round_number = _simulate_round(scratch_directory)
     trust, bundle = output_directory / "trust.toml", output_directory / "bundle"
     trust.write_bytes((cluster / "trust.toml").read_bytes())
-    with _start_cluster(cluster) as url:
+    with start_cluster(cluster) as url:
         options = ["--trust", trust, "--url", url, "--output", bundle, "--wait"]
         process = run_onesum("result", round_number, *options)
         assert process.returncode == 0, process.stderr
         device_id = (bundle / "members.bin").read_bytes()[9:25].hex()
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        receipt_url = f"{url}/v1/rounds/{round_number}/updates/{device_id}"
-        with opener.open(receipt_url, timeout=TIMEOUT_SECONDS) as reply:
-            (output_directory / "receipt.bin").write_bytes(reply.read())
+        path = f"rounds/{round_number}/updates/{device_id}"
+        receipt = send_request(url, parse_trust(trust.read_bytes()), path)
+        (output_directory / "receipt.bin").write_bytes(receipt)
+
+
+def send_request(
+    url: str,
+    trust: Trust,
+    path: str,
+    body: bytes | None = None,
+    headers: dict[str, str] | None = None,
+) -> bytes:
+    """Sends a GET, or a PUT of `body`, to a `path` of the task. Repeats it after `Retry-After`."""
+    task_url = f"{url.rstrip('/')}/v2/tasks/{trust.url_key.hex()}/{path}"
+    request = urllib.request.Request(task_url, body, headers or {}, method="PUT" if body else "GET")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while True:
+        try:
+            with opener.open(request, timeout=TIMEOUT_SECONDS) as reply:
+                return bytes(reply.read())
+        except urllib.error.HTTPError as error:
+            if "Retry-After" not in error.headers or time.monotonic() > deadline:
+                raise
+            time.sleep(int(error.headers["Retry-After"]))
 
 
 def _simulate_round(scratch_directory: Path) -> tuple[Path, int]:
@@ -68,7 +93,7 @@ def _simulate_round(scratch_directory: Path) -> tuple[Path, int]:
 
 
 @contextlib.contextmanager
-def _start_cluster(directory: Path) -> Iterator[str]:
+def start_cluster(directory: Path) -> Iterator[str]:
     """Yields the URL of the aggregator, and then stops every node."""
     process_file, deadline = directory / "processes.json", time.monotonic() + TIMEOUT_SECONDS
     with subprocess.Popen([BINARY, "up", directory]) as process:
@@ -81,3 +106,17 @@ def _start_cluster(directory: Path) -> Iterator[str]:
             yield next(node["url"] for node in nodes if node["role"] == "aggregator")
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def reserve_base_port() -> Iterator[int]:
+    """Yields the first of 64 ports, under the lock that onesum's temporary clusters also take."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as lock:
+        for port in range(16_384, 32_768, 64):
+            try:
+                lock.bind(f"\0onesum-ports-{port}")
+            except OSError:
+                continue
+            yield port
+            return
+    raise OSError("every block of ports is reserved")

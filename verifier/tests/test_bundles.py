@@ -5,14 +5,17 @@ import shutil
 import struct
 import subprocess
 import sys
+import tarfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 from live_cluster import TIMEOUT_SECONDS, run_onesum, save_live_round
-from vectors import PROTOCOL, REPOSITORY, TRUST, find_result, get_bytes
+from vectors import OPENING, PROTOCOL, REPOSITORY, TRUST, find_result, get_bytes, migrate_trust
 
+from onesum_verifier.layout import select_layout
+from onesum_verifier.ring import N
 from onesum_verifier.trust import parse_trust
 
 Edit = Callable[[bytes], bytes]
@@ -81,7 +84,7 @@ def write_vector_bundle(directory: Path, case_name: str) -> Inputs:
     inputs.write_files(
         {
             "trust.toml": PROTOCOL["trust"].encode(),
-            "bundle/bundle.json": b'{"version": 1, "round": %d}' % case["round"],
+            "bundle/bundle.json": b'{"version": 2, "round": %d}' % case["round"],
             "bundle/outcome.bin": get_bytes(case, "outcome"),
             "bundle/members.bin": get_bytes(case, "members"),
         }
@@ -101,6 +104,21 @@ def published(tmp_path: Path) -> Inputs:
     inputs = write_vector_bundle(tmp_path, "audit of a published round")
     previous = get_bytes(find_result("first round"), "outcome")
     inputs.write_files({"bundle/previous-outcome.bin": previous, "bundle/sum.npy": encode_npy()})
+    inputs.write_files({"bundle/opening.bin": OPENING})
+    return inputs
+
+
+@pytest.fixture(params=["local", "cluster"])
+def released(request: pytest.FixtureRequest, tmp_path: Path) -> Inputs:
+    """A published round that the version 1 release wrote."""
+    names = {"trust.toml": "task/trust.toml", "receipt.bin": "receipts/1-0.receipt"}
+    inputs = Inputs(tmp_path)
+    with tarfile.open(REPOSITORY / f"fixtures/v1/{request.param}.tar.xz") as archive:
+        names |= {name: name for name in archive.getnames() if name.startswith("bundle/")}
+        for name, member_name in names.items():
+            file = archive.extractfile(member_name)
+            assert file is not None
+            inputs.write_files({name: file.read()})
     return inputs
 
 
@@ -118,7 +136,8 @@ def live(live_directory: Path, tmp_path: Path) -> Inputs:
 
 
 def test_live_round(live: Inputs) -> None:
-    assert parse_trust((live.directory / "trust.toml").read_bytes()).task.layout.is_hashed
+    task = parse_trust((live.directory / "trust.toml").read_bytes()).task
+    assert select_layout(task.parameters).hash_length == N
     live.assert_audit(0, "the sum includes the receipted update")
 
 
@@ -126,9 +145,10 @@ def test_live_round(live: Inputs) -> None:
     ("name", "edit", "check"),
     [
         ("bundle/sum.npy", flip_bit(-8), "sum_digest"),
+        ("bundle/opening.bin", flip_bit(-8), "sum_digest"),
         ("bundle/members.bin", lambda content: content[:-272], "list"),
         ("bundle/outcome.bin", flip_bit(-10), "certificate"),
-        ("bundle/outcome.bin", flip_bit(250), "certificate"),  # In blinding_sum.
+        ("bundle/outcome.bin", flip_bit(250), "certificate"),  # In key_digest.
         ("trust.toml", lambda _: PROTOCOL["trust"].encode(), "certificate"),
         ("receipt.bin", flip_bit(-10), "receipt_signature"),
     ],
@@ -136,6 +156,24 @@ def test_live_round(live: Inputs) -> None:
 def test_altered_live_round(live: Inputs, name: str, edit: Edit, check: str) -> None:
     live.edit_file(name, edit)
     live.assert_audit(1, f"{check}: ")
+
+
+def test_version_1_round_under_its_own_trust_file(released: Inputs) -> None:
+    released.assert_audit(0, "the sum includes the receipted update")
+    released.write_files({"bundle/opening.bin": b""})
+    released.assert_audit(1, "opening.bin does not belong")
+
+
+def test_version_1_round_under_a_migrated_trust_file(released: Inputs) -> None:
+    released.edit_file("trust.toml", lambda content: migrate_trust(content.decode(), 3).encode())
+    released.assert_audit(0, "the sum includes the receipted update")
+    released.edit_file("trust.toml", replace_bytes(b"first_round = 3", b"first_round = 1"))
+    released.assert_audit(1, "certificate: ")
+
+
+def test_opening_of_an_aborted_round_is_rejected(aborted: Inputs) -> None:
+    aborted.write_files({"bundle/opening.bin": OPENING})
+    aborted.assert_audit(1, "opening.bin does not belong")
 
 
 def test_aborted_round(aborted: Inputs) -> None:
@@ -172,7 +210,8 @@ def test_uppercase_hexadecimal(aborted: Inputs) -> None:
 
 
 @pytest.mark.parametrize(
-    "name", ["bundle.json", "outcome.bin", "previous-outcome.bin", "members.bin", "sum.npy"]
+    "name",
+    ["bundle.json", "outcome.bin", "previous-outcome.bin", "members.bin", "sum.npy", "opening.bin"],
 )
 def test_missing_file(published: Inputs, name: str) -> None:
     (published.directory / "bundle" / name).unlink()
@@ -191,7 +230,8 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
         "round: the outcome is for round 2; expected 3": replace_bytes(b"2}", b"3}"),
         "it is not JSON: Expecting": lambda _: b"",
         "it is not JSON: maximum recursion": lambda _: b"[" * 100_000,
-        "bundle.json: expected exactly": replace_bytes(b"1,", b"2,"),
+        "bundle.json: expected exactly": replace_bytes(b"2,", b"3,"),
+        "the outcome has version 2": replace_bytes(b"2,", b"1,"),
         "expected exactly": replace_bytes(b"}", b', "extra": 1}'),
         'round": N': replace_bytes(b"{", b'{"round": 5, '),
         "can't decode": lambda content: content.decode().encode("utf-16"),
@@ -199,13 +239,14 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
     },
     "bundle/outcome.bin": {
         "the outcome is truncated": lambda content: content[:-1],
-        "the outcome has version 0": flip_bit(4),
+        "the outcome has version 3": flip_bit(4),
         "exceeds 1048576 bytes": lambda content: content + bytes(1 << 20),
     },
     "bundle/previous-outcome.bin": {
         "chain: the previous outcome fails certificate": flip_bit(-10),
         "chain: the previous outcome fails decode": lambda _: b"",
     },
+    "bundle/opening.bin": {"opening.bin exceeds": lambda content: content * 3},
     "bundle/sum.npy": {
         "not a NumPy file": lambda _: b"",
         "not a Python literal": lambda content: content[:30],
@@ -220,8 +261,16 @@ MALFORMED_FILES: dict[str, dict[str, Edit]] = {
     },
     "trust.toml": {
         "not TOML": lambda _: b"\xff",
-        "version must be 1": replace_bytes(b"version = 1", b"version = 2"),
-        "version is missing": replace_bytes(b"version = 1", b""),
+        "version must be an integer from 1 to 2": replace_bytes(b"version = 2", b"version = 3"),
+        "unknown keys ['first_round'": replace_bytes(b"version = 2", b"version = 1"),
+        "url_key must be a string of 32": replace_bytes(b'url_key = "', b'url_key = "00'),
+        "owner_keys must be distinct": replace_bytes(
+            TRUST.owner_keys[0].hex().encode(), TRUST.owner_keys[1].hex().encode()
+        ),
+        "min_member_count must be": replace_bytes(b"count = 1000", b"count = 999"),
+        "norm_bound must be": lambda content: content + b"norm_bound = 0\n",
+        "first_round must be": replace_bytes(b"first_round = 1", b"first_round = 0"),
+        "version is missing": replace_bytes(b"version = 2", b""),
         "unknown keys ['extra']": lambda content: content + b"extra = 1\n",
         "dimension must be an integer": replace_bytes(b"dimension = 7", b"dimension = true"),
         "max_clients must be an integer": replace_bytes(b"65535", b"999"),
