@@ -1,0 +1,53 @@
+//! A frame between an enclave and its launcher, or a bare request or reply. Each has one encoding.
+
+#![no_main]
+
+use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
+use onesum_enclave::message::{Reply, Request};
+use onesum_enclave::{Provision, Secret};
+use onesum_fuzz::decode_canonical;
+use onesum_fuzz::exchanges::EXCHANGES;
+use onesum_fuzz::vectors::FIXTURES;
+use onesum_protocol::{Digest, Document, Task};
+
+onesum_fuzz::define_target!(list_seeds(), check_input);
+
+fn list_seeds() -> Vec<Vec<u8>> {
+    let root_secret = Secret::from_bytes([1; 32]);
+    let provision = Provision::new(&FIXTURES[2].trust, root_secret, None, Digest::default());
+    let mut seeds = vec![encode_frame(&HostFrame::Provision(provision))];
+    for exchange in EXCHANGES.iter() {
+        let (request, reply) = (exchange.request.to_bytes(), exchange.reply.to_bytes());
+        seeds.extend([
+            encode_frame(&HostFrame::Request(request.clone())),
+            encode_frame(&EnclaveFrame::Reply(reply.clone())),
+            request,
+            reply,
+        ]);
+    }
+    seeds
+}
+
+fn check_input(input: &[u8]) {
+    decode_canonical::<Request>(input);
+    decode_canonical::<Reply>(input);
+    decode_canonical_frame::<EnclaveFrame>(input);
+    if let Some(HostFrame::Provision(provision)) = decode_canonical_frame(input)
+        && let Ok(task) = Task::new(provision.task.clone())
+    {
+        assert_eq!(*task.parameters(), provision.task);
+    }
+}
+
+fn decode_canonical_frame<T: Document>(input: &[u8]) -> Option<T> {
+    let mut rest = input;
+    let frame = read_frame(&mut rest).ok()?;
+    assert_eq!([&encode_frame(&frame), rest].concat(), input);
+    Some(frame)
+}
+
+fn encode_frame(frame: &impl Document) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_frame(&mut bytes, frame).unwrap();
+    bytes
+}
