@@ -22,6 +22,11 @@ pub fn compute_digest(sum: &ClosedSum) -> [u8; 32] {
     sum.compute_digest_on(ThreadPool)
 }
 
+/// See [`ClosedSum::matches_commitments`].
+pub fn matches_commitments(sum: &ClosedSum) -> bool {
+    sum.matches_commitments_on(ThreadPool)
+}
+
 /// See [`ClosedSum::decode_result`].
 pub fn decode_result(sum: &ClosedSum, key_sum: &KeySum) -> RoundResult {
     sum.decode_result_on(ThreadPool, key_sum)

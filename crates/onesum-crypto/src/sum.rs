@@ -12,10 +12,10 @@ use crate::key::KeySum;
 use crate::layout::Layout;
 use crate::message::{Decoder, Plaintext};
 use crate::modular::{Modulus, scale_residues};
-use crate::pedersen::Commitment;
+use crate::pedersen::{Commitment, commit_fields};
 use crate::prime::Prime;
 use crate::result::{RoundResult, combine_block_digests, compute_block_digest};
-use crate::ring::{DEGREE, MIN_BLOCKS_PER_JOB, Mask, Polynomial, RingHasher};
+use crate::ring::{DEGREE, MIN_BLOCKS_PER_JOB, Mask, Polynomial, RingHasher, is_within_tolerance};
 use crate::round::RoundParameters;
 use crate::shape::MemberCountError;
 use crate::simd::{Simd, dispatch};
@@ -207,9 +207,23 @@ impl ClosedSum {
         self.compute_digest_on(Executor::CurrentThread)
     }
 
+    /// Runs the verifier's checks that need no key. A certified digest is final, so a sum that fails
+    /// them should be added again before its key is requested.
+    pub fn matches_commitments(&self) -> bool {
+        self.matches_commitments_on(Executor::CurrentThread)
+    }
+
     /// Removes the mask. A wrong `key_sum` gives a result that fails [`RoundResult::verify`].
     pub fn decode_result(&self, key_sum: &KeySum) -> RoundResult {
         self.decode_result_on(Executor::CurrentThread, key_sum)
+    }
+
+    pub(crate) fn matches_commitments_on(&self, executor: Executor) -> bool {
+        let sum = &self.0;
+        let hash = sum.compute_hash(executor);
+        is_within_tolerance(&hash, &sum.hash_sum, 2 * sum.member_count)
+            && commit_fields(&sum.hash_sum, sum.round.layout.hash_field_bits())
+                == sum.commitment_sum
     }
 
     pub(crate) fn compute_digest_on(&self, executor: Executor) -> [u8; 32] {

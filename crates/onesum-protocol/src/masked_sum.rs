@@ -3,7 +3,7 @@
 //! With the `parallel` feature, it runs on rayon's current thread pool.
 
 #[cfg(feature = "parallel")]
-use onesum_crypto::parallel::{compute_digest, decode_result, verify_result};
+use onesum_crypto::parallel::{compute_digest, decode_result, matches_commitments, verify_result};
 use onesum_crypto::{ClosedSum, Commitment, KeySum, ResultError};
 
 use crate::result::encode_opening;
@@ -38,6 +38,16 @@ impl MaskedSum {
         match self {
             Self::V1(_) => Digest::default(),
             Self::V2(sum) => Digest(compute_digest(sum)),
+        }
+    }
+
+    /// See [`ClosedSum::matches_commitments`]. Version 1 has no check that needs no key.
+    pub fn matches_commitments(&self) -> bool {
+        #[cfg(not(feature = "parallel"))]
+        let matches_commitments = ClosedSum::matches_commitments;
+        match self {
+            Self::V1(_) => true,
+            Self::V2(sum) => matches_commitments(sum),
         }
     }
 

@@ -206,3 +206,27 @@ fn parallel_operations_match_at_full_size() {
             .eq(values.into_iter().map(|value| 3 * i64::from(value)))
     );
 }
+
+#[test]
+fn damaged_sum_is_detected_without_its_key() {
+    let round = TestRound::new(2, 32, 1000, None);
+    let (mut sum, mut commitment_sum) = (RunningSum::new(&round.parameters), Commitment::default());
+    // These pass only alone, and their sum needs the whole tolerance of a result.
+    for _ in 0..3 {
+        let staged = round.stage_with_hash_error(&[1, 2], 1);
+        sum.merge(round.sum_batch(vec![&staged])).unwrap();
+        commitment_sum += staged.upload.claim.commitment;
+    }
+    let matches_commitments = |checkpoint: &[u8]| {
+        let sum = RunningSum::from_checkpoint(&round.parameters, checkpoint).unwrap();
+        sum.close(3, &commitment_sum).unwrap().matches_commitments()
+    };
+    let checkpoint = round.encode_checkpoint(&sum);
+    assert!(matches_commitments(&checkpoint));
+    let (hash_sum_offset, residue_offset) = (68, checkpoint.len() - 4);
+    for offset in [hash_sum_offset, residue_offset] {
+        let mut damaged = checkpoint.clone();
+        damaged[offset] ^= 1;
+        assert!(!matches_commitments(&damaged), "offset {offset}");
+    }
+}
