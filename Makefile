@@ -7,12 +7,13 @@ TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
 INSTALL_ROOT := $(or $(CARGO_INSTALL_ROOT),$(CARGO_HOME),$(HOME)/.cargo)
 PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**')
 PEERS_MANIFEST := benchmarks/peers/Cargo.toml
+FUZZ_MANIFEST := fuzz/Cargo.toml
 PYTHON_ENVIRONMENT := $(TOOLS)/python
 
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-seeds test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-seeds build-fuzz fuzz test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -44,10 +45,22 @@ SEEDS := 0..2000
 test-seeds:
 	cargo run --release --locked --package onesum-dst -- run $(SEEDS)
 
+# Runs each of FUZZ_TARGETS for FUZZ_SECONDS on one core. Sanitizers need a nightly toolchain.
+FUZZ_TARGETS := $(basename $(notdir $(wildcard fuzz/src/bin/*.rs)))
+FUZZ_SECONDS := 600
+FUZZ_OPTIONS := --sanitizer none --codegen-units 16
+fuzz: $(addprefix fuzz-,$(FUZZ_TARGETS))
+fuzz-%: build-fuzz
+	cargo fuzz run $(FUZZ_OPTIONS) $* -- -max_total_time=$(FUZZ_SECONDS) -max_len=150000 -timeout=30
+
+build-fuzz: fuzz/Cargo.lock
+	command -v cargo-fuzz >/dev/null || cargo install --locked --root $(TOOLS) cargo-fuzz
+	cargo fuzz build $(FUZZ_OPTIONS)
+
 # Tests the independent verifier against the test vectors, and against the debug build of onesum.
 test-verifier: export ONESUM_BINARY ?= $(TARGET_DIRECTORY)/debug/onesum
 test-verifier: build-tests $(PYTHON_ENVIRONMENT)/installed
-	$(PYTHON_ENVIRONMENT)/bin/pytest verifier
+	$(PYTHON_ENVIRONMENT)/bin/pytest verifier --numprocesses auto --maxprocesses 4 --dist loadfile
 
 # Tests the Python package, the Flower integration and the example against real processes.
 test-python: build-tests $(PYTHON_ENVIRONMENT)/installed
@@ -77,11 +90,13 @@ bench-mobile:
 	cargo bench --locked --package onesum-mobile --bench overhead
 
 # Checks formatting, lints, documentation links and Python types.
-lint: $(LINT_ENVIRONMENT)/installed lint-python
+lint: $(LINT_ENVIRONMENT)/installed fuzz/Cargo.lock lint-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
 	cargo fmt --manifest-path $(PEERS_MANIFEST) --check
 	cargo clippy --manifest-path $(PEERS_MANIFEST) --target-dir $(TARGET_DIRECTORY) --locked -- -D warnings
+	cargo fmt --manifest-path $(FUZZ_MANIFEST) --check
+	cargo clippy --manifest-path $(FUZZ_MANIFEST) --target-dir $(TARGET_DIRECTORY) -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --all-features --locked
 	$(LINT_ENVIRONMENT)/bin/ruff check .
 	$(LINT_ENVIRONMENT)/bin/ruff format --check .
@@ -95,6 +110,9 @@ lint-python: $(PYTHON_ENVIRONMENT)/installed
 licenses:
 	command -v cargo-deny >/dev/null || cargo install --locked --root $(TOOLS) cargo-deny
 	cargo deny --locked check licenses sources
+
+fuzz/Cargo.lock: Cargo.lock
+	cp $< $@
 
 $(LINT_ENVIRONMENT)/installed: Makefile
 	python3 -m venv $(LINT_ENVIRONMENT)
