@@ -3,19 +3,24 @@
 use std::collections::BTreeSet;
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::{OWNER_KEY_COUNT, PublicKey, Trust, Version};
+
+/// What is read before the version is known, and the lists that [`Trust`] defaults to empty.
+#[derive(Deserialize)]
+struct Header {
+    version: u32,
+    owner_keys: Option<IgnoredAny>,
+    trainer_keys: Option<IgnoredAny>,
+}
 
 impl Trust {
     /// Parses and validates the text of a trust file.
     pub fn from_toml(text: &str) -> Result<Self, TrustError> {
-        #[derive(Deserialize)]
-        struct Header {
-            version: u32,
-        }
-
-        match toml::from_str::<Header>(text)?.version {
-            1..=Self::VERSION => toml::from_str::<Self>(text)?.validate(),
+        let header: Header = toml::from_str(text)?;
+        match header.version {
+            1..=Self::VERSION => toml::from_str::<Self>(text)?.validate(&header),
             version => Err(TrustError::UnsupportedVersion(version)),
         }
     }
@@ -25,8 +30,8 @@ impl Trust {
         toml::to_string_pretty(self).expect("every field has a TOML representation")
     }
 
-    fn validate(self) -> Result<Self, TrustError> {
-        self.check_version_fields()?;
+    fn validate(self, header: &Header) -> Result<Self, TrustError> {
+        self.check_version_fields(header)?;
         if self.measurements.is_empty() {
             return Err(TrustError::EmptyList("measurements"));
         }
@@ -46,12 +51,12 @@ impl Trust {
         Ok(self)
     }
 
-    fn check_version_fields(&self) -> Result<(), TrustError> {
+    fn check_version_fields(&self, header: &Header) -> Result<(), TrustError> {
         let is_version_2 = self.version == Self::VERSION;
         for (field, is_present) in [
             ("url_key", self.url_key.is_some()),
-            ("owner_keys", !self.owner_keys.is_empty()),
-            ("trainer_keys", !self.trainer_keys.is_empty()),
+            ("owner_keys", header.owner_keys.is_some()),
+            ("trainer_keys", header.trainer_keys.is_some()),
             ("task.first_round", self.task.version() == Version::V2),
         ] {
             match (is_version_2, is_present) {
@@ -59,6 +64,9 @@ impl Trust {
                 (false, true) => return Err(TrustError::UnexpectedField(field)),
                 _ => {}
             }
+        }
+        if is_version_2 && self.trainer_keys.is_empty() {
+            return Err(TrustError::MissingField("trainer_keys"));
         }
         let distinct_count = BTreeSet::from_iter(&self.owner_keys).len();
         if is_version_2 && [self.owner_keys.len(), distinct_count] != [OWNER_KEY_COUNT; 2] {

@@ -235,3 +235,14 @@ fn a_submission_requires_migration() {
     assert!(error.to_string().contains("`onesum migrate`"), "{error}");
     assert_eq!(load_trust().build_base_path(), Err(MigrationRequired));
 }
+
+#[test]
+fn trust_file_refuses_a_version_2_list_even_if_it_is_empty() {
+    let text: String = read_vector("/trust");
+    for field in ["owner_keys", "trainer_keys"] {
+        assert_eq!(
+            Trust::from_toml(&format!("{field} = []\n{text}")).err(),
+            Some(TrustError::UnexpectedField(field))
+        );
+    }
+}
