@@ -34,10 +34,13 @@ beyond that. At real sizes it is an inhomogeneous Ring-SIS problem with a target
 The verifier already computes `M + a * K`, and now also hashes it with BLAKE3. In the random oracle model the
 aggregator must know that value before the release, when the honest uploads are pseudorandom, and it determines the
 result. Nothing is left to choose afterwards. None of the toy's forgeries reproduced the masked sum that it had fixed.
-The argument is on paper, and has had no second review.
+The argument is on paper. A second, internal review found no gap in it.
 
 ## Cost
 
 About 2 ms in each verification, and 3 ms for each round on the aggregator. The checkpoints must be added before the
 release is requested, and not beside it. The enclave handles 32 more bytes, and must treat them as part of the one
 decision that it makes for a round.
+
+The digest also made a transient fault in adding the checkpoints final: a second, correct sum contradicts the decided
+release. So the finalizer first checks the sum against the commitments, which needs no key and costs one batch check.

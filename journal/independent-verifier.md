@@ -33,6 +33,14 @@ The comparison also found four inputs that this verifier accepted and the binary
 in `bundle.json`, and a float dimension and a non-boolean `fortran_order` in `sum.npy`. Python's `json` and `==` are
 lenient. The verifier now refuses them, and each is a test.
 
+## Version 2
+
+The update was again written before its author opened the Rust source. Its first run matched every vector: 164 layouts,
+twelve uploads with their replies, and each case's first failing check. One statement was wrong: `bundle.json` has the
+round's version, not always 1. The documents now also define the largest `noise_size`, the sign of the shares in the
+link, and two fields of layouts.json. The Rust parser accepted `owner_keys = []` in a version 1 trust file, against the
+documents; it now refuses it.
+
 ## Speed
 
 The standard library has no BLAKE3, AES or elliptic curve. A dependency would be faster, but common Ed25519 libraries
