@@ -51,6 +51,10 @@ pub enum BundleError {
     NotABundle(PathBuf),
     #[error("{} exists and is neither an empty directory nor just a result bundle; choose another path", .0.display())]
     Occupied(PathBuf),
+    #[error("{MANIFEST_FILE} has version {actual}, but its round has version {expected}")]
+    WrongVersion { expected: u32, actual: u32 },
+    #[error("the bundle has {OPENING_FILE}, but a version 1 round has no opening")]
+    UnexpectedOpening,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,13 +99,19 @@ impl Bundle {
         let outcome = read_file(&directory.join(OUTCOME_FILE), MAX_SMALL_FILE_BYTES)?;
         // With the wrong trust file, this error says more than one about the sum's length would.
         verify_outcome(task, round, &outcome)?;
+        let round_version = task.for_round(round).version();
+        if version != round_version as u32 {
+            let (expected, actual) = (round_version as u32, version);
+            return Err(BundleError::WrongVersion { expected, actual }.into());
+        }
         let sum_path = directory.join(SUM_FILE);
         let sum = sum_path
             .exists()
             .then(|| npy::read_sum(&sum_path, task.layout().dimension()));
         let opening = read_optional(OPENING_FILE, compute_max_opening_size(task))?;
-        let sum = match (sum.transpose()?, opening, task.for_round(round).version()) {
+        let sum = match (sum.transpose()?, opening, round_version) {
             (None, None, _) => None,
+            (_, Some(_), Version::V1) => return Err(BundleError::UnexpectedOpening.into()),
             (None, Some(_), _) => return Err(ClientError::MissingFile("sum")),
             (Some(_), None, Version::V2) => return Err(ClientError::MissingFile("opening")),
             (Some(values), opening, _) => Some(join_result(&values, &opening.unwrap_or_default())),

@@ -4,8 +4,8 @@ use std::fs;
 use std::sync::Arc;
 
 use onesum_client::{
-    Bundle, Client, ClientError, DeviceFile, SubmitOptions, UploadTicket, npy, read_receipt_file,
-    read_trust_file,
+    Bundle, BundleError, Client, ClientError, DeviceFile, SubmitOptions, UploadTicket, npy,
+    read_receipt_file, read_trust_file,
 };
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Document, ModelDigest, RoundNumber, Task, TaskParameters, Trust};
@@ -54,13 +54,13 @@ fn a_bundle_verifies_with_either_trust_file_and_is_rewritten_unchanged() {
                 fs::read(original.join(&name)).unwrap()
             );
         }
-        fs::write(copy.join("opening.bin"), "0").unwrap();
-        assert!(
-            Bundle::read(&copy, &trust.task)
-                .unwrap()
-                .audit(&trust, None)
-                .is_err()
-        );
+        for opening in ["", "0"] {
+            fs::write(copy.join("opening.bin"), opening).unwrap();
+            assert!(matches!(
+                Bundle::read(&copy, &trust.task),
+                Err(ClientError::Bundle(BundleError::UnexpectedOpening))
+            ));
+        }
     }
 }
 
