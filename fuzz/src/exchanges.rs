@@ -54,6 +54,8 @@ async fn record_round() -> Vec<Exchange> {
         .unwrap();
     let outcome = build_outcome(&release, &key, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
+    // Only now does a status hold the acceptors of both decisions.
+    quorum.probe_replicas().await;
     quorum.relay_outcome(&certificate).await.unwrap();
     quorum.probe_replicas().await;
     std::mem::take(&mut *links[0].exchanges.lock().unwrap())
