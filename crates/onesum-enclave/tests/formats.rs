@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use common::*;
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
-    MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Value, Watermark,
+    Acceptor, MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Subject, Value,
+    Watermark,
 };
 use onesum_enclave::{Provision, Secret, StartReport};
 use onesum_protocol::{AbortReason, Digest, Document, RoundChallenge, Signed};
@@ -15,6 +16,20 @@ use onesum_quorum::testing::build_query;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+
+#[test]
+fn a_map_decodes_only_with_strictly_ascending_keys() {
+    for (subjects, is_canonical) in [
+        ([Subject::Release, Subject::Outcome], true),
+        ([Subject::Outcome, Subject::Release], false),
+        ([Subject::Outcome; 2], false),
+    ] {
+        let pairs = subjects.map(|subject| (subject, Acceptor::default()));
+        let bytes = borsh::to_vec(&pairs[..]).unwrap();
+        let acceptors = borsh::from_slice::<BTreeMap<Subject, Acceptor>>(&bytes);
+        assert_eq!(acceptors.is_ok(), is_canonical, "{subjects:?}");
+    }
+}
 
 #[test]
 fn longest_messages_fit_their_bounds() {
