@@ -208,6 +208,7 @@ fn install_phone(
 async fn submit_other_members(client: &Client, enroller: &Enroller, schema: &Schema) -> Vec<i64> {
     let options = &SubmitOptions {
         round: Some(RoundNumber::FIRST),
+        model: ModelDigest::hash_model(MODEL_FILE),
         ..SubmitOptions::default()
     };
     let tensor = &generate_tensor(ELEMENT_COUNT, 0);
