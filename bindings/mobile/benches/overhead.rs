@@ -2,6 +2,9 @@
 //!
 //! Both sides do the same job: preparing ends with a durable history, body and ticket, and verifying
 //! starts from files. The Rust side calls `onesum-client` and `onesum-tensors` directly.
+//!
+//! Memory is the peak growth of the resident set during one call. Set `MALLOC_MMAP_THRESHOLD_=131072`
+//! to measure it, or glibc reuses the pages of the call before.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
@@ -28,35 +31,64 @@ const WARM_UP_COUNT: usize = 5;
 const OPERATIONS: [&str; 4] = ["prepare", "quantize, prepare", "verify", "verify, decode"];
 
 fn main() {
-    println!("| Dimension | Operation | Rust, ms | Kotlin, ms | Ratio | First Kotlin call, ms |");
-    println!("|--:|---|--:|--:|--:|--:|");
+    println!(
+        "| Dimension | Operation | Rust, ms | Kotlin, ms | Ratio | First Kotlin call, ms | Rust, MB | Kotlin, MB |"
+    );
+    println!("|--:|---|--:|--:|--:|--:|--:|--:|");
     for (dimension, run_count) in SIZES {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let rust = RustDevice::create(directory.path(), dimension);
         let mut jvm = Jvm::start("Benchmark", directory.path(), &[&ROUND.to_string()]);
         for operation in OPERATIONS {
-            let mut time_pair = |_| {
-                let rust_ms = rust.time_operation(operation);
-                jvm.write_line(operation);
-                (
-                    rust_ms,
-                    jvm.read_line().unwrap().parse::<f64>().unwrap() / 1e6,
-                )
+            let process_id = jvm.get_process_id();
+            let mut measure_pair = |_| {
+                let rust_sample =
+                    measure_call(std::process::id(), || rust.time_operation(operation));
+                let kotlin_sample = measure_call(process_id, || {
+                    jvm.write_line(operation);
+                    jvm.read_line().unwrap().parse::<f64>().unwrap() / 1e6
+                });
+                (rust_sample, kotlin_sample)
             };
-            let pairs: Vec<_> = (0..WARM_UP_COUNT + run_count).map(&mut time_pair).collect();
-            let compute_median = |select: fn(&(f64, f64)) -> f64| {
+            let pairs: Vec<_> = (0..WARM_UP_COUNT + run_count)
+                .map(&mut measure_pair)
+                .collect();
+            let compute_median = |select: fn(&(Sample, Sample)) -> f64| {
                 let mut values: Vec<_> = pairs[WARM_UP_COUNT..].iter().map(select).collect();
                 values.sort_by(f64::total_cmp);
                 values[run_count / 2]
             };
             println!(
-                "| {dimension} | {operation} | {:.2} | {:.2} | {:.3} | {:.1} |",
-                compute_median(|pair| pair.0),
-                compute_median(|pair| pair.1),
-                compute_median(|pair| pair.1 / pair.0),
-                pairs[0].1
+                "| {dimension} | {operation} | {:.2} | {:.2} | {:.3} | {:.1} | {:.1} | {:.1} |",
+                compute_median(|pair| pair.0.milliseconds),
+                compute_median(|pair| pair.1.milliseconds),
+                compute_median(|pair| pair.1.milliseconds / pair.0.milliseconds),
+                pairs[0].1.milliseconds,
+                compute_median(|pair| pair.0.megabytes),
+                compute_median(|pair| pair.1.megabytes)
             );
         }
+    }
+}
+
+struct Sample {
+    milliseconds: f64,
+    megabytes: f64,
+}
+
+/// `time_call` runs in the process `process_id`, and returns milliseconds.
+fn measure_call(process_id: u32, time_call: impl FnOnce() -> f64) -> Sample {
+    let read_peak_megabytes = || {
+        let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+        let mut words = status.split_once("VmHWM:").unwrap().1.split_whitespace();
+        words.next().unwrap().parse::<f64>().unwrap() * 1024.0 / 1e6
+    };
+    // This resets the peak to the current size.
+    fs::write(format!("/proc/{process_id}/clear_refs"), "5").unwrap();
+    let start_megabytes = read_peak_megabytes();
+    Sample {
+        milliseconds: time_call(),
+        megabytes: read_peak_megabytes() - start_megabytes,
     }
 }
 

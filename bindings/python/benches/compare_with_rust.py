@@ -1,6 +1,8 @@
 """Times the installed package and the Rust client alternately, against one local cluster.
 
 It needs Linux and a release build. Each line of output has the medians of one operation.
+Memory is the peak growth of the resident set during one call. Set MALLOC_MMAP_THRESHOLD_=131072 to
+measure it, or glibc reuses the pages of the call before.
 """
 
 import argparse
@@ -54,6 +56,19 @@ class RustSide:
         return [float(word) for word in self._output.readline().split()]
 
 
+def read_peak_megabytes(process_id: int) -> float:
+    status = Path(f"/proc/{process_id}/status").read_text("utf-8")
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1_024 / 1e6
+
+
+def measure_call(process_id: int, time_call: Callable[[], Seconds]) -> list[float]:
+    """Returns the wall and CPU milliseconds and the megabytes of a call in `process_id`."""
+    Path(f"/proc/{process_id}/clear_refs").write_bytes(b"5")  # Resets the peak.
+    start_megabytes = read_peak_megabytes(process_id)
+    milliseconds = [1_000 * seconds for seconds in time_call()]
+    return [*milliseconds, read_peak_megabytes(process_id) - start_megabytes]
+
+
 def fill_round(client: onesum.Client, members: list[onesum.Device], update_path: Path) -> None:
     with ThreadPoolExecutor(SUBMITTING_THREAD_COUNT) as executor:
         list(executor.map(partial(client.submit, update=np.load(update_path)), members))
@@ -81,19 +96,22 @@ def compare_clients(cluster: onesum.LocalCluster, repeat_count: int) -> None:
         # Cores of a virtual machine differ in speed by more than the two sides do.
         sides[1].time_operation("verify", members[0])  # Both runtimes start before they are pinned.
         all_cores = os.sched_getaffinity(0)
-        for process_id in [0, process.pid]:
+        process_ids = [os.getpid(), process.pid]
+        for process_id in process_ids:
             os.sched_setaffinity(process_id, {max(all_cores)})
         for operation in ["prepare", "submit", "verify"]:
-            samples: list[list[Seconds]] = [[], []]
+            samples: list[list[list[float]]] = [[], []]
             # Each side goes first equally often.
             for side_index in [0, 1, 1, 0] * (repeat_count // 2):
                 device = members[0] if operation == "verify" else cluster.enroll_devices(1)[0]
-                samples[side_index].append(sides[side_index].time_operation(operation, device))
-            python_ms, rust_ms = 1_000 * np.median(samples, axis=1)
+                time_call = partial(sides[side_index].time_operation, operation, device)
+                samples[side_index].append(measure_call(process_ids[side_index], time_call))
+            (*python_ms, python_mb), (*rust_ms, rust_mb) = np.median(samples, axis=1)
             columns = [
                 f"{clock}: Python {python:7.2f} ms, Rust {rust:7.2f} ms, ratio {python / rust:.2f}"
                 for clock, python, rust in zip(["wall", "CPU"], python_ms, rust_ms, strict=True)
             ]
+            columns.append(f"memory: Python {python_mb:.1f} MB, Rust {rust_mb:.1f} MB")
             print(f"{dimension:>9,} {operation:<7}", *columns, sep=" | ", flush=True)
         os.sched_setaffinity(0, all_cores)
 

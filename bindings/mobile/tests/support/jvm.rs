@@ -50,6 +50,11 @@ impl Jvm {
         Self { child, output }
     }
 
+    /// The process id.
+    pub fn get_process_id(&self) -> u32 {
+        self.child.id()
+    }
+
     /// Returns `None` once the program has exited.
     pub fn read_line(&mut self) -> Option<String> {
         self.output.next().map(Result::unwrap)
