@@ -102,3 +102,4 @@ proxies see only ciphertext. So a proxy for each aggregator ends TLS with the la
 3,000 phones it altered 713 replies, and the aggregators counted 713. At a load average above 100, two such
 rounds gave 4,627 and 379, with a median of 18 s to a receipt: the replica answered about every upload's
 query, and most answers were discarded. Reporting both counts is what showed that.
+With a budget for hedged queries, at a load average near 85, the same rounds gave 1,326 and 1,320, and a median of 0.3 s.
