@@ -26,8 +26,10 @@ impl Models {
             .map_err(Problem::from)?;
         let (round, model) = (assignment.round, assignment.model_digest);
         self.readiness.check_started()?;
-        let open_round = apply_storage_timeout(self.view.refresh())
-            .await??
+        apply_storage_timeout(self.view.refresh()).await??;
+        // A restored ledger can show a round as open that has its outcome.
+        let open_round = apply_storage_timeout(self.view.wait_until_reconciled())
+            .await?
             .open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(

@@ -59,7 +59,7 @@ impl Appender<'_> {
         };
         let batch_index = self.log.count_batches(self.process);
         let transaction = extend(self.log.build_append(
-            head.require_open_round(),
+            head.require_open_round_and_model(),
             self.process,
             record,
         ));

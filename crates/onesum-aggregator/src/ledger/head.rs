@@ -26,7 +26,7 @@ pub(crate) struct Head {
     /// The rounds whose log a restore has left without members that a watermark covers.
     pub lost_rounds: BTreeSet<RoundNumber>,
     /// The models of unfinished rounds. A round with a member has one, and it never changes.
-    pub models: BTreeMap<RoundNumber, ModelDigest>,
+    pub models: BTreeMap<RoundNumber, Versioned<RoundModel>>,
     pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
     pub revocations_version: Option<Version>,
     /// When the read began. The snapshot holds every write that had finished by then.
@@ -64,7 +64,7 @@ impl Head {
         });
         let models = list_under(keys::MODEL_PREFIX)
             .filter_map(|(round, record)| Some((round.parse().ok()?, record)))
-            .map(|(round, record)| Ok((round, Versioned::<RoundModel>::decode(record)?.value.0)));
+            .map(|(round, record)| Ok((round, Versioned::decode(record)?)));
         Ok(Some(Self {
             schedule,
             clock: decode_migrated::<ClockV1, _>(clock)?,
@@ -98,7 +98,12 @@ impl Head {
 
     /// Returns the model that an upload to `round` must name.
     pub fn get_model(&self, round: RoundNumber) -> ModelDigest {
-        self.models.get(&round).copied().unwrap_or_default()
+        self.find_model(round).unwrap_or_default()
+    }
+
+    /// Returns the model of `round`, if the trainer or a batch has fixed it.
+    pub fn find_model(&self, round: RoundNumber) -> Option<ModelDigest> {
+        self.models.get(&round).map(|model| model.value.0)
     }
 
     pub fn is_led_by(&self, process: ProcessId) -> bool {
@@ -131,6 +136,8 @@ impl Head {
         self.clock.version < other.clock.version
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
+            || (other.models.range(self.pending_round()..))
+                .any(|(&round, model)| self.find_model(round) != Some(model.value.0))
     }
 
     /// The `previous_digest` of the pending round's outcome.
@@ -142,6 +149,16 @@ impl Head {
     /// Starts a transaction that applies only while the open round is still open.
     pub fn require_open_round(&self) -> Transaction {
         Transaction::new().require_version(keys::SCHEDULE, self.schedule.version)
+    }
+
+    /// Like [`Self::require_open_round`], but also requires the round's model, if it has one. A late
+    /// batch therefore cannot join a restored round that has lost the model which its entries signed.
+    pub fn require_open_round_and_model(&self) -> Transaction {
+        let (round, transaction) = (self.open_round(), self.require_open_round());
+        match self.models.get(&round) {
+            Some(model) => transaction.require_version(keys::build_model_key(round), model.version),
+            None => transaction,
+        }
     }
 
     /// Starts a transaction that applies only while the pending round has no outcome. A late write

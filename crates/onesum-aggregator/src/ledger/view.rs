@@ -129,7 +129,7 @@ impl LedgerView {
             let _read_back = self.ledger.commit(put).await?;
             head = self.refresh().await?;
         }
-        Ok(head.models.get(&round).copied())
+        Ok(head.find_model(round))
     }
 
     /// Notes that the latest head shows all that the replicas held at `probed_at`.

@@ -72,7 +72,7 @@ impl Scheduler {
         let can_feed = member_count > 0 && log.round() <= head.pending_round().next();
         if can_feed
             && head.is_led_by(self.process)
-            && let Some(&model) = head.models.get(&log.round())
+            && let Some(model) = head.find_model(log.round())
         {
             self.quorum
                 .feed_new_entries(log.round(), model, log.members());

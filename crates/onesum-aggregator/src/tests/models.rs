@@ -1,12 +1,17 @@
 //! A round has one model, which only the trainer sets.
 
 use onesum_protocol::api::{self, CurrentRound, ErrorCode};
-use onesum_protocol::testing::Fault;
+use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_storage::testing::{CallKind, Fault};
 use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
 
-use super::harness::{Cluster, Phone, TestNode, get_code, send};
+use super::harness::{
+    Cluster, Phone, TestNode, crash, get_code, is_append, is_outcome_write, send,
+};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+use crate::ledger::MIN_RESTORE_TIME;
 
 const MODEL: ModelDigest = ModelDigest([1; 32]);
 const OTHER_MODEL: ModelDigest = ModelDigest([2; 32]);
@@ -92,7 +97,7 @@ async fn an_assignment_wins_against_refused_and_unfinished_uploads_and_loses_aga
     let faulty = Phone::prepare_faulty(
         &cluster.fetch_open_round(&node).await,
         device,
-        Fault::WrongCommitment,
+        UploadFault::WrongCommitment,
     );
     assert_eq!(
         get_code(node.upload(&faulty).await),
@@ -112,5 +117,50 @@ async fn an_assignment_wins_against_refused_and_unfinished_uploads_and_loses_aga
     assert_eq!(
         put_assignment(&node, fixture.assign_model(round, MODEL)).await,
         Some(ErrorCode::ModelConflict)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_batch_does_not_join_a_restored_round_that_lost_its_model() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await.with_model(MODEL);
+    let backup = cluster.ledger.create_snapshot();
+    let assignment = cluster.enclave.fixture.assign_model(round.number(), MODEL);
+    assert_eq!(put_assignment(&node, assignment).await, None);
+    let append = node.faults.inject_always(Fault::ApplyLate, is_append);
+    let _upload = node.spawn_upload(&cluster.prepare_phones(&round, 1)[0]);
+    append.wait_until_triggered().await;
+    crash(node).await;
+
+    cluster.ledger.restore_snapshot(&backup);
+    append.release().await;
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    let outcome = cluster.fetch_outcome(&node, round.number()).await;
+    assert_eq!(outcome.outcome().model_digest, ModelDigest::NONE);
+    assert_eq!(outcome.outcome().members.count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_an_outcome_and_its_rollback_accepts_no_model_for_that_round() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let reads =
+        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    reads.wait_until_triggered().await;
+    let backup = cluster.ledger.create_snapshot();
+    cluster.close_round().await;
+    cluster.fetch_outcome(&current, RoundNumber::FIRST).await;
+    crash(current).await;
+    cluster.ledger.restore_snapshot(&backup);
+    sleep(MIN_RESTORE_TIME).await;
+
+    let _recovery = (stale.faults).inject_always(Fault::FailBefore, is_outcome_write);
+    reads.release().await;
+    let assignment = (cluster.enclave.fixture).assign_model(RoundNumber::FIRST, MODEL);
+    assert_eq!(
+        put_assignment(&stale, assignment).await,
+        Some(ErrorCode::Unavailable)
     );
 }
