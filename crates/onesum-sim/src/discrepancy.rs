@@ -4,6 +4,7 @@ use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::testing::Fault;
 use onesum_protocol::{AbortReason, DeviceId, Digest, Hashable, ModelDigest, Outcome, Verdict};
 
+use crate::Behavior;
 use crate::history::{AttemptResult, Exchange, PhoneRecord, Reply, Request};
 
 /// A disagreement between the service and what the phones did.
@@ -24,6 +25,8 @@ pub enum Discrepancy {
     OmittedReceipt(DeviceId),
     #[error("device {0} is listed with an entry that it did not sign in this run")]
     ForeignEntry(DeviceId),
+    #[error("device {0} was sent a receipt for another entry than that of its valid upload")]
+    ForeignReceipt(DeviceId),
     #[error("device {0} is listed, but never sent its last byte")]
     IncompleteMember(DeviceId),
     #[error("device {0} is listed, but was given a final refusal")]
@@ -81,7 +84,19 @@ pub fn check_phone(
     check_validation(record, listed_digest.is_some())?;
     check_model(record, outcome, listed_digest.is_some())?;
     for exchange in &record.exchanges {
-        check_exchange(device_id, exchange, outcome, listed_digest)?;
+        // The faulty upload of a racing phone conflicts with its valid one, once that is a member.
+        let is_own_conflict = exchange.reply == Some(Reply::Problem(ErrorCode::ConflictingUpdate))
+            && record.behavior.is_racing()
+            && (listed_digest.is_some() || has_lost_storage(outcome));
+        if !is_own_conflict {
+            check_exchange(device_id, exchange, outcome, listed_digest)?;
+        }
+    }
+    if record
+        .list_receipts()
+        .any(|digest| Some(digest) != record.entry_digest)
+    {
+        return Err(Discrepancy::ForeignReceipt(device_id));
     }
     if listed_digest.is_some() {
         if listed_digest != record.entry_digest {
@@ -110,7 +125,7 @@ pub fn check_phone(
 /// Checks one phone's record against whether the round's list of refusals names it.
 pub fn check_refusal(record: &PhoneRecord, is_refused: bool) -> Result<(), Discrepancy> {
     match is_refused {
-        true if record.behavior.to_upload_fault().is_none() => {
+        true if !record.behavior.sends_invalid_upload() => {
             Err(Discrepancy::RefusedHonestDevice(record.device_id))
         }
         false if record.has_problem(ErrorCode::InvalidUpload) => {
@@ -120,14 +135,19 @@ pub fn check_refusal(record: &PhoneRecord, is_refused: bool) -> Result<(), Discr
     }
 }
 
-/// A faulty upload is never accepted, and no other is refused as invalid.
+/// A faulty upload is never accepted, no other is refused as invalid, and a device has one verdict.
 fn check_validation(record: &PhoneRecord, is_listed: bool) -> Result<(), Discrepancy> {
     match record.behavior.to_upload_fault() {
         Some(fault) if is_listed || record.list_receipts().next().is_some() => {
             Err(Discrepancy::AcceptedFaultyUpload(record.device_id, fault))
         }
-        None if record.has_problem(ErrorCode::InvalidUpload) => {
+        None if record.has_problem(ErrorCode::InvalidUpload)
+            && !record.behavior.sends_invalid_upload() =>
+        {
             Err(Discrepancy::RefusedHonestDevice(record.device_id))
+        }
+        None if is_listed && record.has_problem(ErrorCode::InvalidUpload) => {
+            Err(Discrepancy::RefusedMember(record.device_id))
         }
         _ => Ok(()),
     }
@@ -149,6 +169,7 @@ fn check_model(
         });
     }
     if trained == certified
+        && record.behavior != Behavior::RacesWrongModel
         && record.has_problem(ErrorCode::WrongModel)
         && !has_lost_storage(outcome)
     {

@@ -54,6 +54,10 @@ pub enum Behavior {
     OversizedNoise,
     OversizedNorm,
     WrongModel,
+    /// Sends a valid upload and an invalid one at once. Its record describes the valid one.
+    RacesInvalidUpload,
+    /// The same, with an upload for another model.
+    RacesWrongModel,
 }
 
 impl Behavior {
@@ -67,6 +71,16 @@ impl Behavior {
             Self::OversizedNorm => Some(UploadFault::OversizedNorm),
             _ => None,
         }
+    }
+
+    /// Whether the phone sends a valid and a faulty upload at once.
+    pub fn is_racing(self) -> bool {
+        matches!(self, Self::RacesInvalidUpload | Self::RacesWrongModel)
+    }
+
+    /// Whether the service may refuse the phone's device for an invalid upload.
+    pub fn sends_invalid_upload(self) -> bool {
+        self == Self::RacesInvalidUpload || self.to_upload_fault().is_some()
     }
 
     /// Whether the service must refuse the phone's upload.

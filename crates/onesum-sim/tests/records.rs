@@ -2,7 +2,7 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Hashable, MemberList, Outcome, RoundNumber};
+use onesum_protocol::{AbortReason, Digest, Hashable, MemberList, Outcome, RoundNumber, Verdict};
 use onesum_sim::discrepancy::{Discrepancy, check_phone, check_refusal, compare_sums};
 use onesum_sim::history::{
     AttemptResult, Event, Exchange, HistoryWriter, PhoneRecord, Reply, Request, Timestamp,
@@ -141,6 +141,33 @@ fn each_wrong_reply_is_a_discrepancy() {
             .push(build_exchange(request, Some(reply)));
         assert_eq!(case.check(), Err(expected));
     }
+}
+
+#[test]
+fn a_racing_phone_gets_one_verdict_and_no_receipt_for_its_faulty_upload() {
+    let id = Case::new().record.device_id;
+    let build_case = |reply| {
+        let mut case = Case::new();
+        case.record.behavior = Behavior::RacesInvalidUpload;
+        (case.record.exchanges).retain(|exchange| matches!(exchange.request, Request::Upload(_)));
+        (case.record.exchanges).push(build_exchange(build_upload(0, 0, None), Some(reply)));
+        case
+    };
+    assert_eq!(
+        build_case(Reply::Problem(ErrorCode::ConflictingUpdate)).check(),
+        Ok(())
+    );
+    assert_eq!(
+        build_case(Reply::Problem(ErrorCode::InvalidUpload)).check(),
+        Err(Discrepancy::RefusedMember(id))
+    );
+
+    let mut case = build_case(Reply::Receipt(OTHER_DIGEST));
+    case.outcome.verdict = Verdict::Aborted {
+        reason: AbortReason::StorageLost,
+        released: None,
+    };
+    assert_eq!(case.check(), Err(Discrepancy::ForeignReceipt(id)));
 }
 
 #[test]

@@ -365,7 +365,7 @@ impl RoundEvidence {
     fn check_record(&mut self, record: &PhoneRecord) {
         let device = self.devices.entry(record.device_id).or_default();
         device.has_record = true;
-        device.has_invalid_upload = record.behavior.to_upload_fault().is_some();
+        device.has_invalid_upload = record.behavior.sends_invalid_upload();
         (record.exchanges.iter()).for_each(|exchange| device.add_exchange(exchange));
         let listed_digest = device.listed_digest;
         self.report_discrepancy(check_phone(

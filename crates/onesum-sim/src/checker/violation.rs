@@ -78,9 +78,9 @@ impl Violation {
             | Discrepancy::FailedDownload(..) => Promise::P5,
             Discrepancy::DifferentResult(..) => Promise::P6,
             Discrepancy::WrongSum { .. } => Promise::P8,
-            Discrepancy::AcceptedFaultyUpload(..) | Discrepancy::RefusedHonestDevice(_) => {
-                Promise::P9
-            }
+            Discrepancy::AcceptedFaultyUpload(..)
+            | Discrepancy::ForeignReceipt(_)
+            | Discrepancy::RefusedHonestDevice(_) => Promise::P9,
             Discrepancy::MixedModels { .. } => Promise::P10,
             Discrepancy::RefusedMember(_)
             | Discrepancy::UnrecordedRefusal(_)
