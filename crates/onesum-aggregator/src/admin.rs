@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::{DeviceId, Digest, RoundNumber};
+use onesum_quorum::SharedMembers;
 use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, open_ledger};
 
 use crate::config::AggregatorConfig;
@@ -97,15 +98,15 @@ impl Admin {
         Ok(head.ok_or(AggregatorError::EmptyLedger)?.open_round())
     }
 
-    /// Counts the members of a round without an outcome, in a task with `max_clients`.
-    pub async fn count_members(
+    /// Reads the members of a round without an outcome, in a task with `max_clients`.
+    pub async fn read_members(
         &self,
         round: RoundNumber,
         max_clients: u32,
-    ) -> Result<u32, AggregatorError> {
+    ) -> Result<SharedMembers, AggregatorError> {
         let log = RoundLog::new(round, max_clients);
         log.catch_up(&*self.ledger).await?;
-        Ok(log.count_members())
+        Ok(Arc::clone(log.members()))
     }
 
     /// Fails if the ledger belongs to another task.

@@ -7,12 +7,12 @@ use std::time::Duration;
 use onesum_enclave::message::{Reply, Request, Role};
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_quorum::testing::TestReplica;
-use onesum_sim::history::{Event, StorageLoss};
+use onesum_sim::history::{Event, StorageLoss, Timestamp};
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Rollback};
 use crate::network::{Host, HostFault, Rule, sleep_randomly};
 use crate::plan::{Fault, FaultKind, STORE_COUNT, StorageScope, Trigger, list_stores};
 use crate::trace;
@@ -32,6 +32,7 @@ pub struct FaultInjector<'a> {
 }
 
 struct StorageSnapshot {
+    taken_at: Timestamp,
     ledger: MemoryLedger,
     stores: [MemoryBackend; STORE_COUNT],
 }
@@ -120,6 +121,7 @@ impl<'a> FaultInjector<'a> {
                 stops_aggregators,
             } => {
                 let take_snapshot = || StorageSnapshot {
+                    taken_at: cluster.clock.read(),
                     ledger: cluster.ledger.create_snapshot(),
                     stores: cluster
                         .stores
@@ -228,7 +230,12 @@ impl<'a> FaultInjector<'a> {
             .as_ref()
             .map_or(RoundNumber::FIRST, |_| self.main_round);
         let rounds = first_round..=last_round;
-        cluster.rollbacks.record_rollback(scope, rounds.clone());
+        let taken_at = snapshot.as_ref().map(|snapshot| snapshot.taken_at);
+        cluster.rollbacks.record_rollback(Rollback {
+            scope,
+            rounds: rounds.clone(),
+            lost_interval: taken_at.unwrap_or_default()..=cluster.clock.read(),
+        });
         cluster.history.record(Event::StorageLoss(StorageLoss {
             rounds,
             includes_blobs: scope.includes_stores(),

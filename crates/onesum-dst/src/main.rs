@@ -10,10 +10,12 @@
 //! | `plan` | The deployment, phones and faults of a seed. No I/O. |
 //! | `timeline` | Checks how long each round stayed open. No I/O. |
 //! | `cluster` | The product's nodes on that network. |
-//! | `phones`, `observer`, `faults` | The parties that act on the cluster. |
+//! | `client` | The product's client on that network. |
+//! | `phones`, `trainer`, `observer`, `faults` | The parties that act on the cluster. |
 //! | `simulation` | One seed, from its plan to the checker's verdict. |
 //! | `process` | The operating system processes that run seeds. |
 
+mod client;
 mod cluster;
 mod faults;
 mod network;
@@ -25,6 +27,7 @@ mod report;
 mod simulation;
 mod timeline;
 mod trace;
+mod trainer;
 
 use std::fs;
 use std::num::NonZeroUsize;

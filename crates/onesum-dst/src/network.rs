@@ -42,6 +42,8 @@ pub enum HostFault {
     Pause,
     /// Every write fails.
     FullDisk,
+    /// Every validation reply of a replica has a flipped bit.
+    CorruptValidation,
 }
 
 /// A fault of one call.

@@ -4,11 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use onesum_protocol::RoundNumber;
+use onesum_protocol::api::RefusedUpload;
 use onesum_sim::{FetchStatus, PublicReader};
 
+use crate::client::create_client;
 use crate::cluster::{Cluster, DirectTransport};
 use crate::network::sleep_randomly;
 use crate::phones::Phones;
+use crate::plan::PhonePlan;
+use crate::trace;
 
 /// The time between two requests to one aggregator, in milliseconds.
 const REQUEST_INTERVAL_MS: Range<f64> = 50.0..2_000.0;
@@ -57,6 +61,29 @@ impl Observer {
         for index in 0..self.cluster.urls.len() {
             self.reader.fetch_result(index, round).await;
         }
+    }
+
+    /// Returns the refusals of the rounds up to `last_round`.
+    pub async fn fetch_refusals(&self, last_round: RoundNumber) -> Vec<RefusedUpload> {
+        let client = create_client(&self.cluster, PhonePlan::RELIABLE, None);
+        let mut refusals = Vec::new();
+        for round in (1..=last_round.0).map(RoundNumber) {
+            match client.fetch_refusals(round).await {
+                Ok(listed) => refusals.extend(listed),
+                Err(error) => trace::record_violation(format!(
+                    "cannot fetch the refusals of round {round}: {error}"
+                )),
+            }
+        }
+        for refusal in &refusals {
+            let suffix = if refusal.is_confirmed {
+                ""
+            } else {
+                ", unconfirmed"
+            };
+            trace::add_count(format!("refusals listed: {:?}{suffix}", refusal.reason), 1);
+        }
+        refusals
     }
 
     /// Waits until every aggregator has served the whole result of `round`.

@@ -1,32 +1,30 @@
 //! Phones that join one round each with the real client, over the network.
-//!
-//! Requests are recorded at the aggregator's end, so the history also holds replies that were lost.
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
-use http::{Request, Response};
 use onesum_client::{
-    BodyStream, Client, ClientError, ClientOptions, DeviceStore, MemoryDevice, RequestError,
-    SubmitOptions, Transport, Wait, prepare_upload,
+    Client, ClientError, DeviceStore, MemoryDevice, PreparedUpload, SubmitOptions, Wait,
+    prepare_upload,
 };
-use onesum_protocol::{DeviceId, Receipt, Round, RoundNumber};
-use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord};
+use onesum_protocol::api::{ErrorCode, RefusedUpload};
+use onesum_protocol::testing::prepare_faulty_submission;
+use onesum_protocol::{DeviceId, ModelDigest, Receipt, Round, RoundNumber};
+use onesum_sim::discrepancy::{Discrepancy, check_refusal};
+use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord, Reply};
 use onesum_sim::{Behavior, Population, Recorder, Scenario, derive_update};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Cluster, DirectTransport, parse_aggregator_index};
-use crate::network::{ConnectionError, Host};
-use crate::plan::PhonePlan;
+use crate::client::create_client;
+use crate::cluster::Cluster;
+use crate::plan::{PhonePlan, SecondUpload};
 use crate::trace;
 
+/// The trainer assigns this to no round.
+const WRONG_MODEL: ModelDigest = ModelDigest([0xff; 32]);
 const RECENT_PHONE_COUNT: usize = 8;
 const LOST_RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -54,12 +52,11 @@ impl Phones {
     /// Runs a new phone in the open round. Returns that round if the phone got a receipt.
     pub async fn run_phone(&self, plan: PhonePlan) -> Option<RoundNumber> {
         let cluster = &self.cluster;
-        let round = self
-            .create_client(plan, None)
+        let open = create_client(cluster, plan, None)
             .fetch_open_round()
             .await
-            .ok()?
-            .round;
+            .ok()?;
+        let round = bind_model(open.round.with_model(open.announced_model), plan.behavior);
         let phone_index = self.next_index.fetch_add(1, Ordering::Relaxed);
         let device = Arc::new(MemoryDevice::new(
             self.population.derive_device(phone_index),
@@ -83,11 +80,15 @@ impl Phones {
         let receipt = result.and_then(Result::ok);
         let mut download = None;
         if let Some(receipt) = &receipt {
-            trace::add_count("phones with a receipt", 1);
             cluster.timeline.lock().record_receipt(number);
             if plan.fetches_result {
-                download =
-                    Some(fetch_result(&self.create_client(plan, Some(&recorder)), receipt).await);
+                download = Some(
+                    fetch_result(
+                        &create_client(&self.cluster, plan, Some(&recorder)),
+                        receipt,
+                    )
+                    .await,
+                );
             }
         }
         let history = device
@@ -111,7 +112,7 @@ impl Phones {
             download,
             exchanges: Vec::new(),
         };
-        trace::add_count("phones", 1);
+        count_phone(&record);
         self.finished.lock().push((record, recorder));
         receipt.map(|_| number)
     }
@@ -135,11 +136,47 @@ impl Phones {
         Some((record.round, record.device_id))
     }
 
+    /// Checks what each finished phone sent and was told against the `refusals` of all rounds.
+    pub fn check_refusals(&self, refusals: &[RefusedUpload]) {
+        for (record, recorder) in self.finished.lock().iter_mut() {
+            record.exchanges.append(&mut recorder.exchanges.lock());
+            let is_refused = refusals
+                .iter()
+                .any(|refusal| refusal.device_id == record.device_id);
+            match check_refusal(record, is_refused) {
+                Ok(()) => {}
+                Err(Discrepancy::UnrecordedRefusal(_))
+                    if self.cluster.rollbacks.may_have_lost_log(record.round) => {}
+                Err(discrepancy) => trace::record_violation(discrepancy),
+            }
+        }
+    }
+
     /// Adds the record of each finished phone to the history.
     pub fn flush_records(&self) {
         for (mut record, recorder) in self.finished.lock().drain(..) {
-            record.exchanges = std::mem::take(&mut recorder.exchanges.lock());
+            record.exchanges.append(&mut recorder.exchanges.lock());
+            self.remove_lost_refusals(&mut record);
             self.cluster.history.record(Event::Phone(record));
+        }
+    }
+
+    /// No watermark covers an assignment or a refusal, so a rollback of the ledger can undo either
+    /// without an abort. The checker would hold the replies that rested on it against the outcome.
+    fn remove_lost_refusals(&self, record: &mut PhoneRecord) {
+        let rollbacks = &self.cluster.rollbacks;
+        for exchange in &mut record.exchanges {
+            exchange.reply.take_if(|reply| match reply {
+                Reply::Problem(ErrorCode::WrongModel) => {
+                    rollbacks.may_have_lost_write(&(exchange.start..=exchange.end))
+                }
+                Reply::Problem(ErrorCode::InvalidUpload)
+                    if record.behavior == Behavior::RacesInvalidUpload =>
+                {
+                    rollbacks.may_have_lost_log(record.round)
+                }
+                _ => false,
+            });
         }
     }
 
@@ -151,21 +188,34 @@ impl Phones {
         round: &Round,
         update: Vec<i32>,
     ) -> Result<Receipt, ClientError> {
-        let client = self.create_client(plan, Some(recorder));
+        let client = create_client(&self.cluster, plan, Some(recorder));
         if plan.behavior == Behavior::Unmodified {
             let options = SubmitOptions {
                 round: Some(round.number()),
+                model: round.model_digest(),
                 ..SubmitOptions::default()
             };
             return client.submit(device.clone(), update, &options).await;
         }
-        let upload = prepare_upload(&**device, round, &update)?;
-        if plan.behavior != Behavior::SendsDuplicate {
+        let upload = prepare_with_behavior(plan.behavior, device, round, &update);
+        let Some(second_upload) = plan.second_upload else {
             return client.upload(&upload).await;
+        };
+        let second_client = create_client(&self.cluster, plan, Some(recorder));
+        match second_upload {
+            SecondUpload::Duplicate => {
+                let (first, second) =
+                    tokio::join!(client.upload(&upload), second_client.upload(&upload));
+                first.and(second)
+            }
+            SecondUpload::Faulty(behavior) => {
+                let copy = MemoryDevice::new(device.device().clone());
+                let round = bind_model(round.clone(), behavior);
+                let faulty = prepare_with_behavior(behavior, &copy, &round, &update);
+                // The checker finds the replies to the faulty upload in the history.
+                tokio::join!(client.upload(&upload), second_client.upload(&faulty)).0
+            }
         }
-        let second_client = self.create_client(plan, Some(recorder));
-        let (first, second) = tokio::join!(client.upload(&upload), second_client.upload(&upload));
-        first.and(second)
     }
 
     /// Returns when the phone abandons its upload. No node can give a verdict in a round whose
@@ -191,27 +241,40 @@ impl Phones {
             Some(Err(error)) => error.into(),
         }
     }
+}
 
-    fn create_client(&self, plan: PhonePlan, recorder: Option<&Arc<Recorder>>) -> Client {
-        let transport = PhoneTransport {
-            cluster: self.cluster.clone(),
-            recorder: recorder.cloned(),
-            upload_duration: plan.upload_duration,
-            breaks_next_upload: AtomicBool::new(plan.behavior == Behavior::BreaksConnection),
-        };
-        // Every operation outlasts the faults, so that any error is a violation.
-        let defaults = ClientOptions::default();
-        let options = ClientOptions {
-            retry_timeout: defaults.outage_timeout,
-            ..defaults
-        };
-        Client::with_transport(
-            self.cluster.trust.clone(),
-            self.cluster.urls.to_vec(),
-            Arc::new(transport),
-            options,
-        )
-        .expect("the cluster's URLs are valid")
+fn bind_model(round: Round, behavior: Behavior) -> Round {
+    match behavior {
+        Behavior::WrongModel => round.with_model(WRONG_MODEL),
+        _ => round,
+    }
+}
+
+fn prepare_with_behavior(
+    behavior: Behavior,
+    device: &MemoryDevice,
+    round: &Round,
+    update: &[i32],
+) -> PreparedUpload {
+    let Some(fault) = behavior.to_upload_fault() else {
+        return prepare_upload(device, round, update).expect("the update is valid and unused");
+    };
+    let submission =
+        prepare_faulty_submission(round, device.device(), update, &rand::random(), fault);
+    PreparedUpload::from_submission(round, submission.expect("the update is valid"))
+}
+
+fn count_phone(record: &PhoneRecord) {
+    trace::add_count("phones", 1);
+    let behavior = record.behavior;
+    let verdict = match record.attempt_result {
+        AttemptResult::Receipted(_) => "with a receipt",
+        AttemptResult::Rejected => "rejected",
+        _ => return,
+    };
+    trace::add_count(format!("phones {verdict}"), 1);
+    if behavior.is_faulty() || behavior.is_racing() {
+        trace::add_count(format!("phones {verdict}: {behavior:?}"), 1);
     }
 }
 
@@ -224,60 +287,5 @@ async fn fetch_result(client: &Client, receipt: &Receipt) -> DownloadRecord {
         lag_us: 0,
         check_cpu_us: None,
         error: result.err().map(|error| error.to_string()),
-    }
-}
-
-struct PhoneTransport {
-    cluster: Arc<Cluster>,
-    recorder: Option<Arc<Recorder>>,
-    upload_duration: Duration,
-    breaks_next_upload: AtomicBool,
-}
-
-#[async_trait]
-impl Transport for PhoneTransport {
-    async fn send(
-        &self,
-        request: Request<Option<BodyStream>>,
-    ) -> Result<Response<BodyStream>, RequestError> {
-        let target = Host::Aggregator(parse_aggregator_index(request.uri()));
-        let request = request.map(|body| body.map(|body| self.pace_body(body)));
-        let (direct, recorder) = (DirectTransport(self.cluster.clone()), self.recorder.clone());
-        let exchange = async move {
-            match recorder {
-                Some(recorder) => recorder.send(Arc::new(direct), request).await,
-                None => direct.send(request).await,
-            }
-        };
-        // The server notices half of the abandoned requests, and drops their handlers.
-        let disconnected = CancellationToken::new();
-        let _guard = rand::random::<bool>().then(|| disconnected.clone().drop_guard());
-        let exchange = disconnected.run_until_cancelled_owned(exchange);
-        (self
-            .cluster
-            .network
-            .send_request(Host::Phone, target, exchange)
-            .await?)
-            .ok_or(ConnectionError)?
-    }
-}
-
-impl PhoneTransport {
-    /// Sends half of the first chunk, waits, and then sends the rest or fails.
-    fn pace_body(&self, body: BodyStream) -> BodyStream {
-        let is_broken = self.breaks_next_upload.swap(false, Ordering::Relaxed);
-        let mut remaining_delay = self.upload_duration;
-        let split_chunk = move |mut first_half: bytes::Bytes| {
-            let delay = std::mem::take(&mut remaining_delay);
-            let second_half = first_half.split_off(first_half.len() / 2);
-            stream::iter([Ok(first_half)]).chain(stream::once(async move {
-                sleep(delay).await;
-                match is_broken {
-                    true => Err(io::Error::other(ConnectionError)),
-                    false => Ok(second_half),
-                }
-            }))
-        };
-        body.map_ok(split_chunk).try_flatten().boxed()
     }
 }

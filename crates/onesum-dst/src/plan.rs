@@ -18,6 +18,8 @@ use crate::network::{Host, HostFault, LinkFault, Rule, draw_log_uniform};
 pub const STORE_COUNT: usize = 3;
 const GROUP_SIZE: u64 = 50;
 const PHONES_PER_SEED: Range<usize> = 16..32;
+const BURSTS_PER_SEED: Range<usize> = 1..3;
+const PHONES_PER_BURST: Range<usize> = 2..7;
 
 /// No extension of a round under the floor starts after this, or after two durations if that is later.
 const LAST_EXTENSION_START: Duration = Duration::from_secs(60);
@@ -32,6 +34,9 @@ pub struct GroupPlan {
     pub earlier_round_count: u64,
     /// The members of the main round at the end of the prefix.
     pub initial_member_count: u32,
+    /// Whether the trainer assigns a model to each round of the prefix.
+    pub has_models: bool,
+    pub norm_bound: Option<u64>,
 }
 
 /// What follows the prefix.
@@ -39,6 +44,8 @@ pub struct SeedPlan {
     pub profile: Profile,
     pub phones: Vec<(Trigger, PhonePlan)>,
     pub faults: Vec<Fault>,
+    /// The trainer's calls, each with the number of rounds from the open one to its round.
+    pub assignments: Vec<(Trigger, u64)>,
 }
 
 /// A family of fault schedules.
@@ -49,9 +56,12 @@ pub enum Profile {
     Tolerated,
     /// The ledger, all stores or both are rolled back, among faults that lose no disk.
     StorageLoss,
+    /// The round after the main round gets a model. Near its first commit, the ledger is rolled
+    /// back to before that assignment.
+    LostAssignment,
     /// All aggregators restart during the main round, while calls to the ledger fail.
     TotalRestart,
-    /// One aggregator restarts repeatedly. Nothing else fails, so all time is intake time.
+    /// One aggregator restarts repeatedly. Nothing else stops, so all time is intake time.
     CrashLoop,
 }
 
@@ -66,9 +76,18 @@ pub enum Trigger {
 #[derive(Clone, Copy, Debug)]
 pub struct PhonePlan {
     pub behavior: Behavior,
+    /// An upload that the phone sends at the same time, with its own order of aggregators.
+    pub second_upload: Option<SecondUpload>,
     /// The time between the two halves of each upload.
     pub upload_duration: Duration,
     pub fetches_result: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum SecondUpload {
+    Duplicate,
+    /// Another entry of the same device, with the defect of this behavior.
+    Faulty(Behavior),
 }
 
 #[derive(Clone, Debug)]
@@ -151,6 +170,8 @@ impl GroupPlan {
             commit_interval: Duration::from_millis(choose_weighted(rng, &[(100, 1), (500, 3)])),
             earlier_round_count: rng.random_range(0..=2),
             initial_member_count: choose_weighted(rng, &member_counts),
+            has_models: rng.random_bool(0.5),
+            norm_bound: rng.random_bool(0.5).then_some(1 << 20),
         }
     }
 
@@ -167,6 +188,7 @@ impl GroupPlan {
 impl PhonePlan {
     pub const RELIABLE: Self = Self {
         behavior: Behavior::Reliable,
+        second_upload: None,
         upload_duration: Duration::ZERO,
         fetches_result: false,
     };
@@ -188,22 +210,38 @@ impl SeedPlan {
         let profiles = [
             (Profile::Tolerated, 18),
             (Profile::StorageLoss, 8),
+            (Profile::LostAssignment, 1),
             (Profile::TotalRestart, 3),
             (Profile::CrashLoop, u32::from(group.aggregator_count > 1)),
         ];
         let profile = choose_weighted(&mut rng, &profiles);
         let mut planner = Planner { group, rng };
-        let faults = planner.draw_faults(profile);
+        let mut faults = planner.draw_faults(profile);
         let keeps_results = !(faults.iter()).any(|fault| {
             matches!(fault.kind, FaultKind::StorageRollback { scope, .. } if scope.includes_stores())
         });
-        let phones = planner.draw_list(PHONES_PER_SEED, |planner| {
+        let mut phones = planner.draw_list(PHONES_PER_SEED, |planner| {
             (planner.draw_trigger(0.1), planner.draw_phone(keeps_results))
         });
+        phones.extend(
+            planner
+                .draw_list(BURSTS_PER_SEED, Planner::draw_burst)
+                .concat(),
+        );
+        // The fault model allows one such replica.
+        faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
+        let mut assignments = planner.draw_list(0..5, |planner| {
+            (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
+        });
+        if profile == Profile::LostAssignment {
+            assignments.push((planner.draw_close_delay(20..60), 0));
+            phones.push((planner.draw_close_delay(200..260), PhonePlan::RELIABLE));
+        }
         Self {
             profile,
             phones,
             faults,
+            assignments,
         }
     }
 }
@@ -227,6 +265,7 @@ impl Planner {
                 self.draw_list(0..5, Self::draw_transient_fault),
                 self.draw_list(1..3, Self::draw_storage_rollback),
             ],
+            Profile::LostAssignment => return vec![self.draw_assignment_rollback()],
             Profile::TotalRestart => return self.draw_total_restart(),
             Profile::CrashLoop => return vec![self.draw_crash_loop()],
         };
@@ -236,6 +275,18 @@ impl Planner {
             duration: self.draw_fault_duration(),
         };
         kinds.into_iter().flatten().map(schedule_fault).collect()
+    }
+
+    fn draw_assignment_rollback(&mut self) -> Fault {
+        Fault {
+            kind: FaultKind::StorageRollback {
+                scope: StorageScope::Ledger,
+                snapshot: Some(self.draw_close_delay(0..20)),
+                stops_aggregators: false,
+            },
+            start: self.draw_close_delay(240..360),
+            duration: self.draw_fault_duration(),
+        }
     }
 
     fn draw_total_restart(&mut self) -> Vec<Fault> {
@@ -278,6 +329,15 @@ impl Planner {
             kind: self.draw_crash_loop_kind(),
             start: Trigger::AfterPrefix(self.draw_round_share(0.0..0.5)),
             duration: self.group.get_max_intake_time() + 3 * self.group.round_duration,
+        }
+    }
+
+    fn draw_validation_fault(&mut self) -> Fault {
+        let replica = self.choose(&list_replicas());
+        Fault {
+            kind: FaultKind::Rule(Rule::Hosts(HostFault::CorruptValidation, vec![replica])),
+            start: Trigger::AfterPrefix(self.draw_round_share(0.0..0.3)),
+            duration: self.draw_round_share(0.3..1.0),
         }
     }
 
@@ -376,12 +436,64 @@ impl Planner {
             (Behavior::BreaksConnection, 1),
             (Behavior::DropsOutDuringUpload, 1),
         ];
-        let max_upload_ms = self.group.round_duration.as_millis() as f64 / 2.0;
+        let behavior = choose_weighted(&mut self.rng, &behaviors);
         PhonePlan {
-            behavior: choose_weighted(&mut self.rng, &behaviors),
-            upload_duration: draw_log_uniform(&mut self.rng, 20.0..max_upload_ms),
+            behavior,
+            second_upload: self.draw_second_upload(behavior),
+            upload_duration: self.draw_upload_duration(),
             fetches_result: self.rng.random_bool(0.1) && keeps_results,
         }
+    }
+
+    /// Draws faulty and racing phones that upload at the same time, so that they share batches.
+    fn draw_burst(&mut self) -> Vec<(Trigger, PhonePlan)> {
+        let (start, upload_duration) = (self.draw_trigger(0.2), self.draw_upload_duration());
+        self.draw_list(PHONES_PER_BURST, |planner| {
+            let behaviors = [
+                (planner.draw_invalid_behavior(), 5),
+                (Behavior::WrongModel, 1),
+                (Behavior::RacesInvalidUpload, 3),
+                (Behavior::RacesWrongModel, 1),
+                (Behavior::SendsDuplicate, 2),
+            ];
+            let behavior = choose_weighted(&mut planner.rng, &behaviors);
+            let phone = PhonePlan {
+                behavior,
+                second_upload: planner.draw_second_upload(behavior),
+                upload_duration,
+                fetches_result: false,
+            };
+            (start, phone)
+        })
+    }
+
+    fn draw_second_upload(&mut self, behavior: Behavior) -> Option<SecondUpload> {
+        match behavior {
+            Behavior::SendsDuplicate => Some(SecondUpload::Duplicate),
+            Behavior::RacesInvalidUpload => {
+                Some(SecondUpload::Faulty(self.draw_invalid_behavior()))
+            }
+            Behavior::RacesWrongModel => Some(SecondUpload::Faulty(Behavior::WrongModel)),
+            _ => (behavior.is_faulty() && self.rng.random_bool(0.3))
+                .then_some(SecondUpload::Duplicate),
+        }
+    }
+
+    /// Only a wrong commitment passes the proof's check and makes a batch fail, so it is the most frequent.
+    fn draw_invalid_behavior(&mut self) -> Behavior {
+        let behaviors = [
+            (Behavior::WrongKey, 1),
+            (Behavior::FlippedBit, 1),
+            (Behavior::WrongCommitment, 4),
+            (Behavior::OversizedNoise, 1),
+            (Behavior::OversizedNorm, 1),
+        ];
+        choose_weighted(&mut self.rng, &behaviors)
+    }
+
+    fn draw_upload_duration(&mut self) -> Duration {
+        let max_upload_ms = self.group.round_duration.as_millis() as f64 / 2.0;
+        draw_log_uniform(&mut self.rng, 20.0..max_upload_ms)
     }
 
     fn draw_trigger(&mut self, after_close_share: f64) -> Trigger {
@@ -389,6 +501,10 @@ impl Planner {
             true => Trigger::AfterClose(draw_log_uniform(&mut self.rng, 10.0..800.0)),
             false => Trigger::AfterPrefix(self.draw_round_share(0.0..1.2)),
         }
+    }
+
+    fn draw_close_delay(&mut self, delay_ms: Range<u64>) -> Trigger {
+        Trigger::AfterClose(Duration::from_millis(self.rng.random_range(delay_ms)))
     }
 
     fn draw_fault_duration(&mut self) -> Duration {

@@ -1,13 +1,14 @@
 //! One seed: the prefix, the faults, the recovery, and the verdict on the history.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, maybe_done};
-use onesum_protocol::RoundNumber;
+use futures::future::{join, join_all, maybe_done};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber};
 use onesum_sim::checker::Checker;
-use onesum_sim::history::{Event, RunEnd};
+use onesum_sim::history::{DocumentKind, Event, RunEnd};
 use onesum_sim::{EventLog, Scenario, Shard};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -20,10 +21,13 @@ use crate::observer::Observer;
 use crate::phones::Phones;
 use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan};
 use crate::trace;
+use crate::trainer::Trainer;
 
 /// Determines the devices and their updates. A round may end under the floor.
 const SCENARIO: &str = "phone_count = 1100\nexpected_outcome = 'aborted'";
 const PHONES_PER_EARLIER_ROUND: u32 = 3;
+/// Lets every aggregator read an assignment, so that no phone of the prefix is told a stale model.
+const MODEL_DELAY: Duration = Duration::from_millis(200);
 /// Lets the replicas receive the first members within the prefix, so that no seed repeats that work.
 const FEED_DELAY: Duration = Duration::from_millis(300);
 
@@ -40,6 +44,7 @@ pub struct Simulation {
     cluster: Arc<Cluster>,
     scenario: Scenario,
     phones: Phones,
+    trainer: Trainer,
     observer: Observer,
     events: Mutex<UnboundedReceiver<Event>>,
 }
@@ -64,6 +69,7 @@ impl Simulation {
         let scenario = Scenario::from_toml(SCENARIO).expect("SCENARIO is valid");
         let simulation = Self {
             phones: Phones::new(cluster.clone(), scenario.clone()),
+            trainer: Trainer::new(cluster.clone()),
             observer: Observer::new(cluster.clone()),
             events: events.into(),
             scenario,
@@ -107,13 +113,27 @@ impl Simulation {
             sleep_randomly(1.0..400.0).await;
             self.phones.run_phone(PhonePlan::RELIABLE).await
         };
+        let fill_round = async |round, phone_count| {
+            if self.cluster.plan.has_models {
+                self.trainer.assign_model(round).await;
+                sleep(MODEL_DELAY).await;
+            }
+            join_all((0..phone_count).map(&run_phone)).await;
+        };
         for round in (1..=self.cluster.plan.earlier_round_count).map(RoundNumber) {
-            join_all((0..PHONES_PER_EARLIER_ROUND).map(&run_phone)).await;
+            fill_round(round, PHONES_PER_EARLIER_ROUND).await;
             self.cluster.close_round(round).await;
             self.observer.wait_for_result(round).await;
         }
-        join_all((0..self.cluster.plan.initial_member_count).map(&run_phone)).await;
+        fill_round(
+            self.cluster.get_last_round(),
+            self.cluster.plan.initial_member_count,
+        )
+        .await;
         if self.cluster.plan.initial_member_count > 0 {
+            self.cluster
+                .feed_replicas(self.trainer.get_last_model())
+                .await;
             sleep(FEED_DELAY).await;
         }
     }
@@ -124,19 +144,30 @@ impl Simulation {
         plan: &SeedPlan,
         injector: &FaultInjector<'_>,
     ) -> Result<RoundNumber, LivenessError> {
-        let mut phones = pin!(maybe_done(join_all(plan.phones.iter().map(
-            async |&(start, phone)| {
+        let phones = join_all(plan.phones.iter().map(async |&(start, phone)| {
+            injector.wait_for_trigger(start).await;
+            self.phones.run_phone(phone).await
+        }));
+        let assignments = join_all(plan.assignments.iter().map(
+            async |&(start, lead_round_count)| {
                 injector.wait_for_trigger(start).await;
-                self.phones.run_phone(phone).await
-            }
-        ))));
+                let round = self.cluster.get_last_round().advance_by(lead_round_count);
+                self.trainer.assign_model(round).await
+            },
+        ));
+        let mut clients = pin!(maybe_done(join(phones, assignments)));
         let mut faults = pin!(self.run_faults(plan, injector));
         tokio::select! {
             result = &mut faults => result?,
-            () = &mut phones => faults.await?,
+            () = &mut clients => faults.await?,
         }
         let round_timeout = self.get_round_timeout();
-        apply_timeout("the phones to finish", round_timeout, phones).await?;
+        apply_timeout(
+            "the phones and the trainer to finish",
+            round_timeout,
+            clients,
+        )
+        .await?;
 
         let get_receipt =
             async { while self.phones.run_phone(PhonePlan::RELIABLE).await.is_none() {} };
@@ -159,6 +190,9 @@ impl Simulation {
                 .await?;
             }
         }
+        let refusals = self.observer.fetch_refusals(last_round);
+        self.phones
+            .check_refusals(&apply_timeout("the refusals", RECOVERY_TIMEOUT, refusals).await?);
         Ok(last_round)
     }
 
@@ -229,7 +263,15 @@ impl Simulation {
     fn check_history(&self, last_round: RoundNumber) {
         self.phones.flush_records();
         let mut checker = Checker::new(self.cluster.trust.task.clone(), &self.scenario);
+        let mut outcomes = BTreeMap::new();
         while let Ok(event) = self.events.lock().try_recv() {
+            // The checker reports a certificate that is invalid, or that differs from another.
+            if let Event::Document(document) = &event
+                && document.kind == DocumentKind::Outcome
+                && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&document.bytes)
+            {
+                outcomes.insert(document.round, certificate.statement);
+            }
             checker.add_event(event);
         }
         checker.add_event(Event::End(RunEnd {
@@ -239,6 +281,9 @@ impl Simulation {
         }));
         let report = checker.finish();
         report.violations.iter().for_each(trace::record_violation);
+        outcomes
+            .values()
+            .for_each(|outcome| self.trainer.check_outcome(outcome));
         let coverage = report.coverage;
         trace::add_count("rounds", coverage.round_count);
         trace::add_count(

@@ -3,17 +3,25 @@
 //! It is global because log events and panics arrive through global hooks. It is recorded the same
 //! way whether or not it is printed, so that a replay cannot differ from the run.
 
-use std::fmt::Display;
+use std::fmt::{Debug, Display};
 use std::io;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use tracing::field::Field;
+use tracing::{Event, Subscriber};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::report::{Counters, SeedReport};
 
 /// The most lines that a failed seed prints outside a replay. They are the last ones.
 const MAX_OUTLINE_LINE_COUNT: usize = 120;
+
+/// The module whose debug events the summary counts, to show that seeds reach its rare paths.
+const COUNTED_TARGET: &str = "onesum_aggregator::commit";
 
 static TRACE: LazyLock<Mutex<Trace>> = LazyLock::new(Mutex::default);
 
@@ -35,11 +43,18 @@ enum Level {
 /// Sends the product's log events and every panic to the trace. A panic is a violation, also in a
 /// task whose result nothing reads.
 pub fn install_hooks() {
-    tracing_subscriber::fmt()
+    let filter = Targets::new()
+        .with_default(LevelFilter::INFO)
+        .with_target(COUNTED_TARGET, LevelFilter::DEBUG);
+    let lines = tracing_subscriber::fmt::layer()
         .without_time()
         .with_ansi(false)
         .with_target(false)
-        .with_writer(|| LogWriter)
+        .with_writer(|| LogWriter);
+    tracing_subscriber::registry()
+        .with(filter)
+        .with(lines)
+        .with(EventCounter)
         .init();
     std::panic::set_hook(Box::new(|panic| record_violation(panic)));
 }
@@ -101,6 +116,21 @@ fn append_line(level: Level, text: impl Display) {
     let line = format!("{seconds:>4}.{milliseconds:03} {indent}{text}\n");
     trace.hasher.update(line.as_bytes());
     trace.lines.push((level, line));
+}
+
+/// Counts debug events by their message.
+struct EventCounter;
+
+impl<S: Subscriber> Layer<S> for EventCounter {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        if *event.metadata().level() == LevelFilter::DEBUG {
+            event.record(&mut |field: &Field, value: &dyn Debug| {
+                if field.name() == "message" {
+                    add_count(format!("commits: {value:?}"), 1);
+                }
+            });
+        }
+    }
 }
 
 /// Receives each formatted log event in one write.

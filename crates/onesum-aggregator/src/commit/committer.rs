@@ -190,6 +190,15 @@ impl Committer {
                 );
             }
         }
+        match (retried.len(), refused.len()) {
+            (0, _) => {}
+            (retried_count, 0) => tracing::debug!(retried_count, "a batch was not saved"),
+            (retried_count, refused_count) => tracing::debug!(
+                retried_count,
+                refused_count,
+                "a batch with invalid uploads was not saved"
+            ),
+        }
         if !refused.is_empty() {
             self.save_refusals(log, &refused).await?;
         }
@@ -335,6 +344,7 @@ impl Committer {
                 Some(sum)
             }
             AppendResult::Void => {
+                tracing::debug!(upload_count = uploads.len(), "a batch is void");
                 self.metrics.append_conflicts.inc();
                 state.running_sum.discard_checkpoint(sum);
                 None

@@ -89,7 +89,10 @@ impl Deployment {
         );
         let round = admin.read_open_round().await?;
         let max_clients = self.trust.task.parameters().max_clients;
-        Ok((round, admin.count_members(round, max_clients).await?))
+        Ok((
+            round,
+            admin.read_members(round, max_clients).await?.read().count(),
+        ))
     }
 
     /// Reads the first aggregator's settings, which the operator may have edited.

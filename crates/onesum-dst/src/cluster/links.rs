@@ -90,10 +90,8 @@ impl Link {
         self.process.send_request(target, traced_effect).await
     }
 
-    fn is_disk_full(&self) -> bool {
-        self.cluster
-            .network
-            .has_fault(self.target, HostFault::FullDisk)
+    fn has_fault(&self, fault: HostFault) -> bool {
+        self.cluster.network.has_fault(self.target, fault)
     }
 }
 
@@ -130,7 +128,7 @@ impl Ledger for LedgerLink {
         let link = self.0.clone();
         let request = format!("commit {}", list_written_keys(&transaction).join(" "));
         let effect = async move {
-            if link.is_disk_full() {
+            if link.has_fault(HostFault::FullDisk) {
                 return Err(LedgerError::Full(FULL_DISK_MESSAGE.into()));
             }
             let status = link.cluster.ledger.commit(transaction).await?;
@@ -169,7 +167,7 @@ impl Backend for StoreLink {
         let (link, store, name) = (self.0.clone(), self.1.clone(), name.clone());
         let request = format!("put {name}");
         let effect = async move {
-            if link.is_disk_full() {
+            if link.has_fault(HostFault::FullDisk) {
                 return Err(BackendError::Failed(FULL_DISK_MESSAGE.into()));
             }
             store.put(&name, content).await
@@ -219,7 +217,9 @@ fn call_replica(link: &Link, replica_index: usize, frame: &[u8]) -> Bytes {
     let instance = instances
         .choose(&mut rand::rng())
         .expect("a replica has an instance");
-    instance.set_disk_full(link.is_disk_full());
+    let is_corrupted = link.has_fault(HostFault::CorruptValidation);
+    instance.set_validation_corrupted(is_corrupted);
+    instance.set_disk_full(link.has_fault(HostFault::FullDisk));
     let reply_frame = instance
         .handle_frame(frame)
         .expect("the instance is running");
@@ -239,8 +239,11 @@ fn call_replica(link: &Link, replica_index: usize, frame: &[u8]) -> Bytes {
     trace::record_request(format_args!(
         "{source:?} -> {target:?}: {request_name}: {reply_text}"
     ));
-    // A status only repeats votes that the history already holds.
-    if !matches!(reply, Reply::Status(_)) {
+    if is_corrupted && matches!(reply, Reply::Validation(_)) {
+        trace::add_count("corrupted validation replies", 1);
+    }
+    // A status only repeats votes that the history already holds, and no check reads a validation.
+    if !matches!(reply, Reply::Status(_) | Reply::Validation(_)) {
         link.cluster
             .history
             .record(Event::Replica(Box::new(ReplicaExchange {

@@ -8,5 +8,6 @@ mod state;
 mod supervisor;
 
 pub use self::http::{DirectTransport, parse_aggregator_index};
+pub use self::rollbacks::Rollback;
 pub use self::state::Cluster;
 pub use self::supervisor::supervise_aggregator;

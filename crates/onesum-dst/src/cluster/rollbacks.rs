@@ -3,24 +3,46 @@
 use std::ops::RangeInclusive;
 
 use onesum_protocol::RoundNumber;
+use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
 
 use crate::plan::StorageScope;
 
-/// Each rollback in order, with the rounds whose data it may have lost.
+/// Each rollback, in order.
 #[derive(Default)]
-pub struct Rollbacks(Mutex<Vec<(StorageScope, RangeInclusive<RoundNumber>)>>);
+pub struct Rollbacks(Mutex<Vec<Rollback>>);
+
+pub struct Rollback {
+    pub scope: StorageScope,
+    /// The rounds whose members or results it may have lost.
+    pub rounds: RangeInclusive<RoundNumber>,
+    /// From the snapshot to the restore.
+    pub lost_interval: RangeInclusive<Timestamp>,
+}
 
 impl Rollbacks {
-    pub fn record_rollback(&self, scope: StorageScope, rounds: RangeInclusive<RoundNumber>) {
-        self.0.lock().push((scope, rounds));
+    pub fn record_rollback(&self, rollback: Rollback) {
+        self.0.lock().push(rollback);
     }
 
     pub fn includes_ledger(&self) -> bool {
-        self.0
-            .lock()
-            .iter()
-            .any(|(scope, _)| scope.includes_ledger())
+        (self.0.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
+    }
+
+    /// Whether the ledger may have lost a write that was made during `interval`.
+    pub fn may_have_lost_write(&self, interval: &RangeInclusive<Timestamp>) -> bool {
+        self.0.lock().iter().any(|rollback| {
+            rollback.scope.includes_ledger()
+                && rollback.lost_interval.start() <= interval.end()
+                && interval.start() <= rollback.lost_interval.end()
+        })
+    }
+
+    /// Whether the ledger may have lost records of `round`.
+    pub fn may_have_lost_log(&self, round: RoundNumber) -> bool {
+        self.list_scopes(round)
+            .into_iter()
+            .any(StorageScope::includes_ledger)
     }
 
     /// Whether every copy of the result of `round` may be lost.
@@ -44,7 +66,7 @@ impl Rollbacks {
 
     fn list_scopes(&self, round: RoundNumber) -> Vec<StorageScope> {
         (self.0.lock().iter())
-            .filter_map(|(scope, rounds)| rounds.contains(&round).then_some(*scope))
+            .filter_map(|rollback| rollback.rounds.contains(&round).then_some(rollback.scope))
             .collect()
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use onesum_aggregator::Admin;
-use onesum_protocol::{REPLICA_COUNT, RoundNumber, SigningKey, Trust};
+use onesum_protocol::{ModelDigest, REPLICA_COUNT, RoundNumber, SigningKey, Trust};
+use onesum_quorum::Quorum;
 use onesum_quorum::testing::{TestReplica, TestReplicas};
 use onesum_sim::EventLog;
 use onesum_sim::history::Clock;
@@ -26,6 +27,7 @@ pub struct Cluster {
     pub plan: GroupPlan,
     pub trust: Arc<Trust>,
     pub enrolment_key: SigningKey,
+    pub trainer_key: SigningKey,
     pub(super) receipt_key: SigningKey,
     /// The aggregators' URLs, by index. Nothing resolves them.
     pub urls: Arc<[Url]>,
@@ -48,7 +50,10 @@ pub struct Cluster {
 impl Cluster {
     /// Creates empty storage and starts the replicas. No aggregator runs yet.
     pub fn new(plan: GroupPlan, history: EventLog) -> Self {
-        let TestReplicas { fixture, replicas } = TestReplicas::new(DIMENSION);
+        let TestReplicas { fixture, replicas } = TestReplicas::with_parameters(|parameters| {
+            parameters.dimension = DIMENSION;
+            parameters.norm_bound = plan.norm_bound;
+        });
         let ledger = MemoryLedger::new();
         let build_url = |index| {
             Url::parse(&format!("http://{index}.aggregator.invalid")).expect("the URL is valid")
@@ -58,6 +63,7 @@ impl Cluster {
             admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.task.digest()),
             trust: Arc::new(fixture.trust),
             enrolment_key: fixture.enrolment_key,
+            trainer_key: fixture.trainer_key,
             receipt_key: fixture.receipt_key,
             urls: (0..plan.aggregator_count).map(build_url).collect(),
             network: Network::default(),
@@ -100,6 +106,19 @@ impl Cluster {
             .await;
         result.expect("the memory ledger does not fail");
         self.observe_open_round().await;
+    }
+
+    /// Starts to send the open round's members to the replicas. The aggregators send the last ones
+    /// only with their next probe, which every seed of the group would repeat.
+    pub async fn feed_replicas(&self, model: ModelDigest) {
+        let (round, max_clients) = (
+            self.get_last_round(),
+            self.trust.task.parameters().max_clients,
+        );
+        let members = self.admin.read_members(round, max_clients).await;
+        let members = members.expect("the memory ledger does not fail");
+        let links = (self.replicas.each_ref()).map(|instances| instances.lock()[0].clone() as _);
+        Quorum::with_links((*self.trust).clone(), links).feed_entries(round, model, &members);
     }
 
     /// Must follow every write to the ledger, so that the timeline has the exact time of each close.

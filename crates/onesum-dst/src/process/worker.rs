@@ -80,6 +80,8 @@ impl Prefix {
                 maximum: limit,
             },
         )?;
+        // The product asks for huge pages, of which a simulated upload would use a thirtieth.
+        rustix::thread::disable_transparent_huge_pages(true)?;
         onesum_runtime::enable_inline_blocking();
         rayon::ThreadPoolBuilder::new()
             .num_threads(1)

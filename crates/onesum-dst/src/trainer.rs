@@ -1,0 +1,128 @@
+//! Assigns models with the real client, and checks the outcomes against what it was told.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{AbortReason, ModelDigest, Outcome, RoundNumber};
+use onesum_sim::history::Timestamp;
+use parking_lot::Mutex;
+
+use crate::client::create_client;
+use crate::cluster::Cluster;
+use crate::plan::PhonePlan;
+use crate::trace;
+
+pub struct Trainer {
+    cluster: Arc<Cluster>,
+    assignments: Mutex<Vec<Assignment>>,
+}
+
+struct Assignment {
+    round: RoundNumber,
+    model: ModelDigest,
+    /// From the first request to the final reply.
+    interval: RangeInclusive<Timestamp>,
+    reply: AssignmentReply,
+}
+
+#[derive(Clone, Copy, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+enum AssignmentReply {
+    Accepted,
+    ModelConflict,
+    /// An earlier request, whose reply was lost, may have taken effect.
+    RoundClosed,
+}
+
+impl Trainer {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            cluster,
+            assignments: Mutex::default(),
+        }
+    }
+
+    /// Assigns a new model to `round`, so that any two calls for one round conflict.
+    pub async fn assign_model(&self, round: RoundNumber) {
+        let cluster = &self.cluster;
+        let (model, start) = (ModelDigest(rand::random()), cluster.clock.read());
+        let client = create_client(cluster, PhonePlan::RELIABLE, None);
+        let result = client
+            .assign_model(round, model, &cluster.trainer_key)
+            .await;
+        let reply = match &result {
+            Ok(()) => AssignmentReply::Accepted,
+            Err(error) => match error.code() {
+                Some(ErrorCode::ModelConflict) => AssignmentReply::ModelConflict,
+                Some(ErrorCode::RoundClosed) if round < cluster.get_last_round() => {
+                    AssignmentReply::RoundClosed
+                }
+                _ => {
+                    return trace::record_violation(format!(
+                        "the assignment for round {round} failed: {error}"
+                    ));
+                }
+            },
+        };
+        trace::record_event(format_args!("model {model} for round {round}: {reply}"));
+        trace::add_count(format!("model assignments: {reply}"), 1);
+        self.assignments.lock().push(Assignment {
+            round,
+            model,
+            interval: start..=cluster.clock.read(),
+            reply,
+        });
+    }
+
+    /// Returns the model of the call that ended last, or [`ModelDigest::NONE`] before the first.
+    pub fn get_last_model(&self) -> ModelDigest {
+        (self.assignments.lock().last()).map_or(ModelDigest::NONE, |assignment| assignment.model)
+    }
+
+    /// Requires `outcome` to certify the accepted model and no other, unless a rollback lost it.
+    pub fn check_outcome(&self, outcome: &Outcome) {
+        let (round, certified) = (outcome.round(), outcome.model_digest);
+        let report = |detail: &str| {
+            trace::record_violation(format!(
+                "P10, round {round}: the outcome certifies model {certified}, {detail}"
+            ))
+        };
+        let rollbacks = &self.cluster.rollbacks;
+        let is_lost = outcome.verdict.abort_reason() == Some(AbortReason::StorageLost);
+        let mut is_known = certified == ModelDigest::NONE;
+        for assignment in self
+            .assignments
+            .lock()
+            .iter()
+            .filter(|assignment| assignment.round == round)
+        {
+            let is_certified = assignment.model == certified;
+            is_known |= is_certified;
+            match (assignment.reply, is_certified) {
+                (AssignmentReply::Accepted, true) if rollbacks.may_have_lost_log(round) => {
+                    trace::add_count("model assignments kept across a rollback", 1)
+                }
+                (AssignmentReply::Accepted, false)
+                    if is_lost || rollbacks.may_have_lost_write(&assignment.interval) =>
+                {
+                    trace::add_count("model assignments lost in a rollback", 1)
+                }
+                (AssignmentReply::Accepted, false) => report("but the trainer assigned another"),
+                // A late request can reach a restored ledger after the trainer was refused.
+                (AssignmentReply::ModelConflict, true) if !rollbacks.includes_ledger() => {
+                    report("whose assignment was refused")
+                }
+                _ => {}
+            }
+        }
+        if !is_known {
+            report("which the trainer did not assign to it");
+        }
+        let is_published = outcome.verdict.abort_reason().is_none();
+        trace::add_count(
+            "rounds published with a model",
+            u64::from(is_published && certified != ModelDigest::NONE),
+        );
+    }
+}
