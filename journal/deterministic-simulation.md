@@ -66,3 +66,24 @@ signatures on the path of 40,000 long polls. So a restore is assumed to stop the
 - Two restores in a row can leave the ledger newer than the stores, which needs `onesum abort`.
 - A phone cannot get a verdict in a round whose member list every store has lost.
 - A request that was still open at the end was missing from the history.
+
+## Validation and models
+
+Faulty phones come in bursts with one start and one upload time, so that they share batches. In seeds 0..4000, 6,077
+batches were void, and 321 unsaved batches held an invalid upload.
+
+| Rate | Finding | Response |
+|---|---|---|
+| 5 in 1,200 | A round's first batch reached a restored ledger that had lost the round's model. The certified list failed its audit | An append requires the model's record. We predicted this from the code, and added a profile for it, since 600 unbiased seeds missed it |
+| By reading | A node that missed an outcome and its rollback accepted a model for that round | The call waits for the comparison with the replicas |
+| 2 in 600 | `wrong_model` for the model that the outcome later certified, after a restore lost the assignment | The reply was true when given. The check exempts only replies from between the snapshot and the restore |
+| 1 in 2,000 | A restore lost a refusal, and the device's valid upload joined | Documented. The sum is exact; preventing it needs watermarks that cover refusals |
+| 2 in 2,000 | A repeated assignment got `round_closed`, although its first request had taken effect | Documented. Our check had assumed more than the API says |
+
+The first port took 0.81 CPU-seconds per seed, and the last 0.61, but the host's load differed, and no gain is shown for either
+change below. In a profile of one group's seeds, the replicas' entries take 25%, page faults 10%, validation replies 8% and the phones 6%.
+
+| Change | Evidence |
+|---|---|
+| Keep validation exchanges out of the history | Zeroizing the prefix's replies was 4% of the profile |
+| Feed the prefix's last members before the fork, and disable huge pages | The trace loses one request per replica; clearing pages was 3% of a profile. Side by side, with other changes that added uploads: 0.733, 0.694 and 0.623 s before, and 0.735, 0.687 and 0.623 s after |
