@@ -8,8 +8,9 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use crate::{ClusterError, Node};
 
 /// Above the default base port, and below the ports that Linux gives to outgoing connections and
-/// to port 0, so that nothing takes the port of a node while it is down.
-const RESERVABLE_PORTS: Range<u16> = 16_384..32_768;
+/// to port 0, so that nothing takes the port of a node while it is down. Those start at 32,768 by
+/// default, and at 16,384 on some hosts.
+const RESERVABLE_PORTS: Range<u16> = 8_192..16_384;
 
 /// A block of consecutive loopback ports that no other reservation, in any process, overlaps.
 pub struct PortReservation {
