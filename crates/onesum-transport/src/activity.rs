@@ -27,11 +27,11 @@ impl ConnectionHandle {
     /// `false` if that would leave too few connections for uploads; then refuse the request.
     #[must_use]
     pub fn try_start_long_response(&self) -> bool {
-        let has_room = self.0.evictor.has_room_for_long_response();
-        if has_room {
-            self.0.set_class(LongResponse);
-        }
-        has_room
+        let Some(_admission) = self.0.evictor.try_admit_long_response() else {
+            return false;
+        };
+        self.0.set_class(LongResponse);
+        true
     }
 
     /// Returns a token whose cancellation closes the connection at once.

@@ -42,6 +42,7 @@ type Candidates = BTreeMap<(Instant, u64), CancellationToken>;
 pub(crate) struct EvictionQueue {
     max_connections: usize,
     classes: [Mutex<Candidates>; Uploading as usize + 1],
+    long_response_admission: Mutex<()>,
     next_sequence_number: AtomicU64,
 }
 
@@ -50,6 +51,7 @@ impl EvictionQueue {
         Self {
             max_connections,
             classes: Default::default(),
+            long_response_admission: Mutex::default(),
             next_sequence_number: AtomicU64::default(),
         }
     }
@@ -136,8 +138,11 @@ impl Evictor {
         }
     }
 
-    pub(crate) fn has_room_for_long_response(&self) -> bool {
-        self.queue.has_room_for_long_response()
+    /// Returns a guard if one more long response fits. Join its class before dropping the guard, or
+    /// concurrent requests could all take the last slot.
+    pub(crate) fn try_admit_long_response(&self) -> Option<MutexGuard<'_, ()>> {
+        let guard = self.queue.long_response_admission.lock();
+        self.queue.has_room_for_long_response().then_some(guard)
     }
 }
 
