@@ -8,7 +8,7 @@ had given 746 `unavailable` replies and a receipt p99 of 18 s, and 88,000 member
 
 ## Runs
 
-All were on 32 vCPUs of AMD EPYC Zen 3, at commit d08ee9a unless noted. `docs/performance.md` has the tables.
+All were on 32 vCPUs of AMD EPYC Zen 3, at commit d08ee9a unless noted. `docs/performance.md` at f86b687 has the tables.
 
 | Question | Result |
 |---|---|
