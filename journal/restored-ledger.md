@@ -61,3 +61,14 @@ Three details came from writing down the argument.
 
 The blind abort of eight rounds is gone: a round is aborted only if a watermark shows a loss. The price is that intake needs two
 replicas, where it needed none.
+
+## What 200,000 seeds added
+
+Six seeds of protocol version 2 failed, all with a restore under running aggregators.
+
+- **Three halted.** A node had written a checkpoint, the ledger and the stores were restored to a moment that lost nothing else, and its append then
+  applied. Once a commit has taken as long as a restore, the node now lists the checkpoint, and writes it again if it is gone. Doing that only
+  after the append fixed two seeds; in the third the node exited 2 ms later. So it also precedes each attempt. Aborting whenever all stores
+  lack a checkpoint would also cover an append that is in flight across the restore while its writer dies, but two unmounted disks would then cost a round that could have been published.
+- **Three were a wrong check.** The restore lost a model assignment, a phone got `wrong_model`, and the trainer's retry then assigned that model again. The
+  answer was true when it was given. The check now excuses it only while a trainer's call that spans the restore is unfinished.

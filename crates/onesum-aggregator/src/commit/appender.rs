@@ -1,5 +1,6 @@
 //! Appends one record to a round's log, exactly once.
 
+use futures::TryFutureExt;
 use onesum_protocol::Document;
 use onesum_storage::{Ledger, Transaction};
 
@@ -27,17 +28,25 @@ pub(super) struct Appender<'a> {
 }
 
 impl Appender<'_> {
-    pub async fn append_batch(&self, batch: &Batch) -> Result<AppendResult> {
-        self.append_record(batch, |transaction| transaction).await
+    /// Each attempt is made only after `repair_checkpoint` has succeeded.
+    pub async fn append_batch<F: Future<Output = Result<()>>>(
+        &self,
+        batch: &Batch,
+        repair_checkpoint: impl Fn() -> F,
+    ) -> Result<AppendResult> {
+        self.append_record(batch, repair_checkpoint, |transaction| transaction)
+            .await
     }
 
     /// Also stores a copy that outlives the log.
     pub async fn append_refusals(&self, refusals: &Refusals) -> Result<AppendResult> {
         let batch_index = self.log.count_batches(self.process);
         let key = keys::build_refusals_key(self.log.round(), self.process, batch_index);
-        self.append_record(refusals, |transaction| {
-            transaction.put(key, refusals.to_bytes())
-        })
+        self.append_record(
+            refusals,
+            || async { Ok(()) },
+            |transaction| transaction.put(key, refusals.to_bytes()),
+        )
         .await
     }
 
@@ -45,9 +54,10 @@ impl Appender<'_> {
     ///
     /// A failed transaction may still apply, but only at the key that it named. So the same
     /// transaction is repeated until the log holds the record or the round has closed.
-    async fn append_record(
+    async fn append_record<F: Future<Output = Result<()>>>(
         &self,
         record: &impl Document,
+        prepare_attempt: impl Fn() -> F,
         extend: impl FnOnce(Transaction) -> Transaction,
     ) -> Result<AppendResult> {
         let Some(head) = self
@@ -64,7 +74,9 @@ impl Appender<'_> {
             record,
         ));
         loop {
-            match self.try_append(batch_index, transaction.clone()).await {
+            let attempt =
+                prepare_attempt().and_then(|()| self.try_append(batch_index, transaction.clone()));
+            match attempt.await {
                 Ok(result) => return Ok(result),
                 Err(error) => {
                     self.progress.record_failure();

@@ -227,6 +227,8 @@ impl Committer {
         let Some(stored) = self.save_batch(state, log, uploads, sum).await? else {
             return Ok(false);
         };
+        let repair = || state.running_sum.repair_checkpoint(&stored);
+        self.failures.retry_step("checkpoint", repair).await?;
         // Whatever the answer is, the log now names this checkpoint.
         let _ = self
             .watermarks
@@ -334,7 +336,10 @@ impl Committer {
             entries: uploads.iter().map(|upload| upload.pending.entry).collect(),
         };
         let append_started_at = Instant::now();
-        let result = self.build_appender(log).append_batch(&batch).await?;
+        let result = self
+            .build_appender(log)
+            .append_batch(&batch, || state.running_sum.repair_checkpoint(&sum))
+            .await?;
         state.append_duration = append_started_at.elapsed();
         Ok(match result {
             AppendResult::Accepted => {

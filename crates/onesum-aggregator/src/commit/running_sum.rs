@@ -10,11 +10,12 @@ use onesum_crypto::{RoundParameters, UploadError};
 use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobBuffer, BlobStore};
+use tokio::time::Instant;
 
 use super::queue::{ProvenBody, QueuedUpload};
 use crate::blobs::{build_checkpoint_directory, build_checkpoint_name, delete_in_background};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Checkpoint, ProcessId};
+use crate::ledger::{Checkpoint, MIN_RESTORE_TIME, ProcessId};
 
 type Sum = onesum_crypto::RunningSum;
 
@@ -34,6 +35,7 @@ pub(super) struct CheckedBatch {
 pub(super) struct StoredSum {
     pub checkpoint: Checkpoint,
     buffer: Arc<BlobBuffer>,
+    write_started_at: Instant,
 }
 
 pub(super) struct RunningSum {
@@ -106,7 +108,7 @@ impl RunningSum {
     ///
     /// A retry reuses the name. Otherwise an outage of a majority would fill the remaining store.
     pub async fn store_checkpoint(&mut self, buffer: Arc<BlobBuffer>) -> Result<StoredSum> {
-        let attempt = self.attempt_count + 1;
+        let (attempt, write_started_at) = (self.attempt_count + 1, Instant::now());
         let directory = build_checkpoint_directory(self.round, self.process, attempt);
         let name = self
             .blobs
@@ -118,7 +120,25 @@ impl RunningSum {
             attempt,
             digest: Digest(name.digest),
         };
-        Ok(StoredSum { checkpoint, buffer })
+        Ok(StoredSum {
+            checkpoint,
+            buffer,
+            write_started_at,
+        })
+    }
+
+    /// Writes `sum` again if a restore has removed it. A restore between its write and its append
+    /// leaves no trace in the ledger, which would then name a checkpoint that no store has.
+    pub async fn repair_checkpoint(&self, sum: &StoredSum) -> Result<()> {
+        let name = build_checkpoint_name(self.round, sum.checkpoint);
+        if sum.write_started_at.elapsed() >= MIN_RESTORE_TIME
+            && !self.blobs.list(&name.directory).await?.contains(&name)
+        {
+            self.blobs
+                .put_transient(&name.directory, sum.buffer.share_bytes())
+                .await?;
+        }
+        Ok(())
     }
 
     /// Makes `sum`, which the log now names, the committed sum.

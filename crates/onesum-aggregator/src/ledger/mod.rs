@@ -16,6 +16,4 @@ pub(crate) use records::{
 };
 pub(crate) use revocations::{Revocations, read_revoked_devices};
 pub(crate) use round_log::{BatchStatus, RoundLog, matches_watermark};
-pub(crate) use view::LedgerView;
-#[cfg(test)]
-pub(crate) use view::MIN_RESTORE_TIME;
+pub(crate) use view::{LedgerView, MIN_RESTORE_TIME};

@@ -419,3 +419,21 @@ async fn a_final_refusal_stands_when_the_upload_reaches_the_restored_ledger() {
         Some(ErrorCode::RoundClosed)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let mut phones = cluster.fill_round(&node, 999).await;
+    let last_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let append = node.faults.inject_once(Fault::BlockBefore, is_append);
+    tokio::join!(cluster.upload_all(&node, &last_phone), async {
+        append.wait_until_triggered().await;
+        tokio::time::sleep(crate::ledger::MIN_RESTORE_TIME).await;
+        cluster.stores.iter().for_each(MemoryBackend::clear);
+        append.release().await;
+    });
+    phones.extend(last_phone);
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}

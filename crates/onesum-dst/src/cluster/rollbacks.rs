@@ -8,9 +8,13 @@ use parking_lot::Mutex;
 
 use crate::plan::StorageScope;
 
-/// Each rollback, in order.
 #[derive(Default)]
-pub struct Rollbacks(Mutex<Vec<Rollback>>);
+pub struct Rollbacks {
+    /// In order.
+    rollbacks: Mutex<Vec<Rollback>>,
+    /// The round and the interval of each trainer's call that overlaps lost writes.
+    interrupted_assignments: Mutex<Vec<(RoundNumber, RangeInclusive<Timestamp>)>>,
+}
 
 pub struct Rollback {
     pub scope: StorageScope,
@@ -22,20 +26,32 @@ pub struct Rollback {
 
 impl Rollbacks {
     pub fn record_rollback(&self, rollback: Rollback) {
-        self.0.lock().push(rollback);
+        self.rollbacks.lock().push(rollback);
     }
 
     pub fn includes_ledger(&self) -> bool {
-        (self.0.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
+        (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
     }
 
     /// Whether the ledger may have lost a write that was made during `interval`.
     pub fn may_have_lost_write(&self, interval: &RangeInclusive<Timestamp>) -> bool {
-        self.0.lock().iter().any(|rollback| {
+        self.rollbacks.lock().iter().any(|rollback| {
             rollback.scope.includes_ledger()
                 && rollback.lost_interval.start() <= interval.end()
                 && interval.start() <= rollback.lost_interval.end()
         })
+    }
+
+    pub fn record_assignment(&self, round: RoundNumber, interval: RangeInclusive<Timestamp>) {
+        if self.may_have_lost_write(&interval) {
+            self.interrupted_assignments.lock().push((round, interval));
+        }
+    }
+
+    /// Whether, at `time`, the trainer was still repeating an assignment that the ledger may have lost.
+    pub fn may_have_lacked_model(&self, round: RoundNumber, time: Timestamp) -> bool {
+        (self.interrupted_assignments.lock().iter())
+            .any(|(other, interval)| *other == round && interval.contains(&time))
     }
 
     /// Whether the ledger may have lost records of `round`.
@@ -65,7 +81,7 @@ impl Rollbacks {
     }
 
     fn list_scopes(&self, round: RoundNumber) -> Vec<StorageScope> {
-        (self.0.lock().iter())
+        (self.rollbacks.lock().iter())
             .filter_map(|rollback| rollback.rounds.contains(&round).then_some(rollback.scope))
             .collect()
     }
