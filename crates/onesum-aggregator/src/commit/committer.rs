@@ -227,8 +227,11 @@ impl Committer {
         let Some(stored) = self.save_batch(state, log, uploads, sum).await? else {
             return Ok(false);
         };
-        let repair = || state.running_sum.repair_checkpoint(&stored);
-        self.failures.retry_step("checkpoint", repair).await?;
+        // This outlasts the round's deadline, because the result needs the checkpoint.
+        while let Err(error) = state.running_sum.repair_checkpoint(&stored).await {
+            self.progress.record_failure();
+            self.failures.back_off("checkpoint", error).await?;
+        }
         // Whatever the answer is, the log now names this checkpoint.
         let _ = self
             .watermarks
