@@ -71,4 +71,5 @@ Six seeds of protocol version 2 failed, all with a restore under running aggrega
   after the append fixed two seeds; in the third the node exited 2 ms later. So it also precedes each attempt. Aborting whenever all stores
   lack a checkpoint would also cover an append that is in flight across the restore while its writer dies, but two unmounted disks would then cost a round that could have been published.
 - **Three were a wrong check.** The restore lost a model assignment, a phone got `wrong_model`, and the trainer's retry then assigned that model again. The
-  answer was true when it was given. The check now excuses it only while a trainer's call that spans the restore is unfinished.
+  answer was true when it was given. The check now excuses it only for that model, from the restore to the end of the trainer's call.
+  A second reader confirmed the three traces, and narrowed a first version that excused the whole call and any model.

@@ -169,7 +169,11 @@ impl Phones {
             exchange.reply.take_if(|reply| match reply {
                 Reply::Problem(ErrorCode::WrongModel) => {
                     rollbacks.may_have_lost_write(&(exchange.start..=exchange.end))
-                        || rollbacks.may_have_lacked_model(record.round, exchange.start)
+                        || rollbacks.may_have_lacked_model(
+                            record.round,
+                            record.model_digest,
+                            exchange.start,
+                        )
                 }
                 Reply::Problem(ErrorCode::InvalidUpload)
                     if record.behavior == Behavior::RacesInvalidUpload =>

@@ -68,7 +68,7 @@ impl Trainer {
         trace::record_event(format_args!("model {model} for round {round}: {reply}"));
         trace::add_count(format!("model assignments: {reply}"), 1);
         let interval = start..=cluster.clock.read();
-        cluster.rollbacks.record_assignment(round, interval.clone());
+        cluster.rollbacks.record_assignment(round, model, &interval);
         self.assignments.lock().push(Assignment {
             round,
             model,

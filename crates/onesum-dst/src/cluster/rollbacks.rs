@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{ModelDigest, RoundNumber};
 use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
 
@@ -12,8 +12,8 @@ use crate::plan::StorageScope;
 pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
-    /// The round and the interval of each trainer's call that overlaps lost writes.
-    interrupted_assignments: Mutex<Vec<(RoundNumber, RangeInclusive<Timestamp>)>>,
+    /// Each trainer's call that overlaps lost writes, with the interval from the rollback to its end.
+    repeated_assignments: Mutex<Vec<(RoundNumber, ModelDigest, RangeInclusive<Timestamp>)>>,
 }
 
 pub struct Rollback {
@@ -35,23 +35,31 @@ impl Rollbacks {
 
     /// Whether the ledger may have lost a write that was made during `interval`.
     pub fn may_have_lost_write(&self, interval: &RangeInclusive<Timestamp>) -> bool {
-        self.rollbacks.lock().iter().any(|rollback| {
-            rollback.scope.includes_ledger()
-                && rollback.lost_interval.start() <= interval.end()
-                && interval.start() <= rollback.lost_interval.end()
-        })
+        self.find_loss_time(interval).is_some()
     }
 
-    pub fn record_assignment(&self, round: RoundNumber, interval: RangeInclusive<Timestamp>) {
-        if self.may_have_lost_write(&interval) {
-            self.interrupted_assignments.lock().push((round, interval));
+    /// Records a trainer's call that lasted for `interval`.
+    pub fn record_assignment(
+        &self,
+        round: RoundNumber,
+        model: ModelDigest,
+        interval: &RangeInclusive<Timestamp>,
+    ) {
+        if let Some(loss_time) = self.find_loss_time(interval) {
+            (self.repeated_assignments.lock()).push((round, model, loss_time..=*interval.end()));
         }
     }
 
     /// Whether, at `time`, the trainer was still repeating an assignment that the ledger may have lost.
-    pub fn may_have_lacked_model(&self, round: RoundNumber, time: Timestamp) -> bool {
-        (self.interrupted_assignments.lock().iter())
-            .any(|(other, interval)| *other == round && interval.contains(&time))
+    pub fn may_have_lacked_model(
+        &self,
+        round: RoundNumber,
+        model: ModelDigest,
+        time: Timestamp,
+    ) -> bool {
+        (self.repeated_assignments.lock().iter()).any(|(call_round, call_model, interval)| {
+            (*call_round, *call_model) == (round, model) && interval.contains(&time)
+        })
     }
 
     /// Whether the ledger may have lost records of `round`.
@@ -78,6 +86,15 @@ impl Rollbacks {
             || scopes
                 .windows(2)
                 .any(|pair| pair == [LedgerAndStores, Ledger])
+    }
+
+    /// The time of the first rollback that may have lost a write that was made during `interval`.
+    fn find_loss_time(&self, interval: &RangeInclusive<Timestamp>) -> Option<Timestamp> {
+        (self.rollbacks.lock().iter())
+            .filter(|rollback| rollback.scope.includes_ledger())
+            .map(|rollback| &rollback.lost_interval)
+            .find(|lost| lost.start() <= interval.end() && interval.start() <= lost.end())
+            .map(|lost| *lost.end())
     }
 
     fn list_scopes(&self, round: RoundNumber) -> Vec<StorageScope> {
