@@ -81,6 +81,11 @@ impl Layout {
         self.shape.dimension
     }
 
+    /// The number of values including the padding that fills the last coefficients.
+    pub fn padded_dimension(&self) -> usize {
+        self.coefficient_count() * self.slot_count
+    }
+
     /// The width of a value in bits, including its sign.
     pub fn value_bits(&self) -> u32 {
         self.shape.value_bits

@@ -258,7 +258,7 @@ pub(crate) fn combine_block_digests(round: &RoundParameters, digests: &[[u8; 32]
 /// Returns the sizes of the slots, `E`, `K` and `h_sum`.
 fn list_section_sizes(layout: &Layout, noise_size: usize) -> [usize; 4] {
     [
-        layout.coefficient_count() * layout.slot_count * count_bytes(layout.slot_bits),
+        layout.padded_dimension() * count_bytes(layout.slot_bits),
         layout.coefficient_count() * noise_size,
         KeySum::ENCODED_SIZE,
         layout.hash_length() * size_of::<u64>(),

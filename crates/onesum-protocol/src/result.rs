@@ -5,7 +5,7 @@
 use onesum_crypto::RoundResult;
 
 use crate::codec::{HEADER_SIZE, strip_header};
-use crate::sum::{compute_max_sum_size, measure_sum_document};
+use crate::sum::{compute_max_sum_size, decode_sum_with_capacity, measure_sum_document};
 use crate::{DecodeError, Round, Task, decode_sum, encode_sum};
 
 const NAME: &str = "opening";
@@ -42,7 +42,9 @@ pub(crate) fn encode_opening(result: &RoundResult) -> Vec<u8> {
 
 /// Decodes the result file of a version 2 round.
 pub(crate) fn decode_result(round: &Round, result: &[u8]) -> Result<RoundResult, DecodeError> {
-    let (values, opening) = split_result(result, round.task().layout().dimension())?;
+    let layout = round.task().layout();
+    let (sum, opening) = result.split_at(measure_sum_document(result, layout.dimension()));
+    let values = decode_sum_with_capacity(sum, layout.dimension(), layout.padded_dimension())?;
     let opening = strip_header(opening, NAME, MAGIC, VERSION)?;
     RoundResult::from_opening(&round.to_parameters(), values, opening).map_err(|error| {
         DecodeError::Malformed {

@@ -35,6 +35,15 @@ pub fn encode_sum(values: &[i64]) -> Vec<u8> {
 
 /// Decodes a sum of exactly `dimension` values, and rejects any encoding but the canonical one.
 pub fn decode_sum(bytes: &[u8], dimension: usize) -> Result<Vec<i64>, DecodeError> {
+    decode_sum_with_capacity(bytes, dimension, dimension)
+}
+
+/// Like [`decode_sum`], but the values can grow to `capacity` without a copy.
+pub(crate) fn decode_sum_with_capacity(
+    bytes: &[u8],
+    dimension: usize,
+    capacity: usize,
+) -> Result<Vec<i64>, DecodeError> {
     let malformed = |reason: String| DecodeError::Malformed { name: NAME, reason };
     let [c0, c1, c2, c3, width, packed @ ..] = strip_header(bytes, NAME, MAGIC, VERSION)? else {
         return Err(malformed(format!(
@@ -72,7 +81,8 @@ pub fn decode_sum(bytes: &[u8], dimension: usize) -> Result<Vec<i64>, DecodeErro
         pending_bits -= width;
         value
     };
-    let values: Vec<i64> = (0..dimension).map(read_value).collect();
+    let mut values = Vec::with_capacity(capacity);
+    values.extend((0..dimension).map(read_value));
     if pending != 0 || measure_width(&values) != width {
         return Err(malformed(
             "its width is not minimal or its padding is not zero".into(),
