@@ -47,6 +47,15 @@ microbenchmarks ran at the same time. Cells are medians and ranges. All twelve s
 | `onesum bench`: check the sum | 45 (44-70) | 79 (76-87) | 1.75 |
 | The same two on Zen 5 with AVX-512, at a load average of 24 to 31, a few commits later | 55 (45-57); 34 (26-38) | 59 (58-73); 65 (45-70) | 1.08; 1.9 |
 
+## Why the whole check of the sum took twice its kernel
+
+The rows of `onesum bench` are not like for like: version 1 timed only the opening, and version 2 also hashes and parses the result.
+Timed alone, those explained 6 ms of 39. In 692 `perf` samples of the call on Zen 5, unpacking the sum took 32%, and growing that vector
+by its padding took 20%. A third of all samples were in the kernel, mostly for page faults.
+
+The vector is now allocated with room for the padding. Three alternating runs on a busy Zen 5 gave 61 ms (28-64) before and 34 ms (30-39) after.
+The ranges overlap, so the gain rests on the profile more than on these times.
+
 ## Open questions
 
 - **The first round's overload.** A whole run took 3,530 CPU seconds (3,480-3,550) against 2,270 (2,000-2,680), so the 135 s simulation
@@ -55,6 +64,3 @@ microbenchmarks ran at the same time. Cells are medians and ranges. All twelve s
   replicas, or the aggregators may have reached their staging budget. A run with the generator on another machine would tell.
 - **The replicas cost more under load.** A reply and four entries take 3.3 ms alone, and the service spent 5.3 ms per member.
   The queries were not counted, so hedges, queries for uploads that never complete and shared cores are not separated.
-- **The two checks of the sum disagree.** The rows of `onesum bench` are not like for like: version 1 timed only the opening, and version 2
-  also hashes and parses the result. That explains 6 ms of the 39 ms above the kernel's time. One Zen 5 run with glibc's mmap and trim
-  thresholds raised took 39 ms, which suggests page faults in new buffers, but one run on a busy host does not establish it.
