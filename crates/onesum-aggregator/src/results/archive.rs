@@ -7,7 +7,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use moka::future::Cache;
+use moka::future::{Cache, CacheBuilder};
 use moka::policy::EvictionPolicy;
 use onesum_protocol::{
     Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Task, VerifiedOutcome,
@@ -40,13 +40,17 @@ pub(crate) struct Archive {
     retained_rounds: u64,
     outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
     recent_files: Cache<Digest, Bytes>,
-    old_files: Cache<Digest, Bytes>,
+    old_files: Cache<Digest, OldFileSlot>,
     old_file_permits: Arc<Semaphore>,
     recent_lists: Cache<RoundNumber, Arc<MemberList>>,
     old_lists: Cache<RoundNumber, Arc<MemberList>>,
     /// Requests for old rounds thus take at most one core, and the memory of one list.
     old_list_decoder: Arc<Mutex<()>>,
 }
+
+/// Emptied on eviction. The cache drops an evicted value only when every thread has left its epoch,
+/// which is too late for a value that holds a permit.
+type OldFileSlot = Arc<parking_lot::Mutex<Option<Bytes>>>;
 
 /// A file that returns its permit when the cache and the last download have dropped it.
 struct OldFile {
@@ -66,13 +70,15 @@ impl Archive {
             blobs,
             task,
             retained_rounds,
-            outcomes: build_cache(CACHED_OUTCOME_COUNT),
+            outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
             // A sum and a member list for each recent round, and for the one being finalized.
-            recent_files: build_cache(2 * (RECENT_ROUND_COUNT + 1)),
-            old_files: build_cache(CACHED_OLD_FILE_COUNT),
+            recent_files: configure_cache(2 * (RECENT_ROUND_COUNT + 1)).build(),
+            old_files: configure_cache(CACHED_OLD_FILE_COUNT)
+                .eviction_listener(|_, slot: OldFileSlot, _| *slot.lock() = None)
+                .build(),
             old_file_permits: Arc::new(Semaphore::new(MAX_LOADED_OLD_FILES)),
-            recent_lists: build_cache(RECENT_ROUND_COUNT + 1),
-            old_lists: build_cache(CACHED_OLD_LIST_COUNT),
+            recent_lists: configure_cache(RECENT_ROUND_COUNT + 1).build(),
+            old_lists: configure_cache(CACHED_OLD_LIST_COUNT).build(),
             old_list_decoder: Arc::default(),
         }
     }
@@ -171,15 +177,18 @@ impl Archive {
             let permit = Arc::clone(&self.old_file_permits)
                 .try_acquire_owned()
                 .map_err(|_| AggregatorError::TooManyOldDownloads)?;
-            Ok(Bytes::from_owner(OldFile {
+            let bytes = Bytes::from_owner(OldFile {
                 bytes: read.await?,
                 _permit: permit,
-            }))
+            });
+            Ok(OldFileSlot::new(Some(bytes).into()))
         };
-        Ok(self
+        let slot = self
             .old_files
             .try_get_with::<_, AggregatorError>(digest, load)
-            .await?)
+            .await?;
+        // The slot is empty only if concurrent loads of other old files have already evicted it.
+        (slot.lock().clone()).ok_or(AggregatorError::TooManyOldDownloads)
     }
 
     pub async fn load_members(
@@ -219,7 +228,7 @@ pub(super) fn is_recent(head: &Head, round: RoundNumber) -> bool {
 }
 
 /// The newest round is the most requested, so the default frequency-based admission is wrong here.
-fn build_cache<K, V>(capacity: u64) -> Cache<K, V>
+fn configure_cache<K, V>(capacity: u64) -> CacheBuilder<K, V, Cache<K, V>>
 where
     K: Hash + Eq + Send + Sync + 'static,
     V: Clone + Send + Sync + 'static,
@@ -227,5 +236,4 @@ where
     Cache::builder()
         .max_capacity(capacity)
         .eviction_policy(EvictionPolicy::lru())
-        .build()
 }
