@@ -9,7 +9,7 @@ use onesum_cluster::{Enroller, Role};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{Device, Digest, Document, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
-use onesum_testing::extract_fixture;
+use onesum_testing::{extract_fixture, wait_until};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use url::Url;
@@ -74,6 +74,20 @@ impl Service {
     fn enroll_devices(&self, count: u32) -> Vec<Device> {
         let enroller = Enroller::open(&self.workspace.resolve("task")).unwrap();
         (0..count).map(|_| enroller.enroll_device()).collect()
+    }
+
+    /// An aggregator learns of another's assignment through its watch of the ledger.
+    fn wait_for_model(&self, model: ModelDigest) {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for url in &self.urls {
+            wait_until("the aggregator announces the model", || {
+                runtime.block_on(async {
+                    let client =
+                        Client::new(self.workspace.read_trust(), vec![url.clone()]).unwrap();
+                    client.fetch_open_round().await.unwrap().announced_model == model
+                })
+            });
+        }
     }
 
     /// Closes `round`, and returns its summary and its sum.
@@ -302,6 +316,7 @@ fn a_round_admits_and_certifies_only_its_assigned_model() {
         assert_eq!(assignment, json!({"round": 1, "model_digest": model}));
     }
     service.expect_failure(&format_assignment("other.bin", "trainer"), 1, "model");
+    service.wait_for_model(model);
 
     let (submit, unused_device) = (
         service.build_submit_command(5, "receipt"),
