@@ -10,10 +10,9 @@ use onesum_storage::{Ledger, Record, Transaction, Version};
 use tokio::time::Instant;
 
 use super::keys;
-use super::migration::{ClockV1, NodeRecordV1, ScheduleV1, decode_migrated};
-use super::records::{
-    Clock, FinalizerLease, NodeRecord, ProcessId, RoundModel, Schedule, Versioned,
-};
+use super::migration::{ClockV1, NodeRecordV1, ScheduleV1};
+use super::records::{Clock, FinalizerLease, NodeRecord, ProcessId, RoundModel, Schedule};
+use super::versioned::{Versioned, decode_migrated};
 use crate::error::{AggregatorError, Result};
 
 #[derive(Clone, Debug)]

@@ -2,23 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Digest, Document, RoundNumber};
-use onesum_storage::Record;
 
-use super::records::{Clock, NodeRecord, ProcessId, Schedule, Versioned};
-use crate::error::Result;
-
-/// Decodes a record that holds either an `Old` or a `New`.
-pub(super) fn decode_migrated<Old: Document, New: Document + From<Old>>(
-    record: &Record,
-) -> Result<Versioned<New>> {
-    match Old::from_bytes(&record.value) {
-        Ok(old) => Ok(Versioned {
-            value: old.into(),
-            version: record.version,
-        }),
-        Err(_) => Versioned::decode(record),
-    }
-}
+use super::records::{Clock, NodeRecord, ProcessId, Schedule};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ScheduleV1 {

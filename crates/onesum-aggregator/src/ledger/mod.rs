@@ -6,14 +6,14 @@ mod migration;
 mod records;
 mod revocations;
 mod round_log;
+mod versioned;
 mod view;
 
 pub(crate) use head::Head;
 #[cfg(test)]
 pub(crate) use records::FinalizerLease;
-pub(crate) use records::{
-    Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId, Refusals, Versioned,
-};
+pub(crate) use records::{Batch, Checkpoint, Claim, Clock, NodeRecord, ProcessId, Refusals};
 pub(crate) use revocations::{Revocations, read_revoked_devices};
 pub(crate) use round_log::{BatchStatus, RoundLog, matches_watermark};
+pub(crate) use versioned::Versioned;
 pub(crate) use view::{LedgerView, MIN_RESTORE_TIME};

@@ -6,30 +6,6 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{DeviceId, Digest, Document, Entry, ModelDigest, RoundNumber};
-use onesum_storage::{Record, Version};
-
-use crate::error::{AggregatorError, Result};
-
-/// A decoded record with the version that a transaction can require.
-#[derive(Clone, Debug)]
-pub(crate) struct Versioned<T> {
-    pub value: T,
-    pub version: Version,
-}
-
-impl<T: Document> Versioned<T> {
-    pub fn decode(record: &Record) -> Result<Self> {
-        let value =
-            T::from_bytes(&record.value).map_err(|error| AggregatorError::CorruptRecord {
-                key: record.key.clone(),
-                reason: error.to_string(),
-            })?;
-        Ok(Self {
-            value,
-            version: record.version,
-        })
-    }
-}
 
 /// One start of one aggregator. A restarted process shares nothing with its predecessor.
 #[derive(

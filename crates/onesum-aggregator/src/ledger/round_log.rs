@@ -18,7 +18,8 @@ use onesum_storage::{Ledger, Record, Transaction, Version};
 use parking_lot::Mutex;
 
 use super::keys;
-use super::records::{Batch, Checkpoint, LogTip, ProcessId, Refusals, Versioned};
+use super::records::{Batch, Checkpoint, LogTip, ProcessId, Refusals};
+use super::versioned::Versioned;
 use crate::error::{AggregatorError, Result};
 
 pub(crate) struct RoundLog {

@@ -1,0 +1,64 @@
+//! A ledger value of either format version.
+
+#![no_main]
+
+// The records are private to the aggregator, so the target compiles their modules.
+#[path = "../../../crates/onesum-aggregator/src/ledger/migration.rs"]
+mod migration;
+#[path = "../../../crates/onesum-aggregator/src/ledger/records.rs"]
+#[allow(dead_code)]
+mod records;
+
+use migration::{ClockV1, NodeRecordV1, ScheduleV1};
+use onesum_fuzz::decode_canonical;
+use onesum_protocol::Document;
+use records::{
+    Batch, Claim, Clock, FinalizerLease, LogTip, NodeRecord, Refusals, RoundModel, Schedule,
+};
+
+struct Format {
+    build_seed: fn() -> Vec<u8>,
+    check_input: fn(&[u8]),
+}
+
+const FORMATS: [Format; 12] = [
+    describe_format::<Batch, Batch>(),
+    describe_format::<Claim, Claim>(),
+    describe_format::<Clock, Clock>(),
+    describe_format::<ClockV1, Clock>(),
+    describe_format::<FinalizerLease, FinalizerLease>(),
+    describe_format::<LogTip, LogTip>(),
+    describe_format::<NodeRecord, NodeRecord>(),
+    describe_format::<NodeRecordV1, NodeRecord>(),
+    describe_format::<Refusals, Refusals>(),
+    describe_format::<RoundModel, RoundModel>(),
+    describe_format::<Schedule, Schedule>(),
+    describe_format::<ScheduleV1, Schedule>(),
+];
+
+onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);
+
+fn check_input(input: &[u8]) {
+    for format in FORMATS {
+        (format.check_input)(input);
+    }
+}
+
+const fn describe_format<Stored: Document, Current: Document + From<Stored>>() -> Format {
+    Format {
+        build_seed: build_seed::<Stored>,
+        check_input: |input| {
+            if let Some(stored) = decode_canonical::<Stored>(input) {
+                assert!(decode_canonical::<Current>(&Current::from(stored).to_bytes()).is_some());
+            }
+        },
+    }
+}
+
+/// Returns the valid encoding of `T` whose fields are all zero.
+fn build_seed<T: Document>() -> Vec<u8> {
+    (0..256)
+        .map(|size| [&T::MAGIC[..], &[T::VERSION], &vec![0; size]].concat())
+        .find(|bytes| T::from_bytes(bytes).is_ok())
+        .unwrap()
+}
