@@ -73,3 +73,5 @@ Six seeds of protocol version 2 failed, all with a restore under running aggrega
 - **Three were a wrong check.** The restore lost a model assignment, a phone got `wrong_model`, and the trainer's retry then assigned that model again. The
   answer was true when it was given. The check now excuses it only for that model, from the restore to the end of the trainer's call.
   A second reader confirmed the three traces, and narrowed a first version that excused the whole call and any model.
+
+The next run of all 200,000 seeds, at c9aceb6, had no failure. It used the first version of that check; the six seeds also pass the narrowed one.
