@@ -174,6 +174,7 @@ impl Plan {
             url_key: Some(task_keys.url_key),
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
+            has_models: None,
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
             receipt_keys: vec![receipt_key.public_key()],

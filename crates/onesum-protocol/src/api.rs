@@ -42,6 +42,13 @@ impl Trust {
 /// `GET` returns [`CurrentRound`].
 pub const CURRENT_ROUND_PATH: &str = "/rounds/current";
 
+/// `GET` returns the [`EpochChain`](crate::EpochChain).
+pub const EPOCHS_PATH: &str = "/epochs";
+
+/// `POST` returns a [`Witness`](crate::Witness) to a server that is behind it. The reply is 204 once
+/// the server has compared it with the replicas.
+pub const WITNESS_PATH: &str = "/witness";
+
 /// `PUT` uploads a masked update and `GET` looks it up. Both return a [`Receipt`](crate::Receipt).
 pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
     format!("/rounds/{round}/updates/{device_id}")
@@ -148,6 +155,9 @@ pub struct CurrentRound {
     pub announcement: String,
     /// The model that the round admits. A device compares it with its own, and never signs it.
     pub model_digest: ModelDigest,
+    /// The latest outcome certificate, in base64, for the device's [`Witness`](crate::Witness).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_outcome: Option<String>,
 }
 
 /// One aggregator's unsigned view of the service.
@@ -157,8 +167,11 @@ pub struct Status {
     pub node: String,
     /// The aggregator's release.
     pub version: String,
-    /// The task.
+    /// The trust file's task.
     pub task_digest: Digest,
+    /// The number of epochs after the trust file's task.
+    #[serde(default)]
+    pub epoch: u64,
     /// The number of values in an update.
     pub dimension: u32,
     /// Why the aggregator takes no uploads, or `None` if it is ready.
@@ -343,6 +356,8 @@ pub enum ErrorCode {
     OutcomePending,
     /// The round was aborted, so it has no sum.
     RoundAborted,
+    /// Final: the round is in the gap of a recovery and has no certificate, so it counts as aborted.
+    RoundInGap,
     /// The device is not in the round's member list.
     NotMember,
     /// The sum and member list have passed their retention. The outcome certificate remains.
@@ -374,7 +389,9 @@ impl ErrorCode {
             Self::WrongOffset | Self::Superseded => (409, true),
             Self::ConflictingUpdate | Self::WrongModel | Self::ModelConflict => (409, false),
             Self::InvalidUpload => (422, false),
-            Self::RoundClosed | Self::RoundFull | Self::ResultExpired => (410, false),
+            Self::RoundClosed | Self::RoundFull | Self::RoundInGap | Self::ResultExpired => {
+                (410, false)
+            }
             Self::Overloaded | Self::Unavailable | Self::Unknown => (503, true),
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::define_byte_string;
 
-/// A round's position in its task. Rounds count from 1 without gaps.
+/// A round's position in its task. Rounds count from 1, and only an epoch skips any.
 #[derive(
     Clone,
     Copy,

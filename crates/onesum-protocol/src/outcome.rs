@@ -17,7 +17,8 @@ pub struct Outcome {
     pub version: Version,
     /// The round's descriptor.
     pub descriptor: Descriptor,
-    /// The digest of the previous round's outcome, or zero in the first round.
+    /// The digest of the previous round's outcome. It is zero in round 1, and the epoch's digest in
+    /// the first round of a later epoch.
     pub previous_digest: Digest,
     /// The receipted members.
     pub members: MemberSet,

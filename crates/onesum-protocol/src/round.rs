@@ -69,15 +69,16 @@ impl Signed<EnclaveIdentity> {
         self.verify_in_round(trust, replica_index, trust.task.parameters().first_round)
     }
 
-    /// A round before `first_round` may have been announced before or after the migration, so the
-    /// identities of its voters may name either task.
+    /// A platform attests a process, which can outlive an epoch. So an identity names the trust
+    /// file's task, or the round's if that is the version 1 task.
     fn verify_in_round(
         &self,
         trust: &Trust,
         replica_index: u8,
         round: RoundNumber,
     ) -> Result<&EnclaveIdentity, AnnouncementError> {
-        let task_digests = [trust.task.digest(), trust.task.for_round(round).digest()];
+        let task = trust.task.for_round(round);
+        let task_digests = [trust.task.root().digest(), task.root().digest()];
         let index = usize::from(replica_index);
         let platform_keys = trust.platform_keys.get(index..=index).unwrap_or_default();
         let identity =
@@ -88,7 +89,7 @@ impl Signed<EnclaveIdentity> {
                 })?;
         if !task_digests.contains(&identity.task_digest)
             || identity.replica_index != replica_index
-            || trust.task.parameters().voting_keys.get(index) != Some(&identity.voting_key)
+            || task.parameters().voting_keys.get(index) != Some(&identity.voting_key)
         {
             return Err(AnnouncementError::ForeignIdentity { replica_index });
         }

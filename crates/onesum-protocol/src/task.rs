@@ -1,4 +1,4 @@
-//! The task: the parameters and keys that stay fixed over all rounds.
+//! The task: the parameters and keys that stay fixed over the rounds of an epoch.
 
 use std::sync::Arc;
 
@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_crypto::{Layout, LayoutError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Hashable, PublicKey, RoundNumber, Version, v1};
+use crate::{
+    Digest, Epoch, EpochChain, Hashable, PublicKey, RoundNumber, SignedEpoch, Version, v1,
+};
 
 /// The fewest members whose sum is ever released. A task's `min_member_count` can only raise it.
 pub const MIN_MEMBER_COUNT: u32 = 1_000;
@@ -48,7 +50,7 @@ pub struct TaskParameters {
     pub min_member_count: u32,
     /// The Euclidean norm to which devices clip their updates, if any.
     pub norm_bound: Option<u64>,
-    /// The first round of this task. Above 1, the task was migrated: see [`Task::for_round`].
+    /// The first round of this task. Earlier ones belong to others: see [`Task::for_round`].
     pub first_round: RoundNumber,
 }
 
@@ -56,7 +58,7 @@ impl Hashable for TaskParameters {
     const CONTEXT: &'static str = "onesum v2 task";
 }
 
-/// A validated task.
+/// A validated task at one epoch, with those before it. It serializes as epoch 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "TaskTable", into = "TaskTable")]
 pub struct Task {
@@ -64,7 +66,9 @@ pub struct Task {
     layout: Layout,
     digest: Digest,
     version: Version,
-    /// The version 1 task, if `first_round` is above 1.
+    /// The link that begins this task, unless it is a trust file's.
+    link: Option<Arc<SignedEpoch>>,
+    /// The preceding epoch. Before epoch 0 comes the version 1 task, if `first_round` is above 1.
     predecessor: Option<Arc<Self>>,
 }
 
@@ -122,9 +126,20 @@ impl Task {
                 Version::V2 => parameters.digest(),
             },
             predecessor: predecessor.transpose()?.map(Arc::new),
+            link: None,
             parameters,
             layout,
             version,
+        })
+    }
+
+    /// Returns the task of the epoch that the verified `link` begins.
+    pub(crate) fn append_epoch(&self, link: &SignedEpoch) -> Result<Self, TaskError> {
+        Ok(Self {
+            digest: link.epoch.digest(),
+            link: Some(Arc::new(link.clone())),
+            predecessor: Some(Arc::new(self.clone())),
+            ..Self::new(link.epoch.parameters.clone())?
         })
     }
 
@@ -133,13 +148,57 @@ impl Task {
         self.version
     }
 
-    /// Returns the task that `round` belongs to. Before `first_round`, that is the version 1 task
-    /// with the same remaining parameters.
+    /// Returns the task that `round` belongs to: the latest whose `first_round` is not above it.
+    /// Before epoch 0, that is the version 1 task with the same remaining parameters.
     pub fn for_round(&self, round: RoundNumber) -> &Self {
-        match &self.predecessor {
-            Some(predecessor) if round < self.parameters.first_round => predecessor,
-            _ => self,
-        }
+        let mut tasks = self.iterate_backwards();
+        (tasks.find(|task| task.parameters.first_round <= round || task.predecessor.is_none()))
+            .unwrap_or(self)
+    }
+
+    /// Returns epoch 0: the trust file's task.
+    pub fn root(&self) -> &Self {
+        (self.iterate_backwards().find(|task| task.link.is_none())).unwrap_or(self)
+    }
+
+    /// What began this epoch, unless it is epoch 0.
+    pub fn epoch(&self) -> Option<&Epoch> {
+        self.link.as_ref().map(|link| &link.epoch)
+    }
+
+    /// The number of epochs after the trust file's task.
+    pub fn epoch_number(&self) -> u64 {
+        self.iterate_backwards().filter_map(Self::epoch).count() as u64
+    }
+
+    /// The epoch's `recovery_count`, which is 0 in epoch 0.
+    pub fn recovery_count(&self) -> u64 {
+        self.epoch().map_or(0, |epoch| epoch.recovery_count)
+    }
+
+    /// Returns the links from epoch 1 to this one.
+    pub fn to_chain(&self) -> EpochChain {
+        let links = self
+            .iterate_backwards()
+            .map_while(|task| task.link.as_deref());
+        let mut links: Vec<_> = links.cloned().collect();
+        links.reverse();
+        EpochChain(links)
+    }
+
+    /// Whether `task_digest` is that of this task or of one before it.
+    pub fn descends_from(&self, task_digest: Digest) -> bool {
+        (self.iterate_backwards()).any(|task| task.digest == task_digest)
+    }
+
+    /// Returns the latest epoch whose [gap](Epoch::gap) contains `round`.
+    pub fn find_gap(&self, round: RoundNumber) -> Option<&Epoch> {
+        (self.iterate_backwards().filter_map(Self::epoch))
+            .find(|epoch| epoch.gap().contains(&round))
+    }
+
+    fn iterate_backwards(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |task| task.predecessor.as_deref())
     }
 
     /// The parameters. A version 1 task has the lowest floor, no norm bound and `first_round` 1.
@@ -210,7 +269,8 @@ impl TryFrom<TaskTable> for Task {
 
 impl From<Task> for TaskTable {
     fn from(task: Task) -> Self {
-        let (parameters, is_version_2) = (task.parameters, task.version == Version::V2);
+        let task = task.root();
+        let (parameters, is_version_2) = (&task.parameters, task.version == Version::V2);
         Self {
             dimension: parameters.dimension,
             value_bits: parameters.value_bits,

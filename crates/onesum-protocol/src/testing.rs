@@ -14,12 +14,12 @@ use crate::encapsulation::{build_upload_id, encapsulate_seed};
 use crate::submission::{allocate_submission, write_submission};
 use crate::{
     AbortReason, Announcement, Certificate, Descriptor, Device, DeviceId, Digest, Document,
-    ENCLAVE_MEMORY_CAP_BYTES, Encapsulation, EncapsulationError, EnclaveIdentity, Entry,
-    MIN_MEMBER_COUNT, MaskedSum, MemberList, ModelAssignment, ModelDigest, OWNER_KEY_COUNT,
-    Outcome, REPLICA_COUNT, Receipt, ReceiptStatement, Release, ReleasedKey, Round, RoundChallenge,
-    RoundNumber, RoundSecretKey, SELECT_ALL_PPM, Signed, SigningKey, Statement, Submission,
-    SubmissionError, Task, TaskParameters, Trust, UrlKey, ValidationQuery, ValidationReply,
-    Verdict, Version, Vote, sum_commitments,
+    ENCLAVE_MEMORY_CAP_BYTES, Encapsulation, EncapsulationError, EnclaveIdentity, Entry, Epoch,
+    Hashable, MIN_MEMBER_COUNT, MaskedSum, MemberList, ModelAssignment, ModelDigest,
+    OWNER_KEY_COUNT, Outcome, REPLICA_COUNT, Receipt, ReceiptStatement, Release, ReleasedKey,
+    Round, RoundChallenge, RoundNumber, RoundSecretKey, SELECT_ALL_PPM, Signed, SignedEpoch,
+    SigningKey, Statement, Submission, SubmissionError, Task, TaskParameters, Trust, UrlKey,
+    ValidationQuery, ValidationReply, Verdict, Version, Vote, sum_commitments,
 };
 
 /// Every private key of a deployment. The keys are fixed and public.
@@ -67,6 +67,7 @@ impl Fixture {
             url_key: Some(UrlKey([0x5a; 16])),
             owner_keys: owner_keys.each_ref().map(SigningKey::public_key).into(),
             trainer_keys: vec![trainer_key.public_key()],
+            has_models: None,
             platform_keys: platform_keys.each_ref().map(SigningKey::public_key),
             measurements: vec![Digest(derive_seed("measurement", 0))],
             receipt_keys: vec![receipt_key.public_key()],
@@ -81,6 +82,31 @@ impl Fixture {
             owner_keys,
             voting_keys,
             platform_keys,
+        }
+    }
+
+    /// Returns this deployment after a recovery at `first_round`, whose gap follows `last_outcome`.
+    #[must_use]
+    pub fn recover(&self, last_outcome: Option<&Outcome>, first_round: RoundNumber) -> Self {
+        let task = &self.trust.task;
+        let epoch = Epoch {
+            previous_digest: task.digest(),
+            recovery_count: task.recovery_count() + 1,
+            parameters: TaskParameters {
+                first_round,
+                ..task.parameters().clone()
+            },
+            gap_start: last_outcome.map_or(RoundNumber::FIRST, |last| last.round().next()),
+            last_outcome_digest: last_outcome.map(Outcome::digest).unwrap_or_default(),
+            absent_replica: None,
+            nonce: derive_seed("epoch", first_round.0),
+        };
+        let mut chain = task.to_chain();
+        let [first_key, second_key, _] = &self.owner_keys;
+        (chain.0).push(SignedEpoch::sign(epoch, [first_key, second_key]));
+        Self {
+            trust: (self.trust.with_epochs(&chain)).expect("the test's epoch is valid"),
+            ..self.clone()
         }
     }
 
@@ -119,7 +145,7 @@ impl Fixture {
     pub fn announce(&self, round: &Round) -> Announcement {
         let identities = std::array::from_fn(|index| {
             let identity = EnclaveIdentity {
-                task_digest: self.trust.task.digest(),
+                task_digest: self.trust.task.root().digest(),
                 replica_index: index as u8,
                 measurement: self.trust.measurements[0],
                 memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,

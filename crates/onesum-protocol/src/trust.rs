@@ -28,6 +28,10 @@ pub struct Trust {
     /// The keys that may assign a model to a round. Version 1 has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trainer_keys: Vec<PublicKey>,
+    /// Whether the trainer assigns every round a model, or none. Only a file from before release
+    /// 0.3 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_models: Option<bool>,
     /// The keys that sign enclave identities, by replica index.
     pub platform_keys: [PublicKey; REPLICA_COUNT],
     /// BLAKE3 digests of the accepted enclave binaries.
@@ -38,7 +42,7 @@ pub struct Trust {
     /// Without it, clients use the platform's roots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls_authority: Option<String>,
-    /// The task.
+    /// The task: epoch 0 in the file, and a later one after [`Self::with_epochs`].
     pub task: Task,
 }
 

@@ -10,9 +10,9 @@ use onesum_crypto::{Commitment, ResultError};
 
 use crate::result::decode_result;
 use crate::{
-    AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Hashable,
-    InclusionProof, InvalidEntry, MemberList, ModelDigest, Outcome, ReceiptStatement, Round,
-    RoundNumber, SumBinding, Task, Verdict, Version, v1,
+    AbortReason, Certificate, CertificateError, DecodeError, DeviceId, Digest, Document, Epoch,
+    Hashable, InclusionProof, InvalidEntry, MemberList, ModelDigest, Outcome, ReceiptStatement,
+    Round, RoundNumber, SumBinding, Task, Verdict, Version, v1,
 };
 
 /// Entries validated at a time, which bounds an audit's memory beyond the list itself.
@@ -88,16 +88,35 @@ impl VerifiedOutcome {
         &self.certificate
     }
 
-    /// Checks that this outcome directly follows `previous`, which is `None` for the first round.
+    /// Whether the chain check needs no previous outcome: this is round 1, or begins an epoch.
+    pub fn starts_chain(&self) -> bool {
+        self.round.number() == RoundNumber::FIRST || self.find_started_epoch().is_some()
+    }
+
+    /// Checks that this outcome directly follows `previous`, which may be `None` if it
+    /// [starts a chain](Self::starts_chain).
+    ///
+    /// The first outcome of an epoch names that epoch, which names the outcome before its gap.
     pub fn verify_chain(&self, previous: Option<&Self>) -> Result<(), VerificationError> {
-        let expected = match previous.map(Self::outcome) {
-            Some(previous) => (previous.round().next(), previous.digest()),
-            None => (RoundNumber::FIRST, Digest::default()),
+        let (round, digest) = (self.round.number(), self.outcome().previous_digest);
+        let is_linked = match (self.find_started_epoch(), previous.map(Self::outcome)) {
+            (Some(epoch), previous) => {
+                digest == epoch.digest()
+                    && previous.is_none_or(|previous| {
+                        epoch.follows_outcome(previous) || epoch.gap().contains(&previous.round())
+                    })
+            }
+            (None, Some(previous)) => {
+                (round, digest) == (previous.round().next(), previous.digest())
+            }
+            (None, None) => (round, digest) == (RoundNumber::FIRST, Digest::default()),
         };
-        if (self.round.number(), self.outcome().previous_digest) != expected {
-            return Err(VerificationError::BrokenChain(self.round.number()));
-        }
-        Ok(())
+        (is_linked.then_some(())).ok_or(VerificationError::BrokenChain(round))
+    }
+
+    fn find_started_epoch(&self) -> Option<&Epoch> {
+        let epoch = self.round.task().epoch();
+        epoch.filter(|epoch| epoch.parameters.first_round == self.round.number())
     }
 
     /// Checks the digest of the `result` file, and that its sum opens the certified commitments.

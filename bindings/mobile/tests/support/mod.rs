@@ -86,6 +86,7 @@ pub fn announce_model(fixture: &Fixture, round: RoundNumber, model_digest: Model
         round,
         duration_ms: 180_000,
         remaining_ms: 100_000,
+        last_outcome: None,
         announcement: encode_base64(&fixture.announce(&fixture.derive_round(round))),
     };
     serde_json::to_vec(&current).unwrap()

@@ -88,7 +88,8 @@ impl StatusReporter {
         Status {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
-            task_digest: self.task.digest(),
+            task_digest: self.task.root().digest(),
+            epoch: self.task.epoch_number(),
             dimension: self.task.parameters().dimension,
             unready_reason: (self.readiness.check_readiness().err())
                 .map(|reason| reason.to_string()),

@@ -6,6 +6,7 @@ mod announcements;
 mod case;
 mod encapsulation;
 mod entries;
+mod epochs;
 mod forgery;
 mod fuzzing;
 mod keys;

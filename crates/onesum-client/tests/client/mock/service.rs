@@ -171,6 +171,7 @@ impl Mock {
             remaining_ms: remaining.as_millis() as u64,
             announcement: encode_base64(&self.fixture.announce(&self.fixture.derive_round(round))),
             model_digest: self.derive_round(round).model_digest(),
+            last_outcome: None,
         };
         serde_json::to_vec(&current).unwrap()
     }

@@ -1,0 +1,179 @@
+//! The signed chain by which a task continues under a new ratchet.
+//!
+//! The trust file's task is epoch 0. Each later epoch is a [`Task`] of its own, whose digest is that
+//! of its [`Epoch`]. Every descriptor, vote and receipt names that digest, so each round key belongs
+//! to exactly one epoch, and no decision needs quorums of two epochs to intersect.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Digest, Document, Hashable, Outcome, PublicKey, REPLICA_COUNT, RoundNumber, Signature,
+    SigningKey, Task, TaskError, TaskParameters, Trust, Version,
+};
+
+/// How many of the trust file's `owner_keys` authorize an epoch.
+pub const OWNER_THRESHOLD: usize = 2;
+
+/// The longest chain. It fits in one request to a replica.
+pub const MAX_EPOCH_COUNT: usize = 64;
+
+/// What changes at the start of an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Epoch {
+    /// The task digest of the preceding epoch.
+    pub previous_digest: Digest,
+    /// Above that of the preceding epoch, and of every other chain that the owners know.
+    pub recovery_count: u64,
+    /// The policy. Its `first_round` is the epoch's first round, and ends the gap.
+    pub parameters: TaskParameters,
+    /// The first round whose outcome the owners did not have.
+    pub gap_start: RoundNumber,
+    /// The digest of the outcome of the round before `gap_start`, or zero if `gap_start` is 1.
+    pub last_outcome_digest: Digest,
+    /// A replica without which the other three generate the ratchet.
+    pub absent_replica: Option<u8>,
+    /// Random, so that two recoveries of one backup give different epochs.
+    pub nonce: [u8; 32],
+}
+
+impl Hashable for Epoch {
+    const CONTEXT: &'static str = "onesum v2 epoch";
+}
+
+impl Epoch {
+    /// The rounds in which an existing certificate stands, and every other round counts as aborted.
+    pub fn gap(&self) -> Range<RoundNumber> {
+        self.gap_start..self.parameters.first_round
+    }
+
+    /// Whether `outcome` is the one after which the gap begins.
+    pub fn follows_outcome(&self, outcome: &Outcome) -> bool {
+        (outcome.round().next(), outcome.digest()) == (self.gap_start, self.last_outcome_digest)
+    }
+}
+
+/// Who decided an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Authorization {
+    /// The owners alone, by strictly ascending key.
+    Owners([(PublicKey, Signature); OWNER_THRESHOLD]),
+}
+
+/// One link of an [`EpochChain`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedEpoch {
+    /// It is unverified until [`Trust::with_epochs`] accepts it.
+    pub epoch: Epoch,
+    /// The signatures on `epoch`.
+    pub authorization: Authorization,
+}
+
+impl SignedEpoch {
+    /// Signs `epoch` with two of the owner's keys.
+    pub fn sign(epoch: Epoch, owner_keys: [&SigningKey; OWNER_THRESHOLD]) -> Self {
+        let mut signatures = owner_keys.map(|key| (key.public_key(), key.sign(&epoch)));
+        signatures.sort_by_key(|(signer, _)| *signer);
+        Self {
+            epoch,
+            authorization: Authorization::Owners(signatures),
+        }
+    }
+
+    fn is_authorized(&self, owner_keys: &[PublicKey]) -> bool {
+        let Authorization::Owners(signatures) = &self.authorization;
+        signatures.is_sorted_by(|left, right| left.0 < right.0)
+            && signatures.iter().all(|(signer, signature)| {
+                owner_keys.contains(signer) && signer.verify(&self.epoch, signature).is_ok()
+            })
+    }
+
+    /// Returns the task of this epoch, if it may follow `previous`.
+    fn verify_link(&self, previous: &Task, owner_keys: &[PublicKey]) -> Result<Task, EpochError> {
+        let (epoch, number) = (&self.epoch, previous.epoch_number() + 1);
+        if epoch.previous_digest != previous.digest() || previous.version() != Version::V2 {
+            return Err(EpochError::BrokenLink(number));
+        }
+        if !self.is_authorized(owner_keys) {
+            return Err(EpochError::Unauthorized(number));
+        }
+        let first_round = epoch.parameters.first_round;
+        if epoch.recovery_count <= previous.recovery_count()
+            || first_round <= previous.parameters().first_round
+            || !(RoundNumber::FIRST..=first_round).contains(&epoch.gap_start)
+            || (epoch.absent_replica).is_some_and(|index| usize::from(index) >= REPLICA_COUNT)
+        {
+            return Err(EpochError::OutOfRange(number));
+        }
+        (previous.append_epoch(self)).map_err(|source| EpochError::InvalidTask { number, source })
+    }
+}
+
+/// The epochs after the trust file's task, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochChain(pub Vec<SignedEpoch>);
+
+impl Document for EpochChain {
+    const NAME: &'static str = "epoch chain";
+    const MAGIC: [u8; 4] = *b"1SEC";
+}
+
+impl Trust {
+    /// Verifies `chain` from epoch 0, and returns this trust with the chain's last epoch as `task`.
+    ///
+    /// The result may be older than `self`. A device calls [`Self::advance_to`] instead.
+    pub fn with_epochs(&self, chain: &EpochChain) -> Result<Self, EpochError> {
+        if chain.0.len() > MAX_EPOCH_COUNT {
+            return Err(EpochError::TooLong(chain.0.len()));
+        }
+        let mut task = self.task.root().clone();
+        for link in &chain.0 {
+            task = link.verify_link(&task, &self.owner_keys)?;
+        }
+        Ok(Self {
+            task,
+            ..self.clone()
+        })
+    }
+
+    /// Like [`Self::with_epochs`], but never goes back: the chain must end at the current epoch,
+    /// extend it, or have a higher `recovery_count`.
+    pub fn advance_to(&self, chain: &EpochChain) -> Result<Self, EpochError> {
+        let (current, offered) = (&self.task, self.with_epochs(chain)?);
+        if offered.task.descends_from(current.digest())
+            || offered.task.recovery_count() > current.recovery_count()
+        {
+            Ok(offered)
+        } else if current.descends_from(offered.task.digest()) {
+            Err(EpochError::Outdated {
+                offered: offered.task.epoch_number(),
+                known: current.epoch_number(),
+            })
+        } else {
+            Err(EpochError::Forked)
+        }
+    }
+}
+
+/// Why an epoch chain was rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum EpochError {
+    #[error("the chain has {0} epochs; the limit is {MAX_EPOCH_COUNT}")]
+    TooLong(usize),
+    #[error("epoch {0} does not follow the preceding epoch of the trust file's task")]
+    BrokenLink(u64),
+    #[error("epoch {0} is not signed by {OWNER_THRESHOLD} of the trust file's owner_keys")]
+    Unauthorized(u64),
+    #[error(
+        "recovery_count, first_round, gap_start or absent_replica of epoch {0} is out of range"
+    )]
+    OutOfRange(u64),
+    #[error("the task of epoch {number} is invalid: {source}")]
+    InvalidTask { number: u64, source: TaskError },
+    #[error("the chain ends at epoch {offered}, but epoch {known} is already known")]
+    Outdated { offered: u64, known: u64 },
+    #[error("the chain lacks an epoch that is already known, and has no higher recovery_count")]
+    Forked,
+}

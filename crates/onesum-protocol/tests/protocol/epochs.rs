@@ -1,0 +1,209 @@
+//! The epoch chain, the outcome chain across a gap, and a device's witness.
+
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{
+    Authorization, CertificateError, Digest, Epoch, EpochChain, EpochError, Hashable,
+    MAX_EPOCH_COUNT, MemberList, RoundNumber, SignedEpoch, Trust, VerificationError,
+    VerifiedOutcome, Witness, WitnessError,
+};
+
+fn abort_round(fixture: &Fixture, round: u64, previous_digest: Digest) -> VerifiedOutcome {
+    let round = fixture.derive_round(RoundNumber(round));
+    let outcome = fixture.build_aborted_outcome(&round, previous_digest, &MemberList::default());
+    VerifiedOutcome::new(
+        fixture.certify(outcome),
+        &fixture.trust.task,
+        round.number(),
+    )
+    .unwrap()
+}
+
+/// Signs the first epoch of `fixture` after `edit`, and verifies it.
+fn verify_edited(fixture: &Fixture, edit: impl FnOnce(&mut Epoch)) -> Result<Trust, EpochError> {
+    let mut epoch = fixture
+        .recover(None, RoundNumber(10))
+        .trust
+        .task
+        .to_chain()
+        .0[0]
+        .epoch
+        .clone();
+    edit(&mut epoch);
+    let link = SignedEpoch::sign(epoch, [&fixture.owner_keys[2], &fixture.owner_keys[0]]);
+    fixture.trust.with_epochs(&EpochChain(vec![link]))
+}
+
+#[test]
+fn each_round_belongs_to_one_epoch_and_the_trust_file_stays_the_same() {
+    let original = Fixture::with_parameters(|parameters| parameters.first_round = RoundNumber(3));
+    let first = original.recover(None, RoundNumber(10));
+    let second = first.recover(None, RoundNumber(20));
+    let task = &second.trust.task;
+    let get_digest = |round| task.for_round(RoundNumber(round)).digest();
+    assert_eq!(
+        get_digest(2),
+        original.trust.task.for_round(RoundNumber(2)).digest()
+    );
+    assert_eq!(
+        [get_digest(3), get_digest(9)],
+        [original.trust.task.digest(); 2]
+    );
+    assert_eq!(
+        [get_digest(10), get_digest(19)],
+        [first.trust.task.digest(); 2]
+    );
+    assert_eq!(get_digest(20), task.digest());
+    assert_eq!((task.epoch_number(), task.recovery_count()), (2, 2));
+    assert_eq!(second.trust.to_toml(), original.trust.to_toml());
+    assert_eq!(
+        original.trust.with_epochs(&task.to_chain()).unwrap(),
+        second.trust
+    );
+}
+
+#[test]
+fn an_announcement_verifies_only_under_its_own_epoch() {
+    let original = Fixture::new(1);
+    let recovered = original.recover(None, RoundNumber(10));
+    let announce = |fixture: &Fixture| fixture.announce(&fixture.derive_round(RoundNumber(10)));
+    assert!(announce(&recovered).verify(&recovered.trust).is_ok());
+    let wrong_task = Some(CertificateError::WrongTask.into());
+    assert_eq!(
+        announce(&recovered).verify(&original.trust).err(),
+        wrong_task
+    );
+    assert_eq!(
+        announce(&original).verify(&recovered.trust).err(),
+        wrong_task
+    );
+}
+
+#[test]
+fn an_epoch_needs_two_distinct_owner_keys() {
+    let fixture = Fixture::new(1);
+    let link = fixture
+        .recover(None, RoundNumber(10))
+        .trust
+        .task
+        .to_chain()
+        .0
+        .remove(0);
+    let [owner_key, ..] = &fixture.owner_keys;
+    let mut altered = link.clone();
+    altered.epoch.gap_start = RoundNumber(2);
+    let mut reordered = link.clone();
+    let Authorization::Owners(signatures) = &mut reordered.authorization;
+    signatures.reverse();
+    for forged in [
+        SignedEpoch::sign(link.epoch.clone(), [owner_key, owner_key]),
+        SignedEpoch::sign(link.epoch.clone(), [owner_key, &fixture.receipt_key]),
+        altered,
+        reordered,
+    ] {
+        let result = fixture.trust.with_epochs(&EpochChain(vec![forged]));
+        assert_eq!(result, Err(EpochError::Unauthorized(1)));
+    }
+}
+
+#[test]
+fn a_signed_epoch_with_impossible_fields_is_refused() {
+    let fixture = Fixture::new(1);
+    assert!(verify_edited(&fixture, |_| {}).is_ok());
+    let edits: [fn(&mut Epoch); 5] = [
+        |epoch| epoch.recovery_count = 0,
+        |epoch| epoch.parameters.first_round = RoundNumber::FIRST,
+        |epoch| epoch.gap_start = RoundNumber(0),
+        |epoch| epoch.gap_start = RoundNumber(11),
+        |epoch| epoch.absent_replica = Some(4),
+    ];
+    for edit in edits {
+        assert_eq!(
+            verify_edited(&fixture, edit),
+            Err(EpochError::OutOfRange(1))
+        );
+    }
+    assert!(matches!(
+        verify_edited(&fixture, |epoch| epoch.parameters.min_member_count = 999),
+        Err(EpochError::InvalidTask { number: 1, .. })
+    ));
+}
+
+#[test]
+fn a_chain_without_its_first_link_or_over_the_limit_is_refused() {
+    let fixture = Fixture::new(1);
+    let recovered = (fixture.recover(None, RoundNumber(10))).recover(None, RoundNumber(20));
+    let mut chain = recovered.trust.task.to_chain();
+    let first_link = chain.0.remove(0);
+    assert_eq!(
+        fixture.trust.with_epochs(&chain),
+        Err(EpochError::BrokenLink(1))
+    );
+    let chain = EpochChain(vec![first_link; MAX_EPOCH_COUNT + 1]);
+    assert_eq!(
+        fixture.trust.with_epochs(&chain),
+        Err(EpochError::TooLong(65))
+    );
+}
+
+#[test]
+fn a_device_leaves_its_epoch_only_for_a_higher_recovery_count() {
+    let original = Fixture::new(1);
+    let [known, fork] = [10, 11].map(|round| original.recover(None, RoundNumber(round)));
+    let advance_to = |other: &Fixture| known.trust.advance_to(&other.trust.task.to_chain());
+    let outdated = EpochError::Outdated {
+        offered: 0,
+        known: 1,
+    };
+    assert_eq!(advance_to(&original), Err(outdated));
+    assert_eq!(advance_to(&fork), Err(EpochError::Forked));
+    assert_eq!(advance_to(&known).unwrap(), known.trust);
+    let later = fork.recover(None, RoundNumber(20));
+    assert_eq!(advance_to(&later).unwrap(), later.trust);
+}
+
+#[test]
+fn the_outcome_chain_crosses_a_gap_through_its_epoch() {
+    let original = Fixture::new(1);
+    let first = abort_round(&original, 1, Digest::default());
+    let second = abort_round(&original, 2, first.outcome().digest());
+    let in_gap = abort_round(&original, 3, second.outcome().digest());
+    let recovered = original.recover(Some(second.outcome()), RoundNumber(10));
+    let task = &recovered.trust.task;
+    let is_in_gap = |round| task.find_gap(RoundNumber(round)).is_some();
+    assert_eq!([2, 3, 9, 10].map(is_in_gap), [false, true, true, false]);
+    assert!(VerifiedOutcome::new(in_gap.certificate().clone(), task, RoundNumber(3)).is_ok());
+
+    let after_gap = abort_round(&recovered, 10, task.digest());
+    assert!(after_gap.starts_chain() && !second.starts_chain());
+    for previous in [None, Some(&second), Some(&in_gap)] {
+        assert_eq!(after_gap.verify_chain(previous), Ok(()));
+    }
+    let broken = Err(VerificationError::BrokenChain(RoundNumber(10)));
+    let other_second = abort_round(&original, 2, Digest::default());
+    assert_eq!(after_gap.verify_chain(Some(&other_second)), broken);
+    assert_eq!(after_gap.verify_chain(Some(&first)), broken);
+    assert_eq!(
+        abort_round(&recovered, 10, Digest::default()).verify_chain(None),
+        broken
+    );
+}
+
+#[test]
+fn a_witness_verifies_under_its_own_chain() {
+    let original = Fixture::new(1);
+    let recovered = original.recover(None, RoundNumber(10));
+    let mut witness = Witness {
+        epochs: recovered.trust.task.to_chain(),
+        outcome: Some(
+            abort_round(&original, 1, Digest::default())
+                .certificate()
+                .clone(),
+        ),
+        descriptor: Some(recovered.certify(*recovered.derive_round(RoundNumber(12)).descriptor())),
+    };
+    assert_eq!(witness.verify(&original.trust).unwrap(), recovered.trust);
+    assert_eq!(witness.find_last_round(), Some(RoundNumber(12)));
+    witness.epochs = EpochChain::default();
+    let wrong_task = WitnessError::Certificate(CertificateError::WrongTask);
+    assert_eq!(witness.verify(&recovered.trust), Err(wrong_task));
+}
