@@ -8,7 +8,7 @@ use onesum_protocol::RoundNumber;
 use crate::ledger::{Clock, NodeRecord};
 
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
-const RETURN_MS: u64 = 10_000;
+pub(super) const RETURN_MS: u64 = 10_000;
 
 /// Bounds the time for repeating an upload, which is no slower in a long round: 12.8 MB take 205 s
 /// at 0.5 Mbit/s.
@@ -46,10 +46,17 @@ pub(super) fn compute_deadline_ms<'a>(
         duration_ms.saturating_mul(1 + extension_count)
     });
 
-    [after_restart, after_loss]
+    let deadline_ms = [after_restart, after_loss]
         .into_iter()
         .flatten()
-        .fold(duration_ms, u64::max)
+        .fold(duration_ms, u64::max);
+
+    // A restart of all nodes may be a rollback, which only a device's witness reveals. So devices get
+    // time to return even at the limits above, but a crash loop adds that time only once.
+    let return_ms = (clock.restart_ms).map_or(0, |restart_ms| {
+        restart_ms.min(deadline_ms).saturating_add(RETURN_MS)
+    });
+    deadline_ms.max(return_ms)
 }
 
 /// Returns the latest time at which any node may have lost uploads of `round`.

@@ -179,14 +179,10 @@ impl RoundMachine {
         };
         let is_flushed = observation.is_flushed(recorded_deadline_ms);
         let has_flush_timed_out = !is_flushed && overdue_ms >= Some(FLUSH_TIMEOUT_MS);
-        if observation.has_devices() {
-            match lease {
-                LeaseState::Expired => clock.loss_ms = Some(elapsed_ms),
-                LeaseState::Abandoned if observation.clock.elapsed_ms < recorded_deadline_ms => {
-                    clock.restart_ms = Some(observation.clock.elapsed_ms);
-                }
-                _ => {}
-            }
+        match lease {
+            LeaseState::Expired if observation.has_devices() => clock.loss_ms = Some(elapsed_ms),
+            LeaseState::Abandoned => clock.restart_ms = Some(observation.clock.elapsed_ms),
+            _ => {}
         }
         if observation.is_underfilled() {
             clock.underfilled_ms = elapsed_ms;

@@ -8,7 +8,7 @@ use onesum_protocol::RoundNumber;
 use rand::prelude::*;
 use tokio::time::Instant;
 
-use super::deadline::compute_deadline_ms;
+use super::deadline::{RETURN_MS, compute_deadline_ms};
 use super::machine::{Availability, ClockWrite, Observation, RoundMachine, Writes};
 use crate::ledger::{Clock, NodeRecord, ProcessId};
 
@@ -253,6 +253,34 @@ fn a_round_that_fills_just_after_a_restart_gets_the_same_extension() {
 }
 
 #[test]
+fn a_restart_of_all_nodes_leaves_time_to_return_in_an_unused_short_or_overdue_round() {
+    for (round_seconds, restart_seconds, member_count) in
+        [(90, 89.0, 0), (2, 1.0, 1_000), (90, 90.5, 1_000)]
+    {
+        let mut simulation = Simulation::new(round_seconds);
+        // The backlog delays the close, so that the ledger records a time after the deadline.
+        simulation.backlog = Duration::from_secs(5);
+        simulation.run(restart_seconds, 0..3, member_count);
+        simulation.restart(0..3);
+        simulation.run(9.0, 0..3, member_count);
+        assert!(simulation.close_seconds.is_empty(), "{restart_seconds}");
+    }
+}
+
+#[test]
+fn a_restart_of_all_nodes_leaves_time_to_return_at_the_limit_of_extensions() {
+    let mut simulation = Simulation::new(90);
+    for _ in 0..3 {
+        simulation.run(59.5, 0..3, 1_000);
+        simulation.restart(0..3);
+    }
+    simulation.run(9.0, 0..3, 1_000);
+    assert!(simulation.close_seconds.is_empty());
+    simulation.run(2.0, 0..3, 1_000);
+    assert_eq!(simulation.close_seconds.len(), 1);
+}
+
+#[test]
 fn a_restart_that_one_node_survives_does_not_move_the_deadline() {
     for restarted_nodes in [0..1, 1..2, 0..2, 1..3] {
         for restart_seconds in [50.0, 50.4, 89.0, 89.9] {
@@ -281,6 +309,8 @@ fn repeated_restarts_cannot_hold_a_round_open() {
                 }
                 // Each restart of all nodes voids up to 0.6 s that the ledger had not recorded.
                 let intake_share = 1.0 - 0.6 / f64::from(period_seconds);
+                let return_ms = RETURN_MS * u64::from(restarted_nodes.len() == 3);
+                let max_seconds = max_seconds + return_ms as f64 / 1e3;
                 assert!(simulation.close_seconds[0] * intake_share < max_seconds + 2.0);
             }
         }
@@ -323,7 +353,7 @@ fn the_deadline_is_bounded_and_grows_with_each_fact() {
         let earlier_ms = compute(facts);
         let fact = facts.choose_mut(&mut rng).unwrap();
         *fact = Some(fact.unwrap_or(0) + rng.random_range(0..100_000));
-        let max_ms = duration_ms + (2 * duration_ms).max(60_000);
+        let max_ms = duration_ms + (2 * duration_ms).max(60_000) + RETURN_MS;
         assert!(
             [duration_ms, earlier_ms, compute(facts), max_ms].is_sorted(),
             "{duration_ms} {facts:?}"
