@@ -52,7 +52,7 @@ impl LocalCluster {
     #[new]
     #[pyo3(signature = (
         dimension_or_schema, /, *, round_seconds = None, value_bits = None, max_clients = None,
-        min_member_count = None, norm_bound = None,
+        min_member_count = None, norm_bound = None, has_models = None,
         selection_rate = None, aggregator_count = None, retained_rounds = None, tls = false,
     ))]
     #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
@@ -63,6 +63,7 @@ impl LocalCluster {
         max_clients: Option<u32>,
         min_member_count: Option<u32>,
         norm_bound: Option<u64>,
+        has_models: Option<bool>,
         selection_rate: Option<f64>,
         aggregator_count: Option<usize>,
         retained_rounds: Option<u64>,
@@ -75,6 +76,7 @@ impl LocalCluster {
             max_clients: max_clients.unwrap_or(defaults.max_clients),
             min_member_count: min_member_count.unwrap_or(defaults.min_member_count),
             norm_bound,
+            has_models,
             selection_rate: selection_rate.unwrap_or(defaults.selection_rate),
             aggregator_count: aggregator_count.unwrap_or(defaults.aggregator_count),
             retained_rounds: retained_rounds.unwrap_or(defaults.retained_rounds),

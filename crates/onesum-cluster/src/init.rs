@@ -41,6 +41,8 @@ pub struct InitOptions {
     pub selection_rate: f64,
     /// The digest of the model schema that devices must match.
     pub schema_digest: Option<Digest>,
+    /// Whether the trainer assigns every round a model. The default is whether there is a schema.
+    pub has_models: Option<bool>,
     /// The length of a round.
     pub round_seconds: u32,
     /// The longest time between an aggregator's checkpoints.
@@ -79,6 +81,7 @@ impl InitOptions {
         norm_bound: None,
         selection_rate: 1.0,
         schema_digest: None,
+        has_models: None,
         round_seconds: 180,
         commit_interval_ms: DEFAULT_COMMIT_INTERVAL_MS,
         retained_rounds: DEFAULT_RETAINED_ROUNDS,
@@ -174,7 +177,7 @@ impl Plan {
             url_key: Some(task_keys.url_key),
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
-            has_models: None,
+            has_models: (options.has_models).or(Some(options.schema_digest.is_some())),
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
             receipt_keys: vec![receipt_key.public_key()],

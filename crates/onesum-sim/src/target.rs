@@ -195,6 +195,7 @@ impl Target {
                 .min_member_count
                 .unwrap_or(defaults.min_member_count),
             norm_bound: settings.norm_bound,
+            has_models: Some(scenario.assign_models),
             round_seconds: settings.round_seconds.unwrap_or(defaults.round_seconds),
             commit_interval_ms: settings
                 .commit_interval_ms

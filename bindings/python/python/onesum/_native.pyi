@@ -279,6 +279,7 @@ class LocalCluster:
         max_clients: int | None = None,
         min_member_count: int | None = None,
         norm_bound: int | None = None,
+        has_models: bool | None = None,
         selection_rate: float | None = None,
         aggregator_count: int | None = None,
         retained_rounds: int | None = None,

@@ -43,6 +43,8 @@ pub struct Arguments {
     /// Model schema that devices must match; it sets the dimension and the value bits
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dimension", "value_bits"])]
     schema: Option<PathBuf>,
+    #[command(flatten)]
+    models: ModelArguments,
     /// Keep the devices of an earlier deployment: its authority/enrolment.key
     #[arg(long, value_name = "FILE")]
     enrolment_key: Option<PathBuf>,
@@ -81,6 +83,24 @@ pub struct PolicyArguments {
     pub norm_bound: Option<u64>,
 }
 
+/// Whether the task has models. `onesum migrate` takes these too.
+#[derive(clap::Args)]
+pub struct ModelArguments {
+    /// Each round waits until the trainer assigns its model [default of init: with --schema]
+    #[arg(long, conflicts_with = "no_models")]
+    models: bool,
+    /// No round has a model, so a server could tailor what one device trains on
+    #[arg(long)]
+    no_models: bool,
+}
+
+impl ModelArguments {
+    /// Returns `has_models`, unless neither flag is given.
+    pub fn get_choice(&self) -> Option<bool> {
+        (self.models || self.no_models).then_some(self.models)
+    }
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let convert_mib = |mib: u32| u64::from(mib) << 20;
     let mut options = InitOptions {
@@ -90,6 +110,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         min_member_count: (arguments.policy.min_member_count).unwrap_or(DEFAULTS.min_member_count),
         norm_bound: arguments.policy.norm_bound,
         selection_rate: arguments.selection_rate,
+        has_models: arguments.models.get_choice(),
         enrolment_key: arguments.enrolment_key,
         round_seconds: arguments.round_seconds,
         base_port: arguments.base_port,
