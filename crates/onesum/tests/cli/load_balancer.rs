@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use onesum_client::{Client, MemoryDevice, SubmitOptions, Wait, prepare_upload};
 use onesum_cluster::{Cluster, Enroller, InitOptions};
-use onesum_protocol::{MIN_MEMBER_COUNT, api};
+use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber, api};
+use onesum_testing::wait_until_async;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method};
 use tokio::time::{sleep, timeout};
@@ -19,6 +20,13 @@ use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_mode
 const SAMPLE_CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy.cfg");
 const CONCURRENT_DEVICE_COUNT: usize = 250;
 
+fn build_options(dimension: u32) -> InitOptions {
+    InitOptions {
+        dimension,
+        ..InitOptions::default()
+    }
+}
+
 /// Three aggregators behind HAProxy.
 struct BalancedCluster {
     url: String,
@@ -26,7 +34,7 @@ struct BalancedCluster {
     enroller: Enroller,
     cluster: Cluster,
     _haproxy: ChildGuard,
-    _workspace: Workspace,
+    workspace: Workspace,
 }
 
 impl BalancedCluster {
@@ -49,7 +57,7 @@ impl BalancedCluster {
             client: Client::new(cluster.get_trust().clone(), vec![url.parse().unwrap()]).unwrap(),
             enroller: Enroller::open(cluster.get_directory()).unwrap(),
             _haproxy: start_haproxy(&workspace, &cluster),
-            _workspace: workspace,
+            workspace,
             url,
             cluster,
         }
@@ -89,7 +97,6 @@ async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
         ..InitOptions::default()
     };
     let BalancedCluster {
-        url,
         client,
         enroller,
         cluster,
@@ -121,27 +128,12 @@ async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
         result.sum.unwrap().values(),
         [499_500, 1000 * i64::from(i32::MIN)]
     );
-
-    let http_client = build_http_client(cluster.get_trust());
-    let fetch_status = async |path| {
-        http_client
-            .get(format!("{url}{path}"))
-            .send()
-            .await
-            .unwrap()
-            .status()
-    };
-    assert_eq!(fetch_status(api::STATUS_PATH).await, 200);
-    assert_eq!(fetch_status("/metrics").await, 404);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_reach_the_aggregator_that_holds_the_partial_upload() {
     const DIMENSION: u32 = 200_000;
-    let options = InitOptions {
-        dimension: DIMENSION,
-        ..InitOptions::default()
-    };
+    let options = build_options(DIMENSION);
     let BalancedCluster {
         url,
         client,
@@ -188,4 +180,44 @@ async fn retries_reach_the_aggregator_that_holds_the_partial_upload() {
     for _ in 0..12 {
         assert!(finds_prefix().await);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_paths_are_blocked_and_version_1_paths_are_forwarded() {
+    let BalancedCluster { url, client, .. } = &BalancedCluster::start(build_options(2)).await;
+    client.fetch_open_round().await.unwrap();
+    let http_client = build_http_client(client.trust());
+    let fetch_path = async |path| http_client.get(format!("{url}{path}")).send().await;
+    for path in [api::STATUS_PATH, "/metrics", "/"] {
+        assert_eq!(fetch_path(path).await.unwrap().status(), 404, "{path}");
+    }
+    // HAProxy's own errors are HTML.
+    let reply = fetch_path("/v1/rounds/current").await.unwrap();
+    reply.json::<api::Problem>().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outcomes_are_served_while_no_aggregator_is_ready() {
+    let BalancedCluster {
+        url,
+        client,
+        cluster,
+        workspace,
+        ..
+    } = &mut BalancedCluster::start(build_options(2)).await;
+    workspace.expect_success("close 1 --config task/aggregator-0/config.toml");
+    let outcome = client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal);
+    timeout(TIMEOUT, outcome).await.unwrap().unwrap();
+    for index in 0..REPLICA_COUNT {
+        cluster.kill(&format!("enclave-{index}")).unwrap();
+    }
+
+    let http_client = build_http_client(client.trust());
+    wait_until_async("HAProxy has no ready aggregator", async || {
+        let reply = http_client.get(format!("{url}/readyz")).send().await;
+        reply.unwrap().text().await.unwrap().starts_with("<html>")
+    })
+    .await;
+    let outcome = client.fetch_outcome(RoundNumber::FIRST, Wait::NonBlocking);
+    outcome.await.unwrap();
 }
