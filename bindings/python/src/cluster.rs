@@ -262,7 +262,7 @@ async fn write_close(cluster: &Cluster, round: RoundNumber) -> PyResult<()> {
     let ledger = open_ledger(&config.ledger, None)
         .await
         .map_err(convert_error)?;
-    let admin = Admin::new(ledger, cluster.get_trust().task.digest());
+    let admin = Admin::new(ledger, cluster.get_trust().clone());
     let next_duration = Duration::from_secs(config.round_seconds.into());
     admin
         .close_round(round, next_duration)

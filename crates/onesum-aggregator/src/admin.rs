@@ -5,36 +5,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_protocol::{DeviceId, Digest, RoundNumber};
+use onesum_protocol::{
+    DeviceId, EpochChain, OWNER_THRESHOLD, RoundNumber, SignedEpoch, SigningKey, Trust,
+    generate_secret,
+};
 use onesum_quorum::SharedMembers;
 use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, open_ledger};
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head, RoundLog, keys, read_revoked_devices};
+use crate::ledger::{Clock, Head, RoundLog, build_epoch_start, keys, read_revoked_devices};
+use crate::recovery::{KnownState, plan_epoch};
 
 /// An operator's connection to the ledger. Every command can be repeated after an error.
 pub struct Admin {
-    ledger: Arc<dyn Ledger>,
-    task_digest: Digest,
+    pub(crate) ledger: Arc<dyn Ledger>,
+    trust: Trust,
 }
 
 impl Admin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(config: &AggregatorConfig) -> Result<Self, AggregatorError> {
-        let task_digest = config.load_trust()?.task.digest();
+        let trust = config.load_trust()?;
         Ok(Self::new(
             open_ledger(&config.ledger, Some(&config.internal_tls)).await?,
-            task_digest,
+            trust,
         ))
     }
 
     /// Uses a ledger that the caller opened.
-    pub fn new(ledger: Arc<dyn Ledger>, task_digest: Digest) -> Self {
-        Self {
-            ledger,
-            task_digest,
-        }
+    pub fn new(ledger: Arc<dyn Ledger>, trust: Trust) -> Self {
+        Self { ledger, trust }
     }
 
     /// Permits a public abort of a closed round whose checkpoints are lost. If the finalizer can
@@ -109,9 +110,73 @@ impl Admin {
         Ok(Arc::clone(log.members()))
     }
 
+    /// Signs the epoch that supersedes the ledger's, that of `known_epochs`, and any that a device
+    /// has shown. Returns the trust at that epoch, for [`Self::begin_epoch`]. It writes nothing.
+    pub async fn sign_recovery(
+        &self,
+        owner_keys: [&SigningKey; OWNER_THRESHOLD],
+        known_epochs: &EpochChain,
+        absent_replica: Option<u8>,
+    ) -> Result<Trust, AggregatorError> {
+        let (trust, head) = self.read_epoch_and_head().await?;
+        let witness = (head.as_ref()).and_then(|head| Some(&head.rollback.as_ref()?.value));
+        let other_tasks = (witness.map(|witness| &witness.epochs).into_iter())
+            .chain([known_epochs])
+            .map(|chain| Ok(trust.with_epochs(chain)?.task))
+            .collect::<Result<Vec<_>, AggregatorError>>()?;
+        let last_outcome = head.as_ref().and_then(Head::last_certificate);
+        let known = KnownState {
+            task: &trust.task,
+            other_tasks: &other_tasks,
+            last_outcome: last_outcome.map(|last| &last.statement),
+            last_round: (head.as_ref().map(Head::open_round))
+                .max(witness.and_then(|witness| witness.find_last_round()))
+                .unwrap_or(RoundNumber::FIRST),
+        };
+        let (previous, epoch) = plan_epoch(&known, absent_replica, *generate_secret());
+        let mut chain = previous.to_chain();
+        chain.0.push(SignedEpoch::sign(epoch, owner_keys));
+        Ok(trust.with_epochs(&chain)?)
+    }
+
+    /// Moves the ledger to the last epoch of `chain`, whose first round lasts `round_duration`.
+    /// Every round without an outcome is dropped, and running aggregators restart.
+    pub async fn begin_epoch(
+        &self,
+        chain: &EpochChain,
+        round_duration: Duration,
+    ) -> Result<(), AggregatorError> {
+        loop {
+            let (trust, head) = self.read_epoch_and_head().await?;
+            let task = trust.advance_to(chain)?.task;
+            if task == trust.task {
+                return Ok(());
+            }
+            let start = build_epoch_start(head.as_ref(), &task, Clock::start(round_duration));
+            let _read_back = self.ledger.commit(start).await?;
+        }
+    }
+
+    /// Returns the trust at the ledger's epoch.
+    pub async fn read_trust(&self) -> Result<Trust, AggregatorError> {
+        Ok(self.read_epoch_and_head().await?.0)
+    }
+
     /// Fails if the ledger belongs to another task.
     pub(crate) async fn read_head(&self) -> Result<Option<Head>, AggregatorError> {
-        Head::read(&*self.ledger, self.task_digest).await
+        Ok(self.read_epoch_and_head().await?.1)
+    }
+
+    async fn read_epoch_and_head(&self) -> Result<(Trust, Option<Head>), AggregatorError> {
+        let mut trust = self.trust.clone();
+        loop {
+            match Head::read(&*self.ledger, &trust.task).await {
+                Err(AggregatorError::EpochChanged(chain)) if chain != trust.task.to_chain() => {
+                    trust = trust.with_epochs(&chain)?;
+                }
+                result => return Ok((trust, result?)),
+            }
+        }
     }
 
     async fn edit_revocations(

@@ -1,6 +1,6 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_protocol::{Digest, RoundNumber, Task};
 use onesum_storage::{BlobName, BlobStore};
 
 use crate::ledger::{Checkpoint, ProcessId};
@@ -70,4 +70,15 @@ pub(crate) fn delete_in_background(blobs: &BlobStore, name: BlobName) {
             tracing::debug!(%name, %error, "a superseded blob was not deleted");
         }
     });
+}
+
+/// Lists the groups of certificates up to that of `pending_round`, except those inside a gap.
+pub(crate) fn list_outcome_groups(task: &Task, pending_round: RoundNumber) -> Vec<u64> {
+    let is_skipped = |group: &u64| {
+        let first_round = RoundNumber(group * OUTCOME_GROUP_SIZE);
+        (task.find_gap(first_round))
+            .is_some_and(|epoch| first_round.advance_by(OUTCOME_GROUP_SIZE) <= epoch.gap().end)
+    };
+    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
+    groups.filter(|group| !is_skipped(group)).collect()
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use onesum_crypto::{BatchError, SumError};
 use onesum_protocol::{
-    AnnouncementError, DecodeError, Digest, MigrationRequired, RoundNumber, VerificationError,
+    AnnouncementError, DecodeError, Digest, EpochChain, EpochError, MigrationRequired, RoundNumber,
+    VerificationError,
 };
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError};
@@ -27,6 +28,10 @@ pub enum AggregatorError {
         "the ledger lost records that this process had read; restart the process so that it recovers"
     )]
     LedgerRewound,
+    #[error("the ledger is now in epoch {}; restart the process so that it joins that", .0.0.len())]
+    EpochChanged(EpochChain),
+    #[error("the epoch chain is invalid: {0}")]
+    Epoch(#[from] EpochError),
     #[error("the ledger record {key} is unusable: {reason}")]
     CorruptRecord { key: String, reason: String },
     #[error("this node has not read round {0} from the ledger")]
@@ -39,6 +44,13 @@ pub enum AggregatorError {
     WatermarkTimeout(RoundNumber),
     #[error("the blob stores hold no outcome certificate for round {0}")]
     OutcomeMissing(RoundNumber),
+    #[error(
+        "round {round} is in the gap of a recovery and counts as aborted; rounds continue at {first_round}"
+    )]
+    RoundInGap {
+        round: RoundNumber,
+        first_round: RoundNumber,
+    },
     #[error(
         "a checkpoint of round {round} is unreadable ({reason}); restore a store that holds it or, if it is lost for good, run `onesum abort {round}`"
     )]
@@ -87,6 +99,8 @@ impl AggregatorError {
             self,
             Self::WrongTask { .. }
                 | Self::LedgerRewound
+                | Self::EpochChanged(_)
+                | Self::Epoch(_)
                 | Self::CorruptRecord { .. }
                 | Self::Task(_)
         )

@@ -42,9 +42,13 @@ pub(crate) enum Unready {
     #[error("the aggregator reaches fewer than two working enclave replicas")]
     ReplicasUnreachable,
     #[error(
-        "the task is halted: {0} of the 4 enclave replicas have no state, because their disks were lost, or restored from a copy"
+        "the task is halted: {0} of the 4 enclave replicas have no state, because their disks were lost, or restored from a copy; put the original disks back, or run `onesum recover`"
     )]
     QuorumLost(usize),
+    #[error(
+        "the task is halted: a device holds a certificate that the enclave replicas lack, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
+    )]
+    RolledBack,
     #[error("the enclave has not announced the open round")]
     NotAnnounced,
 }

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
 use onesum_storage::{BlobStore, Ledger};
 use prometheus::IntCounter;
 use tokio::time::{sleep, timeout};
 
 use crate::blobs::{
-    CHECKPOINTS, OUTCOME_GROUP_SIZE, RESULTS, WATERMARKS, build_outcome_directory,
-    build_outcome_group_directory, build_round_directory, parse_round,
+    CHECKPOINTS, RESULTS, WATERMARKS, build_outcome_directory, build_outcome_group_directory,
+    build_round_directory, list_outcome_groups, parse_round,
 };
 use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
@@ -33,6 +33,7 @@ const CONCURRENT_DELETE_COUNT: usize = 4;
 
 pub(crate) struct Maintenance {
     pub process: ProcessId,
+    pub task: Task,
     pub retained_rounds: u64,
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
@@ -95,26 +96,28 @@ impl Maintenance {
                 .view
                 .wait_for(|head| head.is_led_by(self.process))
                 .await;
-            if let Some(last_round) = head.pending_round().previous()
-                && let Err(error) = self.scrub_random_rounds(last_round).await
-            {
+            if let Err(error) = self.scrub_random_rounds(&head).await {
                 self.failures.back_off("scrub", error).await?;
             }
             sleep(SCRUB_INTERVAL).await;
         }
     }
 
-    async fn scrub_random_rounds(&self, last_round: RoundNumber) -> Result<()> {
-        let draw_round = |round_count: u64| {
-            let age = self
-                .jitter
-                .draw_value(0..round_count.clamp(1, last_round.0));
-            RoundNumber(last_round.0 - age)
-        };
-        for directory in [
-            build_outcome_directory(draw_round(last_round.0)),
-            build_round_directory(RESULTS, draw_round(self.retained_rounds)),
-        ] {
+    /// Draws one of the latest `max_age` finished rounds, if there is any.
+    fn draw_finished_round(&self, head: &Head, max_age: u64) -> Option<RoundNumber> {
+        let finished_count = self.task.count_rounds_before(head.pending_round());
+        let age = (self.jitter).draw_value(1..=max_age.min(finished_count).max(1));
+        self.task.count_back(head.pending_round(), age)
+    }
+
+    async fn scrub_random_rounds(&self, head: &Head) -> Result<()> {
+        let [certified_round, retained_round] =
+            [u64::MAX, self.retained_rounds].map(|max_age| self.draw_finished_round(head, max_age));
+        let directories = [
+            certified_round.map(build_outcome_directory),
+            retained_round.map(|round| build_round_directory(RESULTS, round)),
+        ];
+        for directory in directories.into_iter().flatten() {
             let report = self.blobs.scrub(&directory).await?;
             self.repaired_blobs.inc_by(report.copied_count as u64);
             for name in report.unrecoverable {
@@ -134,10 +137,11 @@ impl Maintenance {
             .await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
-        let newest_group = head.pending_round().0 / OUTCOME_GROUP_SIZE;
-        let groups = [Some(newest_group), pass_index.checked_rem(newest_group)]
-            .into_iter()
-            .flatten();
+        let mut older_groups = list_outcome_groups(&self.task, head.pending_round());
+        let newest_group = older_groups.pop();
+        let older_index = pass_index.checked_rem(older_groups.len() as u64);
+        let older_group = older_index.map(|index| older_groups[index as usize]);
+        let groups = newest_group.into_iter().chain(older_group);
         for directory in [CHECKPOINTS, RESULTS]
             .map(String::from)
             .into_iter()

@@ -37,6 +37,9 @@ impl Readiness {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);
         }
+        if (self.view.head()).is_some_and(|head| head.rollback.is_some()) {
+            return Err(Unready::RolledBack);
+        }
         let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
         if replicas.count_empty_replicas() >= QUORUM_SIZE {
             return Err(Unready::QuorumLost(replicas.count_empty_replicas()));

@@ -48,6 +48,9 @@ impl From<Problem> for RequestError {
 
 impl From<AggregatorError> for RequestError {
     fn from(error: AggregatorError) -> Self {
+        if let AggregatorError::RoundInGap { .. } = error {
+            return Self::new(ErrorCode::RoundInGap, error);
+        }
         let problem = Problem::new(
             ErrorCode::Unavailable,
             "the aggregator's storage is unreachable or busy; retry here or at another node",

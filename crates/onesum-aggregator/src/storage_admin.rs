@@ -69,10 +69,10 @@ impl Document for BackupManifest {
 impl StorageAdmin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(config: &AggregatorConfig) -> Result<Self> {
-        let trust = config.load_trust()?;
-        let dependencies = config.open_dependencies(&trust).await?;
+        let mut trust = config.load_trust()?;
+        let dependencies = config.open_dependencies(&mut trust).await?;
         Ok(Self {
-            admin: Admin::new(dependencies.ledger, trust.task.digest()),
+            admin: Admin::new(dependencies.ledger, trust.clone()),
             blobs: dependencies.blobs,
             task: trust.task,
             retained_rounds: config.retained_rounds,
@@ -109,7 +109,7 @@ impl StorageAdmin {
         let head = self.admin.read_head().await?;
         let head = head.ok_or(AggregatorError::EmptyLedger)?;
         let manifest = BackupManifest {
-            task_digest: self.task.digest(),
+            task_digest: self.task.root().digest(),
             pending_round: head.pending_round(),
             revoked_devices: self.admin.list_revoked_devices().await?,
         };
@@ -153,13 +153,11 @@ impl StorageAdmin {
         let bytes = std::fs::read(&path).map_err(|error| describe_backup_error(&path, error))?;
         let manifest = BackupManifest::from_bytes(&bytes)
             .map_err(|error| describe_backup_error(&path, error))?;
-        // A backup from before a migration names the task of the first round.
-        let tasks = [&self.task, self.task.for_round(RoundNumber::FIRST)];
-        if !tasks.map(Task::digest).contains(&manifest.task_digest) {
+        if !self.task.descends_from(manifest.task_digest) {
             let reason = format!(
                 "it belongs to task {}, but the trust file describes task {}",
                 manifest.task_digest,
-                self.task.digest()
+                self.task.root().digest()
             );
             return Err(describe_backup_error(directory, reason));
         }

@@ -197,6 +197,30 @@ impl Task {
             .find(|epoch| epoch.gap().contains(&round))
     }
 
+    /// Counts the rounds before `round` that are in no gap.
+    pub fn count_rounds_before(&self, mut round: RoundNumber) -> u64 {
+        let mut round_count = 0;
+        for epoch in self.iterate_backwards().filter_map(Self::epoch) {
+            round_count += round.0.saturating_sub(epoch.parameters.first_round.0);
+            round = round.min(epoch.gap_start);
+        }
+        round_count + round.0.saturating_sub(1)
+    }
+
+    /// Returns the round that is `round_count` before `round`, not counting the rounds in gaps.
+    pub fn count_back(&self, mut round: RoundNumber, mut round_count: u64) -> Option<RoundNumber> {
+        for epoch in self.iterate_backwards().filter_map(Self::epoch) {
+            if round > epoch.gap_start {
+                let available_count = round.0.saturating_sub(epoch.parameters.first_round.0);
+                if round_count <= available_count {
+                    break;
+                }
+                (round, round_count) = (epoch.gap_start, round_count - available_count);
+            }
+        }
+        (round.0.checked_sub(round_count).map(RoundNumber)).filter(|round| round.0 > 0)
+    }
+
     fn iterate_backwards(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |task| task.predecessor.as_deref())
     }

@@ -1,5 +1,6 @@
 //! The public HTTP API. `docs/http-api.md` describes each call.
 
+mod epochs;
 mod reply;
 mod results;
 mod status;
@@ -11,27 +12,35 @@ use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
 
 use crate::models::Models;
+use crate::recovery::WitnessChecker;
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
 use crate::submission::Submissions;
 pub(crate) use reply::ErrorReplies;
 
+/// The parts that answer requests.
+pub(crate) struct Handlers {
+    pub submissions: Submissions,
+    pub models: Models,
+    pub refusals: RefusalReader,
+    pub downloads: Downloads,
+    pub witness_checker: WitnessChecker,
+    pub reporter: StatusReporter,
+}
+
 pub(crate) fn build_router(
     url_key: UrlKey,
-    submissions: Submissions,
-    models: Models,
-    refusals: RefusalReader,
-    downloads: Downloads,
-    reporter: StatusReporter,
+    handlers: Handlers,
     error_replies: ErrorReplies,
 ) -> Router {
-    let task_routes = updates::build_routes(submissions)
-        .merge(training::build_routes(models, refusals))
-        .merge(results::build_routes(downloads))
+    let task_routes = updates::build_routes(handlers.submissions)
+        .merge(training::build_routes(handlers.models, handlers.refusals))
+        .merge(results::build_routes(handlers.downloads))
+        .merge(epochs::build_routes(handlers.witness_checker))
         .route_layer(middleware::from_extractor_with_state::<reply::TaskPath, _>(
             url_key,
         ));
-    status::build_routes(reporter)
+    status::build_routes(handlers.reporter)
         .nest(&format!("{TASKS_PATH}/{{url_key}}"), task_routes)
         .fallback(async || reply::reject_route())
         .layer(middleware::map_response_with_state(

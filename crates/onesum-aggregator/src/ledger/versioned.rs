@@ -1,8 +1,9 @@
 //! Decodes a stored record into its value.
 
-use onesum_protocol::Document;
-use onesum_storage::{Record, Version};
+use onesum_protocol::{Document, EpochChain};
+use onesum_storage::{Ledger, Record, Version};
 
+use super::keys;
 use crate::error::{AggregatorError, Result};
 
 /// A decoded record with the version that a transaction can require.
@@ -37,4 +38,11 @@ pub(super) fn decode_migrated<Old: Document, New: Document + From<Old>>(
         }),
         Err(_) => Versioned::decode(record),
     }
+}
+
+/// Reads the chain without verifying it. It is empty in epoch 0.
+pub(super) async fn read_epoch_chain(ledger: &dyn Ledger) -> Result<EpochChain> {
+    let record = ledger.get(keys::EPOCHS).await?;
+    let chain = record.as_ref().map(Versioned::decode).transpose()?;
+    Ok(chain.map(|chain| chain.value).unwrap_or_default())
 }

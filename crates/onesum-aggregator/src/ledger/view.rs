@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::epochs::build_epoch_start;
 use super::head::Head;
 use super::keys;
 use super::records::{Clock, RoundModel};
@@ -167,7 +168,7 @@ impl LedgerView {
                     let clock = Clock::start(self.round_duration);
                     let _ = self
                         .ledger
-                        .commit(Head::build_initialization(&self.task, clock))
+                        .commit(build_epoch_start(None, &self.task, clock))
                         .await?;
                 }
             }
@@ -176,12 +177,13 @@ impl LedgerView {
 
     /// Reads the head, after moving a ledger of protocol version 1 to the migrated task.
     async fn read_migrated_head(&self) -> Result<Option<Head>> {
-        let old_digest = self.task.for_round(RoundNumber::FIRST).digest();
-        let head = Head::read(&*self.ledger, self.task.digest()).await;
-        if !matches!(head, Err(AggregatorError::WrongTask { ledger, .. }) if ledger == old_digest) {
+        let old_task = self.task.for_round(RoundNumber::FIRST);
+        let head = Head::read(&*self.ledger, &self.task).await;
+        if !matches!(head, Err(AggregatorError::WrongTask { ledger, .. }) if ledger == old_task.digest())
+        {
             return head;
         }
-        match Head::read(&*self.ledger, old_digest).await {
+        match Head::read(&*self.ledger, old_task).await {
             Ok(Some(old)) if old.open_round() < self.task.parameters().first_round => {
                 let migration = old.build_migration(&self.task, Clock::start(self.round_duration));
                 let _read_back = self.ledger.commit(migration).await?;
@@ -190,7 +192,7 @@ impl LedgerView {
             Ok(_) | Err(AggregatorError::WrongTask { .. }) => {}
             Err(error) => return Err(error),
         }
-        Head::read(&*self.ledger, self.task.digest()).await
+        Head::read(&*self.ledger, &self.task).await
     }
 
     /// Reads the logs that `head` names, and returns a head under which all closed ones are complete.

@@ -85,12 +85,12 @@ impl Archive {
 
     /// Whether the sum and member list of `round` have passed their retention.
     pub fn is_expired(&self, head: &Head, round: RoundNumber) -> bool {
-        round.advance_by(self.retained_rounds) < head.pending_round()
+        Some(round) < self.find_expiring_round(head.pending_round())
     }
 
     /// Returns the round whose retention ends with the outcome of `round`.
     pub fn find_expiring_round(&self, round: RoundNumber) -> Option<RoundNumber> {
-        round.0.checked_sub(self.retained_rounds).map(RoundNumber)
+        self.task.count_back(round, self.retained_rounds)
     }
 
     /// Durably stores an encoded sum or member list, and returns its digest.
@@ -151,10 +151,14 @@ impl Archive {
                 round,
             )?))
         };
-        Ok(self
-            .outcomes
-            .try_get_with::<_, AggregatorError>(round, load)
-            .await?)
+        let result = self.outcomes.try_get_with(round, load).await;
+        result.map_err(|error| match (&*error, self.task.find_gap(round)) {
+            (AggregatorError::OutcomeMissing(_), Some(epoch)) => AggregatorError::RoundInGap {
+                round,
+                first_round: epoch.parameters.first_round,
+            },
+            _ => error.into(),
+        })
     }
 
     /// Returns an encoded sum or member list.

@@ -117,8 +117,7 @@ impl StatusReporter {
                 abort_reason: verified.outcome().verdict.abort_reason(),
             })
         };
-        let rounds =
-            std::iter::successors(head.pending_round().previous(), |round| round.previous());
+        let rounds = (1..).map_while(|age| self.task.count_back(head.pending_round(), age));
         let loads: Vec<_> = rounds.take(outcome_count).map(load_status).collect();
         join_all(loads).await.into_iter().flatten().collect()
     }

@@ -8,7 +8,8 @@ use onesum_storage::{Ledger, Transaction};
 use crate::AggregatorError;
 use crate::ingest::build_refusal;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, Refusals, RoundLog, keys,
+    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, Refusals, RoundLog,
+    build_epoch_start, keys, load_epochs,
 };
 use crate::storage_admin::BackupManifest;
 
@@ -60,11 +61,12 @@ fn mutated_documents_are_refused_or_round_trip() {
 #[tokio::test]
 async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let fixture = Fixture::new(1);
-    let (task_digest, round) = (fixture.trust.task.digest(), fixture.derive_round(ROUND));
+    let (task, round) = (&fixture.trust.task, fixture.derive_round(ROUND));
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
     let original = MemoryLedger::new();
-    let records = Head::build_initialization(&fixture.trust.task, Clock::default())
-        .put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
+    let start = build_epoch_start(None, task, Clock::default());
+    let _applied = original.commit(start).await.unwrap();
+    let records = Transaction::new().put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
     let create_log = || RoundLog::new(ROUND, fixture.trust.task.parameters().max_clients);
     let records = create_log().build_append(records, ProcessId(1), &build_batch(&fixture));
     let _applied = original.commit(records).await.unwrap();
@@ -76,7 +78,8 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
             let mutation = Transaction::new().put(&record.key, bytes);
             let _applied = ledger.commit(mutation).await.unwrap();
             let read = async {
-                let head = Head::read(&ledger, task_digest).await?.unwrap();
+                let head = Head::read(&ledger, task).await?.unwrap();
+                load_epochs(&ledger, &fixture.trust).await?;
                 assert!(head.pending_round() >= RoundNumber::FIRST);
                 create_log().catch_up(&ledger).await.map(drop)
             };

@@ -28,10 +28,7 @@ async fn a_slow_read_of_revocations_stalls_nothing_and_covers_only_the_changed_s
         call.matches(CallKind::Scan, "revoked/")
     });
     node.faults.take_calls();
-    let admin = Admin::new(
-        Arc::new(cluster.ledger.clone()),
-        cluster.trust().task.digest(),
-    );
+    let admin = Admin::new(Arc::new(cluster.ledger.clone()), cluster.trust().clone());
     admin.revoke_devices(&[revoked.device.id()]).await.unwrap();
     scan.wait_until_triggered().await;
 

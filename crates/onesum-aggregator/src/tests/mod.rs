@@ -25,3 +25,4 @@ mod staging;
 mod stale_view;
 mod store_faults;
 mod validation;
+mod witnesses;

@@ -189,7 +189,7 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
     let member = cluster.fill_round(&node, 1).await.remove(0);
     let admin = Admin::new(
         std::sync::Arc::new(cluster.ledger.clone()),
-        cluster.trust().task.digest(),
+        cluster.trust().clone(),
     );
     admin
         .revoke_devices(&[member.device.id(); 2])

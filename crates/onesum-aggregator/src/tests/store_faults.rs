@@ -72,10 +72,7 @@ async fn the_ledger_is_compacted_while_a_repair_runs() {
 async fn lost_checkpoints_stall_a_round_until_the_operator_aborts_it() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
-    let admin = Admin::new(
-        Arc::new(cluster.ledger.clone()),
-        cluster.trust().task.digest(),
-    );
+    let admin = Admin::new(Arc::new(cluster.ledger.clone()), cluster.trust().clone());
     cluster.fill_round(&node, 1_000).await;
     assert!(matches!(
         admin.abort_round(RoundNumber(1)).await,

@@ -83,10 +83,7 @@ impl Deployment {
         ledger: &LedgerConfig,
         tls: &ClientTls,
     ) -> Result<(RoundNumber, u32), AggregatorError> {
-        let admin = Admin::new(
-            open_ledger(ledger, Some(tls)).await?,
-            self.trust.task.digest(),
-        );
+        let admin = Admin::new(open_ledger(ledger, Some(tls)).await?, self.trust.clone());
         let round = admin.read_open_round().await?;
         let max_clients = self.trust.task.parameters().max_clients;
         Ok((

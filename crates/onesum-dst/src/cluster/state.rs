@@ -60,7 +60,7 @@ impl Cluster {
         };
         Self {
             plan,
-            admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.task.digest()),
+            admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.clone()),
             trust: Arc::new(fixture.trust),
             enrolment_key: fixture.enrolment_key,
             trainer_key: fixture.trainer_key,

@@ -207,3 +207,22 @@ fn a_witness_verifies_under_its_own_chain() {
     let wrong_task = WitnessError::Certificate(CertificateError::WrongTask);
     assert_eq!(witness.verify(&recovered.trust), Err(wrong_task));
 }
+
+#[test]
+fn counting_rounds_skips_every_gap() {
+    let original = Fixture::new(1);
+    let first = original.recover(
+        Some(abort_round(&original, 2, Digest::default()).outcome()),
+        RoundNumber(10),
+    );
+    let last_outcome = *abort_round(&first, 11, Digest::default()).outcome();
+    // The epoch at round 20 has no outcome, so the last gap includes the one before it.
+    let last = (first.recover(Some(&last_outcome), RoundNumber(20)))
+        .recover(Some(&last_outcome), RoundNumber(30));
+    let (task, round) = (&last.trust.task, RoundNumber(32));
+    let rounds: Vec<_> = (0..)
+        .map_while(|age| Some(task.count_back(round, age)?.0))
+        .collect();
+    assert_eq!(rounds, [32, 31, 30, 11, 10, 2, 1]);
+    assert_eq!(task.count_rounds_before(round), 6);
+}

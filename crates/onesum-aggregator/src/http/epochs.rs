@@ -1,0 +1,43 @@
+//! The calls by which a device and the service compare their progress.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use onesum_protocol::api::{EPOCHS_PATH, WITNESS_PATH};
+use onesum_protocol::{Document, Witness};
+
+use super::reply::{NO_STORE, reject_request};
+use crate::recovery::WitnessChecker;
+use crate::request_error::{RequestResult, apply_storage_timeout};
+
+/// More than a witness with the longest chain has.
+const MAX_BODY_BYTES: usize = 48 << 10;
+
+pub(super) fn build_routes(checker: WitnessChecker) -> Router {
+    Router::new()
+        .route(EPOCHS_PATH, get(get_epochs))
+        .route(WITNESS_PATH, post(post_witness))
+        .with_state(Arc::new(checker))
+}
+
+async fn get_epochs(
+    State(checker): State<Arc<WitnessChecker>>,
+) -> RequestResult<impl IntoResponse> {
+    let chain = apply_storage_timeout(checker.get_epochs()).await??;
+    Ok((NO_STORE, chain.to_bytes()))
+}
+
+async fn post_witness(
+    State(checker): State<Arc<WitnessChecker>>,
+    body: Body,
+) -> RequestResult<StatusCode> {
+    let body = (to_bytes(body, MAX_BODY_BYTES).await).map_err(reject_request)?;
+    let witness = Witness::from_bytes(&body).map_err(reject_request)?;
+    apply_storage_timeout(checker.check_witness(witness)).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
