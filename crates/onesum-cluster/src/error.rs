@@ -45,6 +45,14 @@ pub enum ClusterError {
     EtcdUnavailable(onesum_storage::LedgerError),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
+    #[error(
+        "{0} takes uploads, so the task is not halted. A recovery aborts every round without an outcome; if the deployment was rolled back, pass --force"
+    )]
+    NotHalted(String),
+    #[error(
+        "a recovery needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
+    )]
+    TooFewOwnerKeys(usize),
     #[error("another command is changing {0}; retry when it has finished")]
     ConcurrentChange(PathBuf),
     #[error("{node} cannot listen on {address}: {cause}; {}", suggest_bind_fix(.cause))]

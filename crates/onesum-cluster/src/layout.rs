@@ -50,6 +50,7 @@ pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
+pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";
 pub(crate) const LOCK_FILE: &str = ".lock";

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Generate keys and config files | [`create_deployment`] |
 //! | Enrol devices | [`Enroller`] |
-//! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave, migrate | [`Deployment`] |
+//! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
 //! | Keep a node from the host's secrets | [`confine_node`] |
@@ -32,6 +32,7 @@ mod files;
 mod host_resources;
 mod init;
 pub mod layout;
+mod ledger_connection;
 mod logs;
 mod manifest;
 mod migration;
@@ -39,6 +40,7 @@ mod node_files;
 mod ports;
 mod process;
 mod readiness;
+mod recovery;
 mod rollout;
 mod secrets;
 mod supervisor;
@@ -58,5 +60,6 @@ pub use manifest::Node;
 pub use migration::{MigrationOptions, MigrationReport};
 pub use node_files::Link;
 pub use ports::PortReservation;
+pub use recovery::RecoveryOptions;
 pub use supervisor::{ProcessEntry, supervise};
 pub use topology::{Backend, Host, Role};

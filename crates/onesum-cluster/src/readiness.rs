@@ -52,6 +52,11 @@ impl Prober {
         if node.role != Role::Aggregator {
             return Ok(());
         }
+        self.probe_aggregator(node).await
+    }
+
+    /// Succeeds if the aggregator `node`, which may be on another host, offers an open round.
+    pub async fn probe_aggregator(&self, node: &Node) -> Result<(), String> {
         let url = node
             .url
             .join(&self.current_round_path)

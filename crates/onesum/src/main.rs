@@ -40,6 +40,8 @@ enum Command {
     Up(commands::up::Arguments),
     /// Upgrade a stopped deployment from protocol version 1
     Migrate(commands::migrate::Arguments),
+    /// Continue a halted deployment in a new epoch, after a public gap
+    Recover(commands::recover::Arguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Add an aggregator to a deployment
@@ -111,6 +113,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(arguments) => commands::init::run(arguments),
         Command::Up(arguments) => commands::up::run(arguments),
         Command::Migrate(arguments) => commands::migrate::run(arguments),
+        Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
         Command::AddAggregator(arguments) => commands::add_aggregator::run(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),

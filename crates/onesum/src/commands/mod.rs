@@ -15,6 +15,7 @@ pub mod init;
 pub mod issue_certificate;
 pub mod migrate;
 pub mod node;
+pub mod recover;
 pub mod repair;
 pub mod result;
 pub mod revoke;

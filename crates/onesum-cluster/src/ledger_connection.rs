@@ -1,0 +1,145 @@
+//! Connects an operator's command to the ledger of a deployment, whose nodes may be stopped.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use onesum_aggregator::{Admin, AggregatorConfig, AggregatorError};
+use onesum_storage::{LedgerConfig, LedgerError, open_ledger};
+use onesum_transport::ClientTls;
+use onesum_transport::pki::CertificateUsage;
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use crate::cluster::{build_node_command, build_startup_error};
+use crate::files::{self, Mode};
+use crate::node_files::ETCD_KEY_PREFIX;
+use crate::process::NodeProcess;
+use crate::{ClusterError, Deployment, Role, layout, manifest, ports};
+
+/// How long etcd may take to start and elect a leader.
+const ETCD_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Dropping it kills the etcd members that were started for it, and deletes its certificate.
+pub(crate) struct LedgerConnection {
+    pub admin: Admin,
+    _etcd_members: Vec<(String, NodeProcess)>,
+    _key_directory: TempDir,
+}
+
+impl Deployment {
+    /// Returns once the ledger answers. On one host, `program` starts the stopped etcd members.
+    pub(crate) async fn connect_ledger(
+        &self,
+        program: &Path,
+    ) -> Result<LedgerConnection, ClusterError> {
+        let parent = &self.authority_directory;
+        let key_directory =
+            tempfile::tempdir_in(parent).map_err(files::map_io_error("write to", parent))?;
+        let ((ledger, tls), members) = match self.spec.topology.has_separate_hosts() {
+            true => (
+                self.configure_remote_ledger(key_directory.path())?,
+                Vec::new(),
+            ),
+            false => (
+                self.read_ledger_config()?,
+                self.start_etcd_members(program)?,
+            ),
+        };
+        let uses_etcd = matches!(ledger, LedgerConfig::Etcd { .. });
+        let deadline = Instant::now() + ETCD_TIMEOUT;
+        loop {
+            let cause = match self.open_admin(&ledger, &tls).await {
+                Err(AggregatorError::Ledger(
+                    cause @ (LedgerError::Timeout(_) | LedgerError::Unavailable(_)),
+                )) if uses_etcd => cause,
+                result => {
+                    return Ok(LedgerConnection {
+                        admin: result.map_err(Box::new)?,
+                        _etcd_members: members,
+                        _key_directory: key_directory,
+                    });
+                }
+            };
+            let mut exited = members.iter().filter(|(_, process)| process.has_exited());
+            if let Some((name, _)) = exited.nth(members.len() / 2) {
+                return Err(build_startup_error(&self.directory, name));
+            }
+            if Instant::now() >= deadline {
+                return Err(ClusterError::EtcdUnavailable(cause));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn open_admin(
+        &self,
+        ledger: &LedgerConfig,
+        tls: &ClientTls,
+    ) -> Result<Admin, AggregatorError> {
+        let admin = Admin::new(open_ledger(ledger, Some(tls)).await?, self.trust.clone());
+        admin.read_trust().await.map(|_| admin)
+    }
+
+    /// Reads the first aggregator's settings, which the operator may have edited.
+    fn read_ledger_config(&self) -> Result<(LedgerConfig, ClientTls), ClusterError> {
+        let nodes = manifest::read_manifest(&self.directory)?;
+        let aggregator = nodes.iter().find(|node| node.role == Role::Aggregator);
+        let aggregator = aggregator.ok_or_else(|| {
+            let path = self.directory.join(layout::MANIFEST_FILE);
+            ClusterError::from_contents(&path, "it lists no aggregator")
+        })?;
+        let directory = self.directory.join(&aggregator.name);
+        let config: AggregatorConfig = files::read_toml(&directory.join(layout::CONFIG_FILE))?;
+        let ledger = match config.ledger {
+            LedgerConfig::Sqlite { path } => LedgerConfig::Sqlite {
+                path: directory.join(path),
+            },
+            etcd @ LedgerConfig::Etcd { .. } => etcd,
+        };
+        let tls = ClientTls {
+            authority: directory.join(config.internal_tls.authority),
+            certificate: directory.join(config.internal_tls.certificate),
+            private_key: directory.join(config.internal_tls.private_key),
+        };
+        Ok((ledger, tls))
+    }
+
+    /// The aggregators' files are on their hosts, so this issues a certificate into `key_directory`.
+    fn configure_remote_ledger(
+        &self,
+        key_directory: &Path,
+    ) -> Result<(LedgerConfig, ClientTls), ClusterError> {
+        let issued =
+            (self.tls_authority).issue(&["operator".to_owned()], CertificateUsage::Client)?;
+        let tls = ClientTls {
+            authority: self.authority_directory.join(layout::TLS_AUTHORITY_FILE),
+            certificate: key_directory.join("client.pem"),
+            private_key: key_directory.join("client.key"),
+        };
+        files::write_file(&tls.certificate, &issued.certificate_pem, Mode::Public)?;
+        files::write_file(&tls.private_key, &issued.private_key_pem, Mode::Secret)?;
+        let members = self.spec.topology.select_nodes(Role::Etcd);
+        let endpoints = members.map(|member| member.host.build_url(member.port, true));
+        let ledger = LedgerConfig::Etcd {
+            endpoints: endpoints.collect::<Result<_, _>>()?,
+            key_prefix: ETCD_KEY_PREFIX.to_owned(),
+        };
+        Ok((ledger, tls))
+    }
+
+    /// Starts the members that are not running, and returns their names. Dropping them kills them.
+    fn start_etcd_members(
+        &self,
+        program: &Path,
+    ) -> Result<Vec<(String, NodeProcess)>, ClusterError> {
+        let nodes = manifest::read_manifest(&self.directory)?.into_iter();
+        nodes
+            .filter(|node| node.role == Role::Etcd && ports::check_ports(node).is_ok())
+            .map(|node| {
+                let command = build_node_command(&self.directory, program, &node)?;
+                Ok((node.name, NodeProcess::spawn(command)?))
+            })
+            .collect()
+    }
+}

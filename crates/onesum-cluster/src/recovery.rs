@@ -1,0 +1,102 @@
+//! `onesum recover`: continues a deployment whose replicas were lost or rolled back.
+//!
+//! The owners sign an epoch, and the ledger's change to it commits the recovery. No node's file
+//! changes: aggregators and replicas follow the signed chain, as devices do.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use onesum_aggregator::Admin;
+use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, SigningKey, Task};
+
+use crate::files::{self, Mode};
+use crate::readiness::Prober;
+use crate::{ClusterError, Deployment, Role, layout};
+
+/// The choices of a recovery.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryOptions {
+    /// Files of the owner's keys, in addition to those in the authority's directory.
+    pub owner_key_files: Vec<PathBuf>,
+    /// A replica without which the other three begin the epoch.
+    pub absent_replica: Option<u8>,
+    /// Whether to recover although an aggregator takes uploads.
+    pub is_forced: bool,
+}
+
+impl Deployment {
+    /// Begins a new epoch, and returns its task. The nodes may be running or stopped. `program` is
+    /// the `onesum` binary. A call after an error or a crash is safe, and begins another epoch.
+    pub async fn recover(
+        &self,
+        program: &Path,
+        options: &RecoveryOptions,
+    ) -> Result<Task, ClusterError> {
+        let base_path = (self.trust.build_base_path())
+            .map_err(|_| ClusterError::MigrationRequired(self.directory.clone()))?;
+        let owner_keys = self.read_owner_keys(&options.owner_key_files)?;
+        if !options.is_forced {
+            self.require_halt(&base_path).await?;
+        }
+        let connection = self.connect_ledger(program).await?;
+        (self.begin_epoch(&connection.admin, &owner_keys, options.absent_replica)).await
+    }
+
+    /// Signs the epoch after the ledger's and after every one that this authority has signed.
+    pub(crate) async fn begin_epoch(
+        &self,
+        admin: &Admin,
+        owner_keys: &[SigningKey; OWNER_THRESHOLD],
+        absent_replica: Option<u8>,
+    ) -> Result<Task, ClusterError> {
+        let path = self.authority_directory.join(layout::EPOCHS_FILE);
+        let known_epochs = read_epochs(&path)?;
+        let signing = admin.sign_recovery(owner_keys.each_ref(), &known_epochs, absent_replica);
+        let task = signing.await.map_err(Box::new)?.task;
+        // Stored first, so that no later epoch has this one's recovery_count or first round.
+        let chain = task.to_chain();
+        files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
+        let round_duration = Duration::from_secs(self.spec.aggregator.round_seconds.into());
+        (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
+        Ok(task)
+    }
+
+    fn read_owner_keys(
+        &self,
+        key_files: &[PathBuf],
+    ) -> Result<[SigningKey; OWNER_THRESHOLD], ClusterError> {
+        let stored_files = layout::OWNER_KEY_FILES.map(|name| self.authority_directory.join(name));
+        let mut keys = Vec::<SigningKey>::new();
+        for path in (key_files.iter()).chain(stored_files.iter().filter(|path| path.exists())) {
+            let key = files::read_key(path)?;
+            if !self.trust.owner_keys.contains(&key.public_key()) {
+                let reason = "its key is not one of the trust file's owner_keys";
+                return Err(ClusterError::from_contents(path, reason));
+            }
+            if (keys.iter()).all(|known| known.public_key() != key.public_key()) {
+                keys.push(key);
+            }
+        }
+        (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
+    }
+
+    async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {
+        let prober = Prober::new(&self.trust, base_path, self.spec.aggregator.tls)?;
+        for placement in self.spec.topology.select_nodes(Role::Aggregator) {
+            let node = self.spec.describe_node(placement)?;
+            if prober.probe_aggregator(&node).await.is_ok() {
+                return Err(ClusterError::NotHalted(node.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_epochs(path: &Path) -> Result<EpochChain, ClusterError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(EpochChain::default()),
+        bytes => EpochChain::from_bytes(&bytes.map_err(files::map_io_error("read", path))?)
+            .map_err(|error| ClusterError::from_contents(path, error)),
+    }
+}
