@@ -362,6 +362,8 @@ pub enum ErrorCode {
     NotMember,
     /// The sum and member list have passed their retention. The outcome certificate remains.
     ResultExpired,
+    /// Final: the request is of protocol version 1, which has ended.
+    UpgradeRequired,
     /// The staging budget is used up, or the network link is saturated.
     Overloaded,
     /// The aggregator is starting, draining or cut off from its storage. An upload may or may not
@@ -389,9 +391,11 @@ impl ErrorCode {
             Self::WrongOffset | Self::Superseded => (409, true),
             Self::ConflictingUpdate | Self::WrongModel | Self::ModelConflict => (409, false),
             Self::InvalidUpload => (422, false),
-            Self::RoundClosed | Self::RoundFull | Self::RoundInGap | Self::ResultExpired => {
-                (410, false)
-            }
+            Self::RoundClosed
+            | Self::RoundFull
+            | Self::RoundInGap
+            | Self::ResultExpired
+            | Self::UpgradeRequired => (410, false),
             Self::Overloaded | Self::Unavailable | Self::Unknown => (503, true),
         }
     }

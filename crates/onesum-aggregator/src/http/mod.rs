@@ -7,6 +7,7 @@ mod status;
 mod training;
 mod updates;
 
+use axum::routing::any;
 use axum::{Router, middleware};
 use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
@@ -42,6 +43,10 @@ pub(crate) fn build_router(
         ));
     status::build_routes(handlers.reporter)
         .nest(&format!("{TASKS_PATH}/{{url_key}}"), task_routes)
+        .route(
+            "/v1/rounds/{*path}",
+            any(async || reply::reject_version_1()),
+        )
         .fallback(async || reply::reject_route())
         .layer(middleware::map_response_with_state(
             error_replies,

@@ -132,6 +132,12 @@ pub(super) fn reject_route() -> RequestError {
     RequestError::new(ErrorCode::NotFound, detail)
 }
 
+/// A version 1 client does not know the code, so `detail` says everything.
+pub(super) fn reject_version_1() -> RequestError {
+    let detail = "protocol version 1 has ended on this service; upgrade the app or the onesum client, and install the operator's new trust file";
+    RequestError::new(ErrorCode::UpgradeRequired, detail)
+}
+
 pub(super) fn reject_request(detail: impl ToString) -> RequestError {
     RequestError::new(ErrorCode::BadRequest, detail)
 }
