@@ -202,6 +202,7 @@ impl RustDevice {
                 .into()
         };
         let files = ResultFiles {
+            epochs: None,
             outcome: read("outcome"),
             previous_outcome: Some(read("previous-outcome")),
             sum: Some(read("sum")),

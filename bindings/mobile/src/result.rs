@@ -47,6 +47,7 @@ impl Participant {
         let [outcome, previous_outcome, sum, inclusion_proof, members] = ResultFile::ALL
             .map(|file| Ok::<_, OnesumError>(self.read_result_file(round, file)?.map(Into::into)));
         let files = ResultFiles {
+            epochs: None,
             outcome: outcome?.ok_or(ClientError::MissingFile("outcome"))?,
             previous_outcome: previous_outcome?,
             sum: sum?,

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use onesum_fs::{get_parent_directory, sync_directory};
 use onesum_protocol::{
-    MigrationRequired, Receipt, RoundNumber, Task, Trust, VerificationError, Version,
-    compute_max_opening_size, join_result, split_result,
+    Document, EpochChain, EpochError, MigrationRequired, Receipt, RoundNumber, Task, Trust,
+    VerificationError, Version, compute_max_opening_size, join_result, split_result,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +20,15 @@ use crate::result::{compute_list_size, verify_outcome};
 use crate::{ClientError, FileError, ResultFiles, RoundResult, npy};
 
 const MANIFEST_FILE: &str = "bundle.json";
+const EPOCHS_FILE: &str = "epochs.bin";
 const OUTCOME_FILE: &str = "outcome.bin";
 const PREVIOUS_OUTCOME_FILE: &str = "previous-outcome.bin";
 const MEMBERS_FILE: &str = "members.bin";
 const SUM_FILE: &str = "sum.npy";
 const OPENING_FILE: &str = "opening.bin";
-const FILE_NAMES: [&str; 6] = [
+const FILE_NAMES: [&str; 7] = [
     MANIFEST_FILE,
+    EPOCHS_FILE,
     OUTCOME_FILE,
     PREVIOUS_OUTCOME_FILE,
     MEMBERS_FILE,
@@ -97,8 +99,12 @@ impl Bundle {
             return Err(MigrationRequired.into());
         }
         let outcome = read_file(&directory.join(OUTCOME_FILE), MAX_SMALL_FILE_BYTES)?;
-        // With the wrong trust file, this error says more than one about the sum's length would.
-        verify_outcome(task, round, &outcome)?;
+        let epochs = read_optional(EPOCHS_FILE, MAX_SMALL_FILE_BYTES)?;
+        // With the wrong trust file, these errors say more than one about the sum's length would.
+        match &epochs {
+            Some(bytes) => check_first_link(task, bytes)?,
+            None => drop(verify_outcome(task, round, &outcome)?),
+        }
         let round_version = task.for_round(round).version();
         if version != round_version as u32 {
             let (expected, actual) = (round_version as u32, version);
@@ -117,6 +123,7 @@ impl Bundle {
             (Some(values), opening, _) => Some(join_result(&values, &opening.unwrap_or_default())),
         };
         let files = ResultFiles {
+            epochs,
             outcome: outcome.into(),
             previous_outcome: read_optional(PREVIOUS_OUTCOME_FILE, MAX_SMALL_FILE_BYTES)?,
             sum: sum.map(Bytes::from),
@@ -177,6 +184,7 @@ impl Bundle {
             + "\n";
         let files = [
             (MANIFEST_FILE, Some(manifest.as_bytes())),
+            (EPOCHS_FILE, self.files.epochs.as_deref()),
             (OUTCOME_FILE, Some(&self.files.outcome[..])),
             (
                 PREVIOUS_OUTCOME_FILE,
@@ -191,6 +199,16 @@ impl Bundle {
             .filter_map(|(name, contents)| Some((name, contents?)));
         Ok(replace_directory(directory, files)
             .map_err(|cause| FileError::new("write", directory, cause))?)
+    }
+}
+
+fn check_first_link(task: &Task, encoded_chain: &[u8]) -> Result<(), ClientError> {
+    let chain = EpochChain::from_bytes(encoded_chain).map_err(VerificationError::from)?;
+    match chain.0.first() {
+        Some(link) if link.epoch.previous_digest != task.root().digest() => {
+            Err(ClientError::Epoch(EpochError::BrokenLink(1)))
+        }
+        _ => Ok(()),
     }
 }
 

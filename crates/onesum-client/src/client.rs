@@ -2,20 +2,27 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::Trust;
+use onesum_protocol::api::EPOCHS_PATH;
+use onesum_protocol::{Trust, VerifiedOutcome, Witness};
+use onesum_runtime::run_blocking;
 use url::Url;
 
-use crate::{Aggregators, ClientError, ClientOptions, HttpTransport, Transport};
+use crate::network::{KnownProgress, LatestTrust};
+use crate::{
+    Aggregators, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport, record_progress,
+};
 
 /// A client of one task, for any number of devices. It needs a tokio runtime and a version 2
 /// trust file.
 ///
-/// Clones share connections. CPU-heavy and disk work runs on tokio's blocking threads. Dropping an
+/// Clones share connections and the latest epoch. CPU-heavy and disk work runs on tokio's blocking threads. Dropping an
 /// operation's future cancels it, with the same effect as a crash: it is safe to run again.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) trust: Arc<Trust>,
+    pub(crate) latest_trust: LatestTrust,
     pub(crate) aggregators: Aggregators,
+    pub(crate) device: Option<Arc<dyn DeviceStore>>,
 }
 
 impl Client {
@@ -45,16 +52,97 @@ impl Client {
         let trust = trust.into();
         let aggregators =
             Aggregators::new(urls, transport, options)?.with_base_path(&trust.build_base_path()?);
-        Ok(Self { trust, aggregators })
+        Ok(Self {
+            latest_trust: LatestTrust::new(Arc::clone(&trust)),
+            trust,
+            aggregators,
+            device: None,
+        })
     }
 
-    /// The trust file that every reply is checked against.
+    /// Returns a client that acts for one device: it checks each open round and each upload against
+    /// the device's witness, and adds each outcome and epoch to it. [`Self::submit`] always does so.
+    #[must_use]
+    pub fn with_device(&self, device: Arc<dyn DeviceStore>) -> Self {
+        Self {
+            device: Some(device),
+            ..self.clone()
+        }
+    }
+
+    /// The trust file that the client was created with.
     pub fn trust(&self) -> &Trust {
         &self.trust
+    }
+
+    /// Returns the trust file at the latest epoch that the client has verified. Every reply is
+    /// checked against it.
+    pub fn get_latest_trust(&self) -> Arc<Trust> {
+        self.latest_trust.get_trust()
+    }
+
+    /// Fetches and verifies the epoch chain, and returns [`Self::get_latest_trust`]. Other operations
+    /// do so when they need to.
+    pub async fn fetch_epochs(&self) -> Result<Arc<Trust>, ClientError> {
+        let parse = |status, body: &[u8]| self.latest_trust.apply_reply(status, body);
+        self.begin_operation()
+            .await?
+            .fetch(EPOCHS_PATH, parse)
+            .await?;
+        self.record_progress(None).await?;
+        Ok(self.get_latest_trust())
     }
 
     /// The aggregators.
     pub fn aggregators(&self) -> &Aggregators {
         &self.aggregators
+    }
+
+    /// Returns the aggregators for an operation whose replies depend on the epoch.
+    pub(crate) async fn begin_operation(&self) -> Result<Aggregators, ClientError> {
+        Ok(self.with_witness(self.load_witness().await?))
+    }
+
+    pub(crate) fn with_witness(&self, witness: Witness) -> Aggregators {
+        let trust = self.latest_trust.clone();
+        (self.aggregators).with_known_progress(KnownProgress { trust, witness })
+    }
+
+    /// Returns the device's witness at the later of its epoch and the client's, and adopts that epoch.
+    pub(crate) async fn load_witness(&self) -> Result<Witness, ClientError> {
+        if let Some(device) = self.device.clone() {
+            let trust = Arc::clone(&self.trust);
+            let witness = run_blocking(move || device.load_witness(&trust.task)).await?;
+            if self.latest_trust.advance_to(&witness.epochs).is_ok() {
+                return Ok(witness);
+            }
+        }
+        Ok(Witness {
+            epochs: self.get_latest_trust().task.to_chain(),
+            ..Witness::default()
+        })
+    }
+
+    /// Adds the latest epoch and `outcome` to the device's witness, if there is a device.
+    pub(crate) async fn record_progress(
+        &self,
+        outcome: Option<&VerifiedOutcome>,
+    ) -> Result<(), ClientError> {
+        let Some(device) = self.device.clone() else {
+            return Ok(());
+        };
+        let (trust, outcome) = (self.get_latest_trust(), outcome.cloned());
+        run_blocking(move || record_progress(&*device, &trust.task, outcome.as_ref())).await
+    }
+
+    /// Passes `result` on. If it is a gap, the device first stores the epoch that proves it.
+    pub(crate) async fn record_gap<T>(
+        &self,
+        result: Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        if let Err(ClientError::RoundInGap(_)) = result {
+            self.record_progress(None).await?;
+        }
+        result
     }
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use onesum_crypto::UpdateError;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    AnnouncementError, AssignmentError, DecodeError, MigrationRequired, ModelDigest, Receipt,
-    ReceiptError, RoundNumber, SubmissionError, VerificationError,
+    AnnouncementError, AssignmentError, CertificateError, DecodeError, EpochError,
+    MigrationRequired, ModelDigest, Receipt, ReceiptError, RoundNumber, SubmissionError,
+    VerificationError,
 };
 use url::Url;
 
-use crate::{BundleError, DeviceError, FileError};
+use crate::{BundleError, DeviceError, FileError, Gap, RollbackError};
 
 /// Why an operation failed for good. Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +82,21 @@ pub enum ClientError {
         requested: RoundNumber,
         open: RoundNumber,
     },
+    /// Nothing was sent to that round. An update that was not yet prepared is still unused.
+    #[error(
+        "the service is behind what this client has seen, as after a restore from a snapshot or a copy: {0}. Nothing was uploaded to that round; try again later, and if this persists the operator must run `onesum recover`"
+    )]
+    Rollback(RollbackError),
+    /// Final, also for a device with a receipt for the round.
+    #[error("{0}")]
+    RoundInGap(Gap),
+    /// Final: the epoch that followed the receipt's began at or before its round.
+    #[error(
+        "a recovery gave up round {0} of the receipt's epoch, so it counts as aborted; the present round {0} is another round"
+    )]
+    ReceiptSuperseded(RoundNumber),
+    #[error("the epoch chain is invalid: {0}")]
+    Epoch(EpochError),
     /// An aggregator's unsigned final refusal, which another aggregator would repeat.
     #[error("{0}")]
     Refused(Problem),
@@ -109,6 +125,7 @@ impl ClientError {
         match self {
             Self::Refused(problem) => Some(problem.code),
             Self::WrongModel { .. } => Some(ErrorCode::WrongModel),
+            Self::RoundInGap(_) => Some(ErrorCode::RoundInGap),
             Self::Reply(error) => error.code(),
             Self::RequestsFailed(failures) => {
                 failures.iter().find_map(|failure| failure.error.code())
@@ -158,13 +175,23 @@ pub enum RequestError {
     DigestMismatch,
     #[error(transparent)]
     Verification(#[from] VerificationError),
+    #[error("the epoch chain is invalid: {0}")]
+    Epoch(EpochError),
+    #[error(transparent)]
+    Rollback(#[from] RollbackError),
+    #[error("{0}")]
+    RoundInGap(Gap),
+    #[error(
+        "the aggregator says that round {0} is in the gap of a recovery, but no verified epoch has that gap"
+    )]
+    UnprovenGap(RoundNumber),
 }
 
 impl RequestError {
     /// Whether the same request to the same URL may succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Connection(_) | Self::Timeout(_) => true,
+            Self::Connection(_) | Self::Timeout(_) | Self::Rollback(_) => true,
             Self::Problem(problem) => problem.retry,
             Self::UnexpectedStatus(status) => matches!(status, 408 | 429 | 500..=599),
             _ => false,
@@ -175,12 +202,25 @@ impl RequestError {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Problem(problem) => Some(problem.code),
+            Self::RoundInGap(_) => Some(ErrorCode::RoundInGap),
             _ => None,
         }
     }
 
-    /// Returns the problem if it is a fact about the round or the device, not about one URL.
-    pub(crate) fn as_final_refusal(&self) -> Option<&Problem> {
+    /// Whether the reply may be valid under an epoch that the client does not know yet.
+    pub fn suggests_new_epoch(&self) -> bool {
+        use CertificateError::WrongTask;
+        matches!(
+            self,
+            Self::Announcement(AnnouncementError::Certificate(WrongTask))
+                | Self::Verification(VerificationError::Certificate(WrongTask))
+                | Self::Receipt(ReceiptError::WrongTask)
+                | Self::UnprovenGap(_)
+        )
+    }
+
+    /// Whether this is a fact about the round or the device, not about one URL.
+    pub(crate) fn is_final_refusal(&self) -> bool {
         use ErrorCode::{
             InvalidUpload, ModelConflict, ResultExpired, Revoked, RoundClosed, RoundFull,
             WrongModel,
@@ -195,18 +235,20 @@ impl RequestError {
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict
-            )
-            .then_some(problem),
-            _ => None,
+            ),
+            Self::RoundInGap(_) => true,
+            _ => false,
         }
     }
 }
 
 impl From<RequestError> for ClientError {
     fn from(error: RequestError) -> Self {
-        match error.as_final_refusal() {
-            Some(problem) => Self::Refused(problem.clone()),
-            None => Self::Reply(error),
+        let is_final = error.is_final_refusal();
+        match error {
+            RequestError::Problem(problem) if is_final => Self::Refused(problem),
+            RequestError::RoundInGap(gap) => Self::RoundInGap(gap),
+            error => Self::Reply(error),
         }
     }
 }
@@ -215,6 +257,12 @@ impl From<RequestError> for ClientError {
 impl From<VerificationError> for ClientError {
     fn from(error: VerificationError) -> Self {
         Self::Verification(error)
+    }
+}
+
+impl From<RollbackError> for ClientError {
+    fn from(error: RollbackError) -> Self {
+        Self::Rollback(error)
     }
 }
 

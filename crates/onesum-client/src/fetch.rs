@@ -1,6 +1,5 @@
 //! Fetches and verifies results. Invalid data from one aggregator sends the client to the next.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,8 +8,8 @@ use onesum_protocol::api::{
     build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
-    Document, MemberList, Receipt, ReceiptStatement, RoundNumber, Verdict, VerificationError,
-    VerifiedOutcome, VerifiedSum, compute_max_result_size,
+    Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
+    VerificationError, VerifiedOutcome, VerifiedSum, compute_max_result_size,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -18,10 +17,13 @@ use tokio::time::{Instant, sleep_until};
 use crate::network::Aggregators;
 use crate::reply::{check_status, parse_json};
 use crate::result::{
-    check_receipt, compute_list_size, get_abort_reason, requires_inclusion_proof, verify_outcome,
-    verify_proof,
+    check_receipt, compute_list_size, find_previous_round, get_abort_reason,
+    requires_inclusion_proof, verify_outcome, verify_proof,
 };
-use crate::{Bundle, Client, ClientError, Progress, RequestError, ResultFiles, RoundResult, Wait};
+use crate::{
+    Bundle, Client, ClientError, Progress, RequestError, ResultFiles, RoundResult, Wait,
+    check_round_status,
+};
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
 /// but delay noticing a paused aggregator.
@@ -35,16 +37,18 @@ const MAX_REFUSALS_BYTES: usize = 64 << 20;
 
 impl Client {
     /// Runs the phone check on `round`: certificate, chain, range, opening, and the inclusion of
-    /// `receipt`. An aborted round is a result without a sum, not an error.
+    /// `receipt`. An aborted round is a result without a sum, not an error. A round that has no
+    /// certificate because of a recovery is [`ClientError::RoundInGap`].
     pub async fn fetch_result(
         &self,
         round: RoundNumber,
         receipt: Option<&Receipt>,
         wait: Wait,
     ) -> Result<RoundResult, ClientError> {
-        let statement = receipt
-            .map(|receipt| check_receipt(&self.trust, round, receipt))
-            .transpose()?;
+        if let Some(receipt) = receipt {
+            self.check_receipt(round, receipt).await?;
+        }
+        let statement = receipt.map(|receipt| &receipt.statement);
         let outcome = self.fetch_outcome(round, wait).await?;
         let mut files = self.fetch_common_files(&outcome).await?;
         if let Some(statement) = statement.filter(|_| requires_inclusion_proof(&outcome)) {
@@ -64,9 +68,9 @@ impl Client {
         receipt: Option<&Receipt>,
         wait: Wait,
     ) -> Result<(RoundResult, Bundle), ClientError> {
-        receipt
-            .map(|receipt| check_receipt(&self.trust, round, receipt))
-            .transpose()?;
+        if let Some(receipt) = receipt {
+            self.check_receipt(round, receipt).await?;
+        }
         let bundle = self
             .download_bundle(&self.fetch_outcome(round, wait).await?)
             .await?;
@@ -77,19 +81,53 @@ impl Client {
         ))
     }
 
+    /// Checks that `receipt` is authentic and for `round`. Fetches the epochs if it names an unknown one.
+    pub async fn check_receipt(
+        &self,
+        round: RoundNumber,
+        receipt: &Receipt,
+    ) -> Result<(), ClientError> {
+        match check_receipt(&self.get_latest_trust(), round, receipt) {
+            // Only a trusted receipt key makes another task digest worth a request.
+            Err(ClientError::Receipt(ReceiptError::WrongTask))
+                if receipt.verify(&self.trust.receipt_keys).is_ok() =>
+            {
+                check_receipt(&*self.fetch_epochs().await?, round, receipt).map(drop)
+            }
+            result => result.map(drop),
+        }
+    }
+
     /// Fetches the certified outcome of `round`. Its link to the previous one is not checked.
     pub async fn fetch_outcome(
         &self,
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
-        let aggregators = &self.aggregators;
-        let parse = |status, body: &[u8]| match check_status(status, body) {
-            Ok(body) => Ok(Ok(verify_outcome(&self.trust.task, round, body)?)),
-            Err(RequestError::Problem(problem)) if problem.code == ErrorCode::OutcomePending => {
-                Ok(Err(problem))
+        let outcome = self
+            .record_gap(self.poll_outcome(round, wait).await)
+            .await?;
+        self.record_progress(Some(&outcome)).await?;
+        Ok(outcome)
+    }
+
+    async fn poll_outcome(
+        &self,
+        round: RoundNumber,
+        wait: Wait,
+    ) -> Result<VerifiedOutcome, ClientError> {
+        let aggregators = self.begin_operation().await?;
+        let parse = |status, body: &[u8]| {
+            let task = &self.get_latest_trust().task;
+            match check_round_status(task, round, status, body) {
+                Ok(body) => Ok(Ok(verify_outcome(task, round, body)?)),
+                Err(RequestError::Problem(problem))
+                    if problem.code == ErrorCode::OutcomePending =>
+                {
+                    Ok(Err(problem))
+                }
+                Err(error) => Err(error),
             }
-            Err(error) => Err(error),
         };
         let path = build_outcome_path(round);
         let pending = match aggregators.fetch(&path, parse).await {
@@ -153,9 +191,10 @@ impl Client {
                 return Err(VerificationError::Aborted(reason).into());
             }
         };
-        let path = build_sum_path(outcome.outcome().round());
+        let round = outcome.outcome().round();
+        let max_bytes = compute_max_result_size(self.get_latest_trust().task.for_round(round));
         self.aggregators
-            .download(&path, digest, compute_max_result_size(&self.trust.task))
+            .download(&build_sum_path(round), digest, max_bytes)
             .await
     }
 
@@ -187,9 +226,31 @@ impl Client {
         &self,
         round: RoundNumber,
     ) -> Result<Vec<RefusedUpload>, ClientError> {
-        let parse = |status, body: &[u8]| parse_json(check_status(status, body)?);
-        let aggregators = self.aggregators.with_max_reply_bytes(MAX_REFUSALS_BYTES);
+        let parse = |status, body: &[u8]| {
+            parse_json(check_round_status(
+                &self.get_latest_trust().task,
+                round,
+                status,
+                body,
+            )?)
+        };
+        let aggregators = self
+            .begin_operation()
+            .await?
+            .with_max_reply_bytes(MAX_REFUSALS_BYTES);
         aggregators.fetch(&build_refusals_path(round), parse).await
+    }
+
+    /// Fetches the outcome that `outcome` names, unless it starts a chain.
+    pub(crate) async fn fetch_previous_outcome(
+        &self,
+        outcome: &VerifiedOutcome,
+    ) -> Result<Option<VerifiedOutcome>, ClientError> {
+        match find_previous_round(outcome) {
+            // The outcome exists, so "pending" can only come from an aggregator that lags.
+            Some(round) => Ok(Some(self.fetch_outcome(round, Wait::UntilFinal).await?)),
+            None => Ok(None),
+        }
     }
 
     /// Fetches what both the phone check and the full audit need.
@@ -198,15 +259,17 @@ impl Client {
         outcome: &VerifiedOutcome,
     ) -> Result<ResultFiles, ClientError> {
         let encode = |outcome: &VerifiedOutcome| Bytes::from(outcome.certificate().to_bytes());
+        let epochs = (self
+            .get_latest_trust()
+            .task
+            .for_round(outcome.outcome().round()))
+        .to_chain();
         let mut files = ResultFiles {
+            epochs: (!epochs.0.is_empty()).then(|| epochs.to_bytes().into()),
             outcome: encode(outcome),
+            previous_outcome: (self.fetch_previous_outcome(outcome).await?.as_ref()).map(encode),
             ..ResultFiles::default()
         };
-        if let Some(round) = outcome.outcome().round().previous() {
-            // The outcome exists, so "pending" can only come from an aggregator that lags.
-            files.previous_outcome =
-                Some(encode(&self.fetch_outcome(round, Wait::UntilFinal).await?));
-        }
         if get_abort_reason(outcome).is_none() {
             files.sum = Some(self.download_sum(outcome).await?);
         }
@@ -221,7 +284,7 @@ impl Client {
     ) -> Result<RoundResult, ClientError> {
         self.aggregators
             .report_progress(Progress::Verifying { round });
-        let (trust, receipt) = (Arc::clone(&self.trust), receipt.cloned());
+        let (trust, receipt) = (self.get_latest_trust(), receipt.cloned());
         run_blocking(move || files.verify(&trust, round, receipt.as_ref())).await
     }
 }

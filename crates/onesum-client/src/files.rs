@@ -3,6 +3,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
+use std::io::ErrorKind::{IsADirectory, PermissionDenied};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -88,7 +89,13 @@ pub fn write_file_atomically(path: &Path, contents: &[u8]) -> Result<(), FileErr
 /// handle is dropped or the process ends.
 pub fn lock_file(path: &Path) -> Result<File, FileError> {
     let lock = || loop {
-        let file = File::open(path)?;
+        // NFS locks only a file that is open for writing, which a directory or a read-only file cannot be.
+        let file = match File::options().read(true).write(true).open(path) {
+            Err(error) if matches!(error.kind(), IsADirectory | PermissionDenied) => {
+                File::open(path)
+            }
+            result => result,
+        }?;
         // `File::lock` always fails on Android.
         retry_on_intr(|| flock(&file, FlockOperation::LockExclusive))?;
         // If the previous holder renamed a new file over this one, the lock protects nothing.

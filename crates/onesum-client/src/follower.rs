@@ -7,7 +7,9 @@ use crate::{Client, ClientError, RoundResult, Wait};
 
 /// Yields each round once, in order, and checks each outcome's link to the one before it.
 ///
-/// A call that fails or is cancelled does not advance, so no round is ever skipped.
+/// A call that fails or is cancelled does not advance, so no round is ever skipped. The exception is
+/// [`ClientError::RoundInGap`]: it reports the rest of a recovery's gap once, and the next call returns
+/// the first round after it.
 pub struct OutcomeFollower {
     client: Client,
     next_round: RoundNumber,
@@ -55,9 +57,17 @@ impl OutcomeFollower {
     }
 
     async fn peek_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
+        let result = self.fetch_linked_outcome(wait).await;
+        if let Err(ClientError::RoundInGap(gap)) = &result {
+            self.next_round = gap.next_round;
+        }
+        result
+    }
+
+    async fn fetch_linked_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
         let outcome = self.client.fetch_outcome(self.next_round, wait).await?;
-        if let (None, Some(round)) = (&self.previous, self.next_round.previous()) {
-            self.previous = Some(self.client.fetch_outcome(round, Wait::UntilFinal).await?);
+        if self.previous.is_none() {
+            self.previous = self.client.fetch_previous_outcome(&outcome).await?;
         }
         outcome.verify_chain(self.previous.as_ref())?;
         Ok(outcome)

@@ -2,8 +2,8 @@
 //!
 //! The crate has three layers:
 //!
-//! - **State.** A [`DeviceStore`] holds a device's key and the history that ties each update to
-//!   one round. [`DeviceFile`] keeps both in one file.
+//! - **State.** A [`DeviceStore`] holds a device's key, the history that ties each update to one
+//!   round, and the witnesses by which it detects a rollback. [`DeviceFile`] keeps them in one file.
 //! - **Steps** without network I/O, for a platform's own HTTP stack: [`OpenRound::verify_reply`],
 //!   [`prepare_upload`], [`UploadTicket::interpret_reply`] and [`ResultFiles::verify`].
 //! - **[`Client`]**, which runs those steps over a [`Transport`], with retries and failover.
@@ -22,6 +22,7 @@
 
 mod bundle;
 mod device;
+mod epochs;
 mod error;
 mod files;
 mod hedged_rng;
@@ -32,25 +33,29 @@ mod result;
 mod ticket;
 mod update;
 mod urls;
+mod witness;
 
 pub use bundle::{Bundle, BundleError};
 pub use device::{
-    Attempt, DeviceError, DeviceFile, DeviceStore, History, MemoryDevice, TrainingToken,
+    Attempt, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT, MemoryDevice,
+    TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
 };
+pub use epochs::{Gap, check_round_status, verify_epochs_reply};
 pub use error::{ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
     read_text_file, read_trust_file, write_file_atomically,
 };
 pub use onesum_protocol::{ModelDigest, Update};
-pub use open_round::OpenRound;
+pub use open_round::{BoundRound, OpenRound, UploadRound};
 pub use reply::check_status;
 pub use result::{
-    ResultFiles, RoundResult, check_receipt, compute_list_size, requires_inclusion_proof,
-    verify_outcome, verify_proof,
+    ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
+    requires_inclusion_proof, verify_outcome, verify_proof,
 };
 pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
 pub use urls::{check_urls, join_url};
+pub use witness::{RollbackError, load_latest_trust, record_progress};
 
 #[cfg(feature = "network")]
 mod client;

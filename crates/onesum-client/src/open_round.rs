@@ -1,12 +1,18 @@
 //! The round that takes uploads, checked against the trust file.
 
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
-use onesum_protocol::{Announcement, ModelDigest, Round, Trust};
+use onesum_protocol::{
+    Announcement, Certificate, Descriptor, ModelDigest, Outcome, Round, Trust, VerificationError,
+    Witness,
+};
 
 use crate::reply::{check_status, parse_json};
-use crate::{ClientError, RequestError};
+use crate::witness::admit_round;
+use crate::{ClientError, RequestError, RollbackError, WitnessStore};
 
 /// The time for preparing an upload and opening a connection.
 const SETUP_TIME: Duration = Duration::from_secs(1);
@@ -26,6 +32,67 @@ pub struct OpenRound {
     pub duration: Duration,
     /// The time to the deadline when the reply was sent. It is unsigned too.
     pub remaining: Duration,
+    certificates: Arc<Certificates>,
+}
+
+/// The verified certificates that came with an open round.
+#[derive(Debug)]
+struct Certificates {
+    descriptor: Certificate<Descriptor>,
+    last_outcome: Option<Certificate<Outcome>>,
+}
+
+/// An [`OpenRound`] with the model that this device trained on.
+#[derive(Clone, Debug)]
+pub struct BoundRound {
+    round: Round,
+    certificates: Arc<Certificates>,
+}
+
+impl Deref for BoundRound {
+    type Target = Round;
+
+    fn deref(&self) -> &Round {
+        &self.round
+    }
+}
+
+/// A round that [`prepare_upload`](crate::prepare_upload) takes. A device passes a [`BoundRound`].
+/// A plain [`Round`] is checked against the witness too, but has no certificate to add to it.
+pub trait UploadRound {
+    /// The round, with its model.
+    fn as_round(&self) -> &Round;
+
+    /// Checks that the round is after `known`, and adds it as the latest with an upload.
+    fn add_to_witness(&self, known: &mut Witness) -> Result<(), RollbackError>;
+}
+
+impl UploadRound for BoundRound {
+    fn as_round(&self) -> &Round {
+        &self.round
+    }
+
+    fn add_to_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
+        self.certificates.admit_round(known, &self.round)?;
+        known.descriptor = Some(self.certificates.descriptor.clone());
+        Ok(())
+    }
+}
+
+impl UploadRound for Round {
+    fn as_round(&self) -> &Round {
+        self
+    }
+
+    fn add_to_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
+        admit_round(known, self, None)
+    }
+}
+
+impl Certificates {
+    fn admit_round(&self, known: &mut Witness, round: &Round) -> Result<(), RollbackError> {
+        admit_round(known, round, self.last_outcome.as_ref())
+    }
 }
 
 impl OpenRound {
@@ -33,17 +100,40 @@ impl OpenRound {
     pub fn verify_reply(trust: &Trust, status: u16, body: &[u8]) -> Result<Self, RequestError> {
         let current: CurrentRound = parse_json(check_status(status, body)?)?;
         let announcement: Announcement = decode_base64(&current.announcement)?;
+        let round = announcement.verify(trust)?;
+        if trust.task.epoch().is_some() && round.task().digest() != trust.task.digest() {
+            return Err(RollbackError::EpochEnded(round.number()).into());
+        }
+        let last_outcome: Option<Certificate<Outcome>> =
+            current.last_outcome.map(decode_base64).transpose()?;
+        if let Some(outcome) = &last_outcome {
+            (outcome.verify(&trust.task)).map_err(VerificationError::from)?;
+        }
         Ok(Self {
-            round: announcement.verify(trust)?,
+            round,
+            certificates: Arc::new(Certificates {
+                descriptor: announcement.certificate,
+                last_outcome,
+            }),
             announced_model: current.model_digest,
             duration: Duration::from_millis(current.duration_ms).min(MAX_ROUND_DURATION),
             remaining: Duration::from_millis(current.remaining_ms).min(MAX_ROUND_DURATION),
         })
     }
 
+    /// Adds the round's epoch and the latest outcome to the device's witness. Fails with
+    /// [`ClientError::Rollback`] unless the round is after that witness.
+    pub fn record_progress(&self, store: &dyn WitnessStore) -> Result<(), ClientError> {
+        store.update_witness(self.round.task(), &|known| self.check_witness(known))
+    }
+
+    pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
+        self.certificates.admit_round(known, &self.round)
+    }
+
     /// Returns the round for an update that was trained on `own`, the digest that this device
     /// computed. Fails if the round would refuse it, so ask before preparing the update.
-    pub fn bind_model(&self, own: ModelDigest) -> Result<Round, ClientError> {
+    pub fn bind_model(&self, own: ModelDigest) -> Result<BoundRound, ClientError> {
         if own != self.announced_model {
             return Err(ClientError::WrongModel {
                 round: self.round.number(),
@@ -51,7 +141,15 @@ impl OpenRound {
                 own,
             });
         }
-        Ok(self.round.clone().with_model(own))
+        Ok(self.with_model(own))
+    }
+
+    /// Like [`Self::bind_model`], whatever the aggregator announced.
+    pub(crate) fn with_model(&self, own: ModelDigest) -> BoundRound {
+        BoundRound {
+            round: self.round.clone().with_model(own),
+            certificates: Arc::clone(&self.certificates),
+        }
     }
 
     /// Whether to start in this round rather than wait for the next. An update that misses the

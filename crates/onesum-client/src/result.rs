@@ -1,10 +1,12 @@
 //! Verifies a round's result from downloaded bytes. Every way of fetching one ends here.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use onesum_protocol::{
-    AbortReason, Certificate, Document, InclusionProof, MemberList, MemberSet, ModelDigest,
-    Receipt, ReceiptStatement, RoundNumber, Task, Trust, VerificationError, VerifiedOutcome,
-    VerifiedSum,
+    AbortReason, Certificate, Document, EpochChain, EpochError, InclusionProof, MemberList,
+    MemberSet, ModelDigest, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Task, Trust,
+    VerificationError, VerifiedOutcome, VerifiedSum,
 };
 
 use crate::ClientError;
@@ -12,9 +14,11 @@ use crate::ClientError;
 /// The unverified bodies of a round's result requests.
 #[derive(Clone, Debug, Default)]
 pub struct ResultFiles {
+    /// `BASE/epochs`, if the round is of a later epoch than the trust that verifies it.
+    pub epochs: Option<Bytes>,
     /// `BASE/rounds/R/outcome`.
     pub outcome: Bytes,
-    /// The previous round's outcome, unless this is the first round.
+    /// The previous round's outcome, unless this is the first round of the task or of an epoch.
     pub previous_outcome: Option<Bytes>,
     /// `BASE/rounds/R/sum`, the sum with its opening, unless the round was aborted.
     pub sum: Option<Bytes>,
@@ -75,6 +79,7 @@ impl ResultFiles {
         round: RoundNumber,
         receipt: Option<&Receipt>,
     ) -> Result<RoundResult, ClientError> {
+        let trust = &*self.apply_epochs(trust)?;
         let receipt = receipt
             .map(|receipt| check_receipt(trust, round, receipt))
             .transpose()?;
@@ -83,8 +88,8 @@ impl ResultFiles {
             (Some(previous_round), Some(bytes)) => {
                 Some(verify_outcome(&trust.task, previous_round, bytes)?)
             }
-            (Some(_), None) => return Err(ClientError::MissingFile("previous outcome")),
-            (None, _) => None,
+            _ if outcome.starts_chain() => None,
+            _ => return Err(ClientError::MissingFile("previous outcome")),
         };
         outcome.verify_chain(previous.as_ref())?;
         let sum = match (&self.sum, get_abort_reason(&outcome)) {
@@ -114,6 +119,22 @@ impl ResultFiles {
             is_receipt_included: receipt.is_some(),
         })
     }
+
+    /// Returns `trust` at the later of its own epoch and the last of [`Self::epochs`].
+    fn apply_epochs<'a>(&self, trust: &'a Trust) -> Result<Cow<'a, Trust>, ClientError> {
+        let Some(bytes) = &self.epochs else {
+            return Ok(Cow::Borrowed(trust));
+        };
+        match trust.advance_to(&EpochChain::from_bytes(bytes).map_err(VerificationError::from)?) {
+            Err(EpochError::Outdated { .. }) => Ok(Cow::Borrowed(trust)),
+            result => result.map(Cow::Owned).map_err(ClientError::Epoch),
+        }
+    }
+}
+
+/// Returns the round whose outcome the chain check of `outcome` needs, if any.
+pub fn find_previous_round(outcome: &VerifiedOutcome) -> Option<RoundNumber> {
+    (outcome.outcome().round().previous()).filter(|_| !outcome.starts_chain())
 }
 
 /// Checks the encoded outcome certificate of `round`, but not its link to the previous one.
@@ -140,7 +161,20 @@ pub fn check_receipt<'a>(
     round: RoundNumber,
     receipt: &'a Receipt,
 ) -> Result<&'a ReceiptStatement, ClientError> {
-    let statement = receipt.verify_receipt(trust)?;
+    let is_superseded = || {
+        let ReceiptStatement {
+            task_digest, round, ..
+        } = receipt.statement;
+        trust.task.for_round(round).epoch().is_some()
+            && trust.task.for_round(round).descends_from(task_digest)
+            && receipt.verify(&trust.receipt_keys).is_ok()
+    };
+    let statement = match receipt.verify_receipt(trust) {
+        Err(ReceiptError::WrongTask) if is_superseded() => {
+            return Err(ClientError::ReceiptSuperseded(receipt.statement.round));
+        }
+        result => result?,
+    };
     if statement.round != round {
         let receipt_round = statement.round;
         return Err(VerificationError::ReceiptForOtherRound {

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{
-    DeviceId, Hashable, ModelDigest, Receipt, Round, RoundNumber, SELECT_ALL_PPM, SubmissionError,
-    Update,
+    DeviceId, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError, Update,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::sleep;
 
-use crate::reply::{check_status, parse_receipt};
+use crate::reply::parse_receipt;
 use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update};
 use crate::{
-    Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress, SubmitOptions,
+    BoundRound, Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress,
+    SubmitOptions, check_round_status,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -63,14 +63,17 @@ impl Client {
         update: impl Update + Send + 'static,
         options: &SubmitOptions,
     ) -> Result<SubmitReport, ClientError> {
-        let (trust, reader, model) = (Arc::clone(&self.trust), Arc::clone(&store), options.model);
+        let client = self.with_device(Arc::clone(&store));
+        // The history may name an epoch that only the witness has.
+        client.load_witness().await?;
+        let (trust, reader, model) = (self.get_latest_trust(), Arc::clone(&store), options.model);
         let (update, checked, history) = run_blocking(move || {
             let checked = check_update(&trust.task, reader.device(), &update, model)?;
             Ok::<_, ClientError>((update, checked, reader.load_history()?))
         })
         .await?;
         let is_clipped = checked.is_clipped;
-        let submission = self.submit_checked(store, update, checked, history, options);
+        let submission = client.submit_checked(store, update, checked, history, options);
         Ok(SubmitReport {
             receipt: submission.await?,
             is_clipped,
@@ -85,7 +88,7 @@ impl Client {
         history: History,
         options: &SubmitOptions,
     ) -> Result<Receipt, ClientError> {
-        let (device_id, task) = (store.device().id(), &self.trust.task);
+        let (device_id, task) = (store.device().id(), &self.get_latest_trust().task);
         let (update_hash, model_digest) = (checked.hash, checked.model_digest);
         let round = match history.find_first_attempt(update_hash) {
             None => self.choose_round(device_id, model_digest, options).await?,
@@ -96,9 +99,11 @@ impl Client {
                 });
             }
             Some(first) => {
-                let open = self.fetch_open_round().await?.round;
-                let requested_round = options.round.unwrap_or(open.number());
-                if (open.number(), requested_round) != (first.round, first.round) {
+                let open = self.fetch_open_round().await?;
+                let requested_round = options.round.unwrap_or(open.round.number());
+                if !first.is_in_round(open.round.descriptor_digest())
+                    || requested_round != first.round
+                {
                     let receipt = self.recover_receipt(first.round, device_id).await?;
                     return match receipt
                         .filter(|receipt| history.is_receipt_for(&receipt.statement, update_hash))
@@ -111,12 +116,12 @@ impl Client {
                     };
                 }
                 first.check_model(model_digest)?;
-                open
+                open.with_model(model_digest)
             }
         };
 
         // Asking first saves an upload, and leaves a conflicting update unused for the next round.
-        if history.has_attempt_in(task.digest(), round.number())
+        if history.has_attempt_in(round.task().digest(), round.number())
             && let Some(receipt) = self.fetch_receipt(round.number(), device_id).await?
         {
             let history = run_blocking(move || store.load_history()).await?;
@@ -134,24 +139,44 @@ impl Client {
             prepare_checked_upload(&*writer, &round, update.as_values(), checked)
         })
         .await?;
-        let receipt = self.aggregators.upload(&self.trust, &upload).await?;
+        let receipt = self.send_upload(&upload).await?;
         let ticket = upload.ticket;
         run_blocking(move || ticket.accept_receipt(&*store, receipt)).await
     }
 
     /// Uploads an already prepared body, and returns the verified receipt of exactly its entry.
+    ///
+    /// A device calls it [`with_device`](Self::with_device), so that a stored upload never goes to a
+    /// round that the device has seen end.
     pub async fn upload(&self, upload: &PreparedUpload) -> Result<Receipt, ClientError> {
-        let receipt = self.aggregators.upload(&self.trust, upload).await?;
+        let receipt = self.send_upload(upload).await?;
         if receipt.statement.entry_digest != upload.ticket.entry.digest() {
             return Err(ClientError::ConflictingUpdate(Box::new(receipt)));
         }
         Ok(receipt)
     }
 
-    /// Fetches the open round and checks its announcement against the trust file.
+    /// Fetches the open round and checks its announcement against the trust file, and against the
+    /// witness of the [device](Self::with_device).
     pub async fn fetch_open_round(&self) -> Result<OpenRound, ClientError> {
-        let parse = |status, body: &[u8]| OpenRound::verify_reply(&self.trust, status, body);
-        self.aggregators.fetch(CURRENT_ROUND_PATH, parse).await
+        loop {
+            let witness = self.load_witness().await?;
+            let parse = |status, body: &[u8]| {
+                let open = OpenRound::verify_reply(&self.get_latest_trust(), status, body)?;
+                open.check_witness(&mut witness.clone())?;
+                Ok(open)
+            };
+            let aggregators = self.with_witness(witness.clone());
+            let open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
+            let Some(device) = self.device.clone() else {
+                return Ok(open);
+            };
+            match run_blocking(move || open.record_progress(&*device).map(|()| open)).await {
+                // Another process has advanced the witness since it was loaded.
+                Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}
+                result => return result,
+            }
+        }
     }
 
     /// Fetches the verified receipt of whichever entry of the device is in `round`, if any is.
@@ -161,19 +186,30 @@ impl Client {
         device_id: DeviceId,
     ) -> Result<Option<Receipt>, ClientError> {
         use ErrorCode::{NoReceipt, RoundClosed, RoundFull};
-        let parse = |status, body: &[u8]| match check_status(status, body) {
-            Ok(body) => parse_receipt(&self.trust, round, device_id, body).map(Some),
-            Err(error) if matches!(error.code(), Some(NoReceipt | RoundClosed | RoundFull)) => {
-                Ok(None)
+        let parse = |status, body: &[u8]| {
+            let trust = self.get_latest_trust();
+            match check_round_status(&trust.task, round, status, body) {
+                Ok(body) => parse_receipt(&trust, round, device_id, body).map(Some),
+                Err(error) if matches!(error.code(), Some(NoReceipt | RoundClosed | RoundFull)) => {
+                    Ok(None)
+                }
+                Err(error) => Err(error),
             }
-            Err(error) => Err(error),
         };
-        self.aggregators
-            .fetch(&build_update_path(round, device_id), parse)
-            .await
+        let (aggregators, path) = (
+            self.begin_operation().await?,
+            build_update_path(round, device_id),
+        );
+        self.record_gap(aggregators.fetch(&path, parse).await).await
     }
 
-    /// Like [`Self::fetch_receipt`], but a round that has expired has no receipt.
+    async fn send_upload(&self, upload: &PreparedUpload) -> Result<Receipt, ClientError> {
+        let aggregators = self.begin_operation().await?;
+        let sending = aggregators.upload(&self.latest_trust, self.device.as_ref(), upload);
+        self.record_gap(sending.await).await
+    }
+
+    /// Like [`Self::fetch_receipt`], but a round that has expired or is in a gap has no receipt.
     async fn recover_receipt(
         &self,
         round: RoundNumber,
@@ -181,6 +217,7 @@ impl Client {
     ) -> Result<Option<Receipt>, ClientError> {
         match self.fetch_receipt(round, device_id).await {
             Err(error) if error.code() == Some(ErrorCode::ResultExpired) => Ok(None),
+            Err(ClientError::RoundInGap(_)) => Ok(None),
             result => result,
         }
     }
@@ -192,7 +229,7 @@ impl Client {
         device_id: DeviceId,
         model_digest: ModelDigest,
         options: &SubmitOptions,
-    ) -> Result<Round, ClientError> {
+    ) -> Result<BoundRound, ClientError> {
         let uplink = options.uplink_bytes_per_second;
         let mut must_pace = options.pace;
         loop {

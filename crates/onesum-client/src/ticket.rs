@@ -12,15 +12,19 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     DecodeError, Device, Digest, Document, Entry, Hashable, ModelDigest, Receipt, Round,
-    RoundNumber, Submission, SubmissionError, Trust, Update, prepare_submission,
+    RoundNumber, Submission, SubmissionError, Task, Trust, Update, prepare_submission,
 };
 use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
 
 use crate::hedged_rng::HedgedRng;
-use crate::reply::{check_status, parse_receipt};
+use crate::reply::parse_receipt;
 use crate::update::{CheckedUpdate, check_update};
-use crate::{Attempt, ClientError, DeviceStore, FileError, RequestError, write_file_atomically};
+use crate::witness::check_upload;
+use crate::{
+    Attempt, ClientError, DeviceStore, FileError, RequestError, UploadRound, check_round_status,
+    write_file_atomically,
+};
 
 /// Masks `update` for `round`, and ties it to that round for good. Blocks on the CPU and the disk.
 ///
@@ -28,13 +32,15 @@ use crate::{Attempt, ClientError, DeviceStore, FileError, RequestError, write_fi
 ///
 /// The attempt is durable in `store` before anything that could be sent is returned. Preparing the
 /// same update again for the same round is safe; for any other it is
-/// [`ClientError::UpdateReused`]. After any other error the update is still unused.
+/// [`ClientError::UpdateReused`]. After any other error, such as [`ClientError::Rollback`] for a round
+/// that is not after the device's witness, the update is still unused.
 pub fn prepare_upload(
     store: &dyn DeviceStore,
-    round: &Round,
+    round: &impl UploadRound,
     update: &(impl Update + ?Sized),
 ) -> Result<PreparedUpload, ClientError> {
-    let checked = check_update(round.task(), store.device(), update, round.model_digest())?;
+    let (task, model_digest) = (round.as_round().task(), round.as_round().model_digest());
+    let checked = check_update(task, store.device(), update, model_digest)?;
     prepare_checked_upload(store, round, update.as_values(), checked)
 }
 
@@ -124,7 +130,8 @@ pub enum UploadStep {
     /// `GET` the same path at once: an earlier attempt may be this update's.
     LookUp,
     /// Wait, for `Retry-After` if the reply has it, then `GET` the same path at any aggregator.
-    /// Do the same when a request ends without a reply.
+    /// Do the same when a request ends without a reply. After [`RequestError::Rollback`], first
+    /// `POST` its evidence to the aggregator that replied.
     Retry(RequestError),
 }
 
@@ -147,8 +154,9 @@ impl UploadTicket {
 
     /// Interprets the reply to an upload or a lookup. May read `store`.
     ///
-    /// [`ClientError::Refused`] and [`ClientError::ConflictingUpdate`] are final. After
-    /// [`ClientError::Reply`] only another aggregator is worth trying.
+    /// [`ClientError::Refused`], [`ClientError::RoundInGap`] and [`ClientError::ConflictingUpdate`]
+    /// are final. After [`ClientError::Reply`] only another aggregator is worth trying, unless it
+    /// [suggests a new epoch](RequestError::suggests_new_epoch).
     pub fn interpret_reply(
         &self,
         trust: &Trust,
@@ -160,6 +168,10 @@ impl UploadTicket {
             Ok(UploadStep::Saved(receipt)) => Ok(UploadStep::Saved(Box::new(
                 self.accept_receipt(store, *receipt)?,
             ))),
+            Ok(step @ UploadStep::Send { .. }) => match self.check_witness(&trust.task, store) {
+                Err(ClientError::Rollback(error)) => Ok(UploadStep::Retry(error.into())),
+                result => result.map(|()| step),
+            },
             Ok(step) => Ok(step),
             // The stored prefix of a resumed upload may be at fault, and the aggregator has dropped it.
             Err(error) if error.is_retryable() || error.code() == Some(ErrorCode::WrongDigest) => {
@@ -169,6 +181,25 @@ impl UploadTicket {
         }
     }
 
+    /// Fails with [`ClientError::Rollback`] if the device has seen the round end since it prepared
+    /// this upload. Only a reverted service would still take it.
+    pub(crate) fn check_witness(
+        &self,
+        task: &Task,
+        store: &dyn DeviceStore,
+    ) -> Result<(), ClientError> {
+        let history = store.load_history()?;
+        let attempt = history.find_attempt(self.entry.digest());
+        let task_digest = attempt.map_or(task.for_round(self.round).digest(), |attempt| {
+            attempt.task_digest
+        });
+        Ok(check_upload(
+            &store.load_witness(task)?,
+            task_digest,
+            self.round,
+        )?)
+    }
+
     /// Never returns `Retry`. A receipt is for this device and round, but may be for any entry.
     pub(crate) fn parse_reply(
         &self,
@@ -176,7 +207,7 @@ impl UploadTicket {
         status: u16,
         body: &[u8],
     ) -> Result<UploadStep, RequestError> {
-        let problem = match check_status(status, body) {
+        let problem = match check_round_status(&trust.task, self.round, status, body) {
             Ok(body) => {
                 let receipt = parse_receipt(trust, self.round, self.entry.device_id(), body)?;
                 return Ok(UploadStep::Saved(Box::new(receipt)));
@@ -218,11 +249,14 @@ impl UploadTicket {
 
 pub(crate) fn prepare_checked_upload(
     store: &dyn DeviceStore,
-    round: &Round,
+    upload_round: &impl UploadRound,
     update: &[i32],
     checked: CheckedUpdate,
 ) -> Result<PreparedUpload, ClientError> {
-    let round = &round.clone().with_model(checked.model_digest);
+    let round = &upload_round
+        .as_round()
+        .clone()
+        .with_model(checked.model_digest);
     let values = checked
         .bounded_values
         .as_deref()
@@ -231,9 +265,11 @@ pub(crate) fn prepare_checked_upload(
     let system_rng = &mut UnwrapErr(SysRng);
     let submission =
         prepare_hedged_submission(round, store.device(), values, checked.hash, system_rng)?;
+    store.update_witness(round.task(), &|known| upload_round.add_to_witness(known))?;
     store.record_attempt(Attempt {
         task_digest: round.task().digest(),
         round: round.number(),
+        descriptor_digest: Some(round.descriptor_digest()),
         update_hash: checked.hash,
         entry_digest: submission.entry.digest(),
         model_digest: round.model_digest(),

@@ -119,6 +119,33 @@ impl Document for EpochChain {
     const MAGIC: [u8; 4] = *b"1SEC";
 }
 
+impl EpochChain {
+    /// The last epoch's `recovery_count`, which is 0 in epoch 0.
+    pub fn recovery_count(&self) -> u64 {
+        self.0.last().map_or(0, |link| link.epoch.recovery_count)
+    }
+
+    /// Checks that `offered` ends at this chain's last epoch, extends it, or has a higher
+    /// `recovery_count`. Both chains must be verified.
+    pub fn check_successor(&self, offered: &Self) -> Result<(), EpochError> {
+        if offered.extends(self) || offered.recovery_count() > self.recovery_count() {
+            Ok(())
+        } else if self.extends(offered) {
+            Err(EpochError::Outdated {
+                offered: offered.0.len() as u64,
+                known: self.0.len() as u64,
+            })
+        } else {
+            Err(EpochError::Forked)
+        }
+    }
+
+    /// Ignores the signatures, since any two of the owners may sign an epoch.
+    fn extends(&self, prefix: &Self) -> bool {
+        (prefix.0.last()).is_none_or(|last| self.0.iter().any(|link| link.epoch == last.epoch))
+    }
+}
+
 impl Trust {
     /// Verifies `chain` from epoch 0, and returns this trust with the chain's last epoch as `task`.
     ///
@@ -137,22 +164,11 @@ impl Trust {
         })
     }
 
-    /// Like [`Self::with_epochs`], but never goes back: the chain must end at the current epoch,
-    /// extend it, or have a higher `recovery_count`.
+    /// Like [`Self::with_epochs`], but never goes back: see [`EpochChain::check_successor`].
     pub fn advance_to(&self, chain: &EpochChain) -> Result<Self, EpochError> {
-        let (current, offered) = (&self.task, self.with_epochs(chain)?);
-        if offered.task.descends_from(current.digest())
-            || offered.task.recovery_count() > current.recovery_count()
-        {
-            Ok(offered)
-        } else if current.descends_from(offered.task.digest()) {
-            Err(EpochError::Outdated {
-                offered: offered.task.epoch_number(),
-                known: current.epoch_number(),
-            })
-        } else {
-            Err(EpochError::Forked)
-        }
+        let offered = self.with_epochs(chain)?;
+        self.task.to_chain().check_successor(chain)?;
+        Ok(offered)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The one file that holds a device's key, credential and history.
+//! The one file that holds a device's key, credential, history and witnesses.
 //!
 //! Every change replaces the whole file by a rename, under an exclusive lock. Readers need no lock.
 //! The format is JSON because a truncated copy then fails to parse instead of losing history.
@@ -9,19 +9,22 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Credential, Device, PublicKey, SigningKey};
+use onesum_protocol::{Credential, Device, PublicKey, SigningKey, Task, Witness};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
-use super::{Attempt, DeviceError, DeviceStore, History, TrainingToken};
+use super::{
+    Attempt, DeviceError, DeviceStore, History, TrainingToken, WitnessStore, WitnessUpdate,
+    Witnesses,
+};
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, lock_file};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
-/// About 900,000 attempts: one in every 180 s round for five years.
+/// About 700,000 attempts: one in every 180 s round for four years.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
 /// A device's state on disk, with mode 0600. Any number of processes may share the file.
@@ -133,6 +136,12 @@ impl DeviceFile {
         })
     }
 
+    fn read_contents(&self) -> Result<Contents, ClientError> {
+        let contents = Contents::read(&self.path)?;
+        self.check_owner(&contents)?;
+        Ok(contents)
+    }
+
     fn lock_contents(&self) -> Result<LockedFile<'_>, ClientError> {
         let file = LockedFile::open(&self.path)?;
         self.check_owner(&file.contents)?;
@@ -147,15 +156,23 @@ impl DeviceFile {
     }
 }
 
+impl WitnessStore for DeviceFile {
+    fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
+        Ok(self.read_contents()?.witnesses.get_witness(task))
+    }
+
+    fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
+        self.lock_contents()?.update_witness(task, update)
+    }
+}
+
 impl DeviceStore for DeviceFile {
     fn device(&self) -> &Device {
         &self.device
     }
 
     fn load_history(&self) -> Result<History, ClientError> {
-        let contents = Contents::read(&self.path)?;
-        self.check_owner(&contents)?;
-        Ok(contents.history)
+        Ok(self.read_contents()?.history)
     }
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
@@ -173,6 +190,20 @@ impl DeviceStore for DeviceFile {
         }
         history.push(attempt)?;
         Ok(file.save_contents()?)
+    }
+}
+
+/// The witnesses in the device file at a path, which needs no credential yet.
+#[derive(Clone, Debug)]
+pub struct WitnessFile(pub PathBuf);
+
+impl WitnessStore for WitnessFile {
+    fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
+        Ok(Contents::read(&self.0)?.witnesses.get_witness(task))
+    }
+
+    fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
+        LockedFile::open(&resolve_path(&self.0)?)?.update_witness(task, update)
     }
 }
 
@@ -228,6 +259,13 @@ impl<'a> LockedFile<'a> {
         Ok(())
     }
 
+    fn update_witness(mut self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
+        if self.contents.witnesses.update_witness(task, update)? {
+            self.save_contents()?;
+        }
+        Ok(())
+    }
+
     /// Replaces the file, and binds it. Other processes can lock the new file at once.
     fn save_contents(&mut self) -> Result<(), FileError> {
         let encode = |file| self.contents.encode(Binding { file, origin: None });
@@ -253,6 +291,9 @@ struct Contents {
     #[serde(default)]
     generation: Generation,
     history: History,
+    /// Absent before version 3.
+    #[serde(default)]
+    witnesses: Witnesses,
 }
 
 impl Contents {
@@ -264,6 +305,7 @@ impl Contents {
             binding: None,
             generation: Generation::default(),
             history: History::default(),
+            witnesses: Witnesses::default(),
         }
     }
 

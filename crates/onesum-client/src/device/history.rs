@@ -3,6 +3,9 @@
 //! Two sums over the same updates, less one, reveal that one. A server can include an update and
 //! report a failure, so the rule holds from the moment an upload is prepared, whatever any reply
 //! says. Attempts are never removed.
+//!
+//! A round is identified by its descriptor: two starts of one copy of a deployment share the task
+//! and the round numbers, but no round key.
 
 use onesum_protocol::{Device, Digest, ModelDigest, ReceiptStatement, RoundNumber};
 use serde::{Deserialize, Serialize};
@@ -23,6 +26,10 @@ pub struct Attempt {
     pub task_digest: Digest,
     /// The round.
     pub round: RoundNumber,
+    /// The digest of the round's descriptor. Releases before 0.3 did not record it, so their updates
+    /// match no round.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub descriptor_digest: Option<Digest>,
     /// The update's hash under a key of the device, or zero for the all-zero update, which reveals
     /// nothing and may join any number of rounds.
     pub update_hash: Digest,
@@ -34,6 +41,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    pub(crate) fn is_in_round(&self, descriptor_digest: Digest) -> bool {
+        self.descriptor_digest == Some(descriptor_digest)
+    }
+
     /// An update was trained on one model, so every attempt must name that of the first.
     pub(crate) fn check_model(&self, given: ModelDigest) -> Result<(), ClientError> {
         match self.model_digest {
@@ -57,10 +68,10 @@ impl History {
         &self.0
     }
 
-    /// Appends `attempt`, unless its update belongs to another round, task or model.
+    /// Appends `attempt`, unless its update belongs to another round or model.
     pub fn push(&mut self, attempt: Attempt) -> Result<(), ClientError> {
         if let Some(first) = self.find_first_attempt(attempt.update_hash) {
-            if (first.task_digest, first.round) != (attempt.task_digest, attempt.round) {
+            if !(attempt.descriptor_digest).is_some_and(|digest| first.is_in_round(digest)) {
                 return Err(ClientError::UpdateReused {
                     round: first.round,
                     receipt: None,
@@ -87,11 +98,12 @@ impl History {
 
     /// Returns the hash of the update behind an entry.
     pub(crate) fn find_update_hash(&self, entry_digest: Digest) -> Option<Digest> {
-        let attempt = self
-            .0
-            .iter()
-            .rfind(|attempt| attempt.entry_digest == entry_digest);
-        attempt.map(|attempt| attempt.update_hash)
+        self.find_attempt(entry_digest)
+            .map(|attempt| attempt.update_hash)
+    }
+
+    pub(crate) fn find_attempt(&self, entry_digest: Digest) -> Option<&Attempt> {
+        (self.0.iter()).rfind(|attempt| attempt.entry_digest == entry_digest)
     }
 
     /// Whether `receipt` is for any entry that was prepared from the given update.

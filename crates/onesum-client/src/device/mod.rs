@@ -1,24 +1,35 @@
-//! A device's identity, and the history that ties each of its updates to one round.
+//! A device's identity, the history that ties each of its updates to one round, and its witnesses.
 
 mod binding;
 mod file;
 mod generation;
 mod history;
+mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::Device;
+use onesum_protocol::{Device, Task, Witness};
 use parking_lot::Mutex;
 
-pub use file::DeviceFile;
+pub use file::{DeviceFile, WitnessFile};
 pub use generation::TrainingToken;
 pub(crate) use history::hash_update;
 pub use history::{Attempt, History};
+pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
 
 use crate::{ClientError, FileError};
 
+/// Where a device's [`Witnesses`] live. Calls may block.
+pub trait WitnessStore: Send + Sync + 'static {
+    /// Returns the witness of `task`, as any process last recorded it.
+    fn load_witness(&self, task: &Task) -> Result<Witness, ClientError>;
+
+    /// Applies [`Witnesses::update_witness`] atomically. The change is durable when this returns `Ok`.
+    fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError>;
+}
+
 /// Where a device's state lives. Calls may block.
-pub trait DeviceStore: Send + Sync + 'static {
+pub trait DeviceStore: WitnessStore {
     /// The device's key and credential.
     fn device(&self) -> &Device;
 
@@ -35,6 +46,7 @@ pub trait DeviceStore: Send + Sync + 'static {
 pub struct MemoryDevice {
     device: Device,
     history: Mutex<History>,
+    witnesses: Mutex<Witnesses>,
 }
 
 impl MemoryDevice {
@@ -43,7 +55,19 @@ impl MemoryDevice {
         Self {
             device,
             history: Mutex::default(),
+            witnesses: Mutex::default(),
         }
+    }
+}
+
+impl WitnessStore for MemoryDevice {
+    fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
+        Ok(self.witnesses.lock().get_witness(task))
+    }
+
+    fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
+        self.witnesses.lock().update_witness(task, update)?;
+        Ok(())
     }
 }
 

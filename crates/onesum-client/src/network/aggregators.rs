@@ -16,7 +16,7 @@ use url::Url;
 
 use super::failover::Failover;
 use super::transport::describe_root_cause;
-use super::{BodyStream, Transport};
+use super::{BodyStream, KnownProgress, Transport};
 use crate::reply::{check_status, parse_json};
 use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join_url};
 
@@ -32,6 +32,8 @@ pub struct Aggregators {
     max_reply_bytes: usize,
     transport: Arc<dyn Transport>,
     preferred_index: Arc<AtomicUsize>,
+    /// Set for requests whose replies depend on the epoch.
+    pub(super) known_progress: Option<Arc<KnownProgress>>,
     pub(crate) options: ClientOptions,
 }
 
@@ -59,6 +61,7 @@ impl Aggregators {
             max_reply_bytes: MAX_REPLY_BYTES,
             transport,
             preferred_index: Arc::default(),
+            known_progress: None,
             options,
         })
     }
@@ -73,6 +76,13 @@ impl Aggregators {
     pub(crate) fn with_max_reply_bytes(&self, max_reply_bytes: usize) -> Self {
         Self {
             max_reply_bytes,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn with_known_progress(&self, known: KnownProgress) -> Self {
+        Self {
+            known_progress: Some(known.into()),
             ..self.clone()
         }
     }
@@ -120,10 +130,8 @@ impl Aggregators {
         body: Bytes,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
-        let headers = &[(CONTENT_LENGTH.as_str(), body.len().to_string())];
         let exchange = |url_index, timeout| {
-            let body = stream::iter([Ok(body.clone())]).boxed();
-            apply_timeout(timeout, self.exchange(url_index, path, headers, Some(body)))
+            self.send_document(url_index, Method::PUT, path, body.clone(), timeout)
         };
         self.retry_exchange(self.options.retry_timeout, exchange, parse)
             .await
@@ -140,10 +148,13 @@ impl Aggregators {
         loop {
             let url_index = failover.wait_for_url().await?;
             match exchange(url_index, failover.get_reply_timeout()).await {
-                Ok(reply) => match parse(reply.status, &reply.body) {
-                    Ok(value) => return Ok(value),
-                    Err(error) => failover.record_failure(error, reply.retry_after)?,
-                },
+                Ok(reply) => {
+                    let parse = || parse(reply.status, &reply.body);
+                    match self.reconcile_reply(&mut failover, url_index, parse).await {
+                        Ok(value) => return Ok(value),
+                        Err(error) => failover.record_failure(error, reply.retry_after)?,
+                    }
+                }
                 Err(error) => failover.record_failure(error, None)?,
             }
         }
@@ -219,32 +230,43 @@ impl Aggregators {
         apply_timeout(reply_timeout, self.exchange(url_index, path, headers, None)).await
     }
 
+    /// Makes one request with a small body and a small reply.
+    pub(super) async fn send_document(
+        &self,
+        url_index: usize,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        reply_timeout: Duration,
+    ) -> Result<Reply, RequestError> {
+        let headers = &[(CONTENT_LENGTH.as_str(), body.len().to_string())];
+        let body = Some((method, stream::iter([Ok(body)]).boxed()));
+        apply_timeout(reply_timeout, self.exchange(url_index, path, headers, body)).await
+    }
+
     /// Like [`Self::send`], and reads the whole reply.
     pub(super) async fn exchange(
         &self,
         url_index: usize,
         path: &str,
         headers: &[(&str, String)],
-        body: Option<BodyStream>,
+        body: Option<(Method, BodyStream)>,
     ) -> Result<Reply, RequestError> {
         self.read_reply(self.send(url_index, path, headers, body).await?)
             .await
     }
 
-    /// Sends a `PUT` if there is a body, and otherwise a `GET`. Has no timeout.
+    /// Sends a `GET`, unless there is a body with its method. Has no timeout.
     pub(super) async fn send(
         &self,
         url_index: usize,
         path: &str,
         headers: &[(&str, String)],
-        body: Option<BodyStream>,
+        body: Option<(Method, BodyStream)>,
     ) -> Result<Response<BodyStream>, RequestError> {
+        let (method, body) = body.unzip();
         let builder = Request::builder()
-            .method(if body.is_some() {
-                Method::PUT
-            } else {
-                Method::GET
-            })
+            .method(method.unwrap_or(Method::GET))
             .uri(join_url(&self.urls[url_index], &self.base_path) + path);
         let request = headers
             .iter()

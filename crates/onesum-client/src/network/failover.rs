@@ -10,7 +10,7 @@ use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::Aggregators;
-use crate::{ClientError, Progress, RequestError, UrlFailure};
+use crate::{ClientError, Progress, RequestError, RollbackError, UrlFailure};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
@@ -38,6 +38,8 @@ pub(super) struct Failover<'a> {
     overload_count: u32,
     /// No URL is tried before this time.
     paused_until: Instant,
+    /// The latest one. It explains any later failure too: a witness halts a reverted service.
+    rollback: Option<RollbackError>,
 }
 
 #[derive(Clone)]
@@ -47,6 +49,7 @@ struct UrlState {
     timeout_count: u32,
     last_error: Option<RequestError>,
     is_excluded: bool,
+    has_witness: bool,
 }
 
 impl<'a> Failover<'a> {
@@ -57,6 +60,7 @@ impl<'a> Failover<'a> {
             timeout_count: 0,
             last_error: None,
             is_excluded: false,
+            has_witness: false,
         };
         Self {
             aggregators,
@@ -67,6 +71,7 @@ impl<'a> Failover<'a> {
             failing_since: None,
             overload_count: 0,
             paused_until: Instant::now(),
+            rollback: None,
         }
     }
 
@@ -114,6 +119,15 @@ impl<'a> Failover<'a> {
                 .min(MAX_TIMEOUT_DOUBLINGS))
     }
 
+    /// Whether the current URL has confirmed the client's witness.
+    pub(super) fn has_witness(&self) -> bool {
+        self.urls[self.url_index].has_witness
+    }
+
+    pub(super) fn record_witness_delivery(&mut self) {
+        self.urls[self.url_index].has_witness = true;
+    }
+
     /// Restarts the retry timeout and the current URL's backoff.
     pub(super) fn record_progress(&mut self) {
         self.failing_since = None;
@@ -127,7 +141,7 @@ impl<'a> Failover<'a> {
         error: RequestError,
         retry_after: Option<Duration>,
     ) -> Result<(), ClientError> {
-        if error.as_final_refusal().is_some() {
+        if error.is_final_refusal() {
             return Err(error.into());
         }
         self.urls[self.url_index].is_excluded = !error.is_retryable();
@@ -142,6 +156,9 @@ impl<'a> Failover<'a> {
             .report_progress(Progress::RequestFailed { url, error: &error });
         let now = Instant::now();
         self.failing_since.get_or_insert(now);
+        if let RequestError::Rollback(rollback) = &error {
+            self.rollback = Some(rollback.clone());
+        }
         if error.code() == Some(ErrorCode::Overloaded) {
             self.overload_count += 1;
             let step_count = self
@@ -166,6 +183,9 @@ impl<'a> Failover<'a> {
     }
 
     fn summarize_failures(&self) -> ClientError {
+        if let Some(rollback) = &self.rollback {
+            return ClientError::Rollback(rollback.clone());
+        }
         let failures = self
             .aggregators
             .urls()

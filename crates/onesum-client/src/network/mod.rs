@@ -3,9 +3,11 @@
 mod aggregators;
 mod connector;
 mod download;
+mod epochs;
 mod failover;
 mod transport;
 mod upload;
 
 pub use aggregators::Aggregators;
+pub(crate) use epochs::{KnownProgress, LatestTrust};
 pub use transport::{BodyStream, HttpTransport, Transport};

@@ -10,17 +10,21 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
+use http::Method;
 use http::header::CONTENT_LENGTH;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Receipt, Trust};
+use onesum_protocol::{Receipt, Witness};
+use onesum_runtime::run_blocking;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::aggregators::Reply;
 use super::failover::Failover;
-use super::{Aggregators, BodyStream};
+use super::{Aggregators, BodyStream, LatestTrust};
 use crate::reply::parse_error;
-use crate::{ClientError, PreparedUpload, Progress, RequestError, UploadStep};
+use crate::{
+    ClientError, DeviceStore, PreparedUpload, Progress, RequestError, RollbackError, UploadStep,
+};
 
 /// One second's worth at 0.5 Mbit/s.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -43,14 +47,18 @@ const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
+    ///
+    /// With a `device`, each send is first checked against its witness.
     pub(crate) async fn upload(
         &self,
-        trust: &Trust,
+        trust: &LatestTrust,
+        device: Option<&Arc<dyn DeviceStore>>,
         upload: &PreparedUpload,
     ) -> Result<Receipt, ClientError> {
         let uploader = Uploader {
             aggregators: self,
             trust,
+            device,
             upload,
             failover: Failover::new(self, self.options.outage_timeout),
             prefix_holder: None,
@@ -64,7 +72,8 @@ impl Aggregators {
 
 struct Uploader<'a> {
     aggregators: &'a Aggregators,
-    trust: &'a Trust,
+    trust: &'a LatestTrust,
+    device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
     failover: Failover<'a>,
     /// The URL at which an upload broke off, and which deserves a second lookup.
@@ -99,8 +108,26 @@ struct SendProgress {
 impl Uploader<'_> {
     async fn run(mut self) -> Result<Receipt, ClientError> {
         let mut request = NextRequest::Send { offset: 0 };
+        let mut has_reply = false;
         loop {
             let url_index = self.failover.wait_for_url().await?;
+            if let NextRequest::Send { .. } = request
+                && let Some((rollback, witness)) = self.find_rollback().await?
+            {
+                request = NextRequest::LookUp;
+                // Only a reply that asked for the body shows that the aggregator is behind.
+                if has_reply {
+                    (self.aggregators.send_witness(
+                        &mut self.failover,
+                        url_index,
+                        &rollback,
+                        &witness,
+                    ))
+                    .await;
+                    self.failover.record_failure(rollback.into(), None)?;
+                    continue;
+                }
+            }
             let reply = match request {
                 NextRequest::Send { offset } => self.send_body(url_index, offset).await,
                 NextRequest::LookUp => self.look_up_receipt(url_index).await,
@@ -113,7 +140,11 @@ impl Uploader<'_> {
                     continue;
                 }
             };
-            request = match self.parse_reply(&reply) {
+            has_reply = true;
+            let (ticket, trust) = (&self.upload.ticket, self.trust);
+            let parse = || ticket.parse_reply(&trust.get_trust(), reply.status, &reply.body);
+            let step = (self.aggregators).reconcile_reply(&mut self.failover, url_index, parse);
+            request = match step.await {
                 Ok(UploadStep::Saved(receipt)) => return Ok(*receipt),
                 Ok(UploadStep::Send { offset }) => {
                     self.plan_resumption(url_index, offset, request, &reply)
@@ -134,6 +165,21 @@ impl Uploader<'_> {
                 }
             };
         }
+    }
+
+    /// Returns why the body must not be sent, with the witness that shows it.
+    async fn find_rollback(&self) -> Result<Option<(RollbackError, Witness)>, ClientError> {
+        let Some(device) = self.device.cloned() else {
+            return Ok(None);
+        };
+        let (ticket, trust) = (self.upload.ticket, self.trust.get_trust());
+        run_blocking(move || match ticket.check_witness(&trust.task, &*device) {
+            Err(ClientError::Rollback(error)) => {
+                Ok(Some((error, device.load_witness(&trust.task)?)))
+            }
+            result => result.map(|()| None),
+        })
+        .await
     }
 
     /// Chooses the next step, given that `url_index` holds `offset` bytes and has no receipt.
@@ -189,9 +235,9 @@ impl Uploader<'_> {
         let stream = self.stream_body(offset, Arc::clone(&progress));
         let stream = stream.take_until(guard_dropped).boxed();
         let path = ticket.build_path();
-        let exchange = self
-            .aggregators
-            .exchange(url_index, &path, &headers, Some(stream));
+        let exchange =
+            self.aggregators
+                .exchange(url_index, &path, &headers, Some((Method::PUT, stream)));
         let result = tokio::select! {
             biased;
             reply = exchange => reply.map_err(Interruption::Failed),
@@ -303,9 +349,9 @@ impl Uploader<'_> {
 
     async fn probe_url(&self, url_index: usize) -> Result<Probe, RequestError> {
         let reply = self.look_up_receipt(url_index).await?;
-        match self.parse_reply(&reply) {
+        match (self.upload.ticket).parse_reply(&self.trust.get_trust(), reply.status, &reply.body) {
             Ok(UploadStep::Send { offset }) => Ok(Probe::Received(offset)),
-            Err(error) if error.as_final_refusal().is_none() => Err(error),
+            Err(error) if !error.is_final_refusal() => Err(error),
             _ => Ok(Probe::Decided(reply)),
         }
     }
@@ -321,12 +367,6 @@ impl Uploader<'_> {
                 self.failover.get_reply_timeout(),
             )
             .await
-    }
-
-    fn parse_reply(&self, reply: &Reply) -> Result<UploadStep, RequestError> {
-        self.upload
-            .ticket
-            .parse_reply(self.trust, reply.status, &reply.body)
     }
 }
 

@@ -4,9 +4,12 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::{fs, thread};
 
-use onesum_client::{Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, prepare_upload};
+use onesum_client::{
+    Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, lock_file, prepare_upload,
+};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{Credential, Digest, ModelDigest, RoundNumber};
+use rustix::fs::{OFlags, fcntl_getfl};
 use tempfile::TempDir;
 
 fn create_file() -> (TempDir, PathBuf) {
@@ -20,6 +23,7 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
     Attempt {
         task_digest: Digest([1; 32]),
         round: RoundNumber(round),
+        descriptor_digest: Some(Digest::hash_bytes(&round.to_le_bytes())),
         update_hash: Digest([update_number; 32]),
         entry_digest: Digest([round as u8; 32]),
         model_digest: ModelDigest([update_number; 32]),
@@ -197,8 +201,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 2", "\"version\": 3"))
-            .contains("format version 3")
+        describe_error(&text.replace("\"version\": 3", "\"version\": 4"))
+            .contains("format version 4")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")
@@ -243,4 +247,12 @@ fn a_mutated_file_is_refused_or_has_the_same_key() {
         }
     }
     assert!((1..1_000).contains(&accepted_count), "{accepted_count}");
+}
+
+/// NFS refuses an exclusive lock on a file that is open only for reading.
+#[test]
+fn the_lock_is_taken_on_a_writable_handle() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let flags = fcntl_getfl(lock_file(file.path()).unwrap()).unwrap();
+    assert_eq!(flags & OFlags::RWMODE, OFlags::RDWR);
 }

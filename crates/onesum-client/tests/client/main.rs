@@ -3,6 +3,7 @@
 mod bundle;
 mod clipping;
 mod device_file;
+mod epochs;
 mod mock;
 mod model;
 mod npy;
@@ -14,3 +15,4 @@ mod submit;
 mod transport;
 mod upload;
 mod version_1;
+mod witness;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use onesum_client::{Client, ClientOptions, MemoryDevice};
 use onesum_protocol::testing::Fixture;
+use onesum_protocol::{EpochChain, RoundNumber, Trust};
 use parking_lot::Mutex;
 
 pub use faults::{Fault, LoggedRequest, Rule};
@@ -29,15 +30,17 @@ impl Mock {
     }
 
     pub fn with_fixture(fixture: Fixture) -> Arc<Self> {
+        let epoch = fixture.trust.task.epoch();
+        let first_round = epoch.map_or(RoundNumber::FIRST, |epoch| epoch.parameters.first_round);
         Arc::new(Self {
             fixture,
-            state: Mutex::new(State::new()),
+            state: Mutex::new(State::new(first_round)),
             rules: Mutex::default(),
             log: Mutex::default(),
         })
     }
 
-    /// Creates a client of the first `node_count` aggregators, which starts at node 0.
+    /// Creates a client of the first `node_count` aggregators, which starts at node 0 and epoch 0.
     pub fn build_client(self: &Arc<Self>, node_count: usize) -> Client {
         let urls =
             (0..node_count).map(|node| format!("http://node{node}.invalid").parse().unwrap());
@@ -45,13 +48,13 @@ impl Mock {
             shuffle_urls: false,
             ..ClientOptions::default()
         };
-        Client::with_transport(
-            self.fixture.trust.clone(),
-            urls.collect(),
-            self.clone(),
-            options,
-        )
-        .unwrap()
+        Client::with_transport(self.get_trust_file(), urls.collect(), self.clone(), options)
+            .unwrap()
+    }
+
+    /// Returns the trust of epoch 0.
+    pub fn get_trust_file(&self) -> Trust {
+        (self.fixture.trust.with_epochs(&EpochChain::default())).unwrap()
     }
 
     pub fn build_device(&self) -> Arc<MemoryDevice> {

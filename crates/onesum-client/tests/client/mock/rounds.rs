@@ -67,6 +67,7 @@ impl FinishedRound {
 
     pub fn to_files(&self, fixture: &Fixture) -> ResultFiles {
         ResultFiles {
+            epochs: None,
             outcome: fixture.certify(self.outcome).to_bytes().into(),
             previous_outcome: Some(fixture.certify(self.previous).to_bytes().into()),
             sum: Some(self.encode_result().into()),

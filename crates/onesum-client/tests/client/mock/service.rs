@@ -1,6 +1,7 @@
 //! The HTTP API of an honest aggregator.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,12 +9,12 @@ use http::header::{CONTENT_LENGTH, RANGE};
 use http::{Method, Request};
 use onesum_client::BodyStream;
 use onesum_protocol::api::{
-    CURRENT_ROUND_PATH, CurrentRound, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER,
-    Problem, decode_base64, encode_base64,
+    CURRENT_ROUND_PATH, CurrentRound, ENTRY_HEADER, EPOCHS_PATH, ErrorCode, MODEL_HEADER,
+    OFFSET_HEADER, Problem, WITNESS_PATH, decode_base64, encode_base64,
 };
 use onesum_protocol::{
-    DeviceId, Digest, Document, Entry, MemberList, ModelAssignment, ModelDigest, Outcome, Round,
-    RoundChallenge, RoundNumber, Signed,
+    DeviceId, Digest, Document, Entry, Hashable, MemberList, ModelAssignment, ModelDigest, Outcome,
+    Round, RoundChallenge, RoundNumber, Signed, Witness,
 };
 use tokio::time::Instant;
 
@@ -28,6 +29,11 @@ pub struct State {
     /// Rounds follow each other from this instant on.
     started_at: Instant,
     skipped_time: Duration,
+    first_round: RoundNumber,
+    /// Changes every descriptor, as another start of a copy of the deployment does.
+    pub ratchet_id: u8,
+    /// The bodies of the requests to `/witness`.
+    pub witnesses: Vec<Witness>,
     pub members: HashMap<(RoundNumber, DeviceId), Entry>,
     /// The partial body at each node.
     pub prefixes: HashMap<(usize, Digest), Vec<u8>>,
@@ -36,10 +42,13 @@ pub struct State {
 }
 
 impl State {
-    pub fn new() -> Self {
+    pub fn new(first_round: RoundNumber) -> Self {
         Self {
             started_at: Instant::now(),
             skipped_time: Duration::ZERO,
+            first_round,
+            ratchet_id: 0,
+            witnesses: Vec::new(),
             members: HashMap::new(),
             prefixes: HashMap::new(),
             models: HashMap::new(),
@@ -49,8 +58,9 @@ impl State {
 
     fn locate_open_round(&self) -> (RoundNumber, Duration) {
         let elapsed = self.started_at.elapsed() + self.skipped_time;
-        let round = elapsed.as_secs() / ROUND_DURATION.as_secs() + 1;
-        (RoundNumber(round), ROUND_DURATION * round as u32 - elapsed)
+        let closed_count = elapsed.as_secs() / ROUND_DURATION.as_secs();
+        let remaining = ROUND_DURATION * (closed_count as u32 + 1) - elapsed;
+        (self.first_round.advance_by(closed_count), remaining)
     }
 }
 
@@ -64,6 +74,38 @@ impl Mock {
 
     pub fn close_round(&self) {
         self.set_remaining_time(Duration::ZERO);
+    }
+
+    /// Closes the open round, and serves its abort.
+    pub fn abort_round(&self) -> Outcome {
+        let (number, _) = self.state.lock().locate_open_round();
+        let previous_digest = match self.fixture.trust.task.epoch() {
+            Some(epoch) if epoch.parameters.first_round == number => epoch.digest(),
+            _ => (self.find_last_outcome().as_ref()).map_or_else(Digest::default, Outcome::digest),
+        };
+        let (round, members) = (self.derive_round(number), MemberList::default());
+        let outcome = (self.fixture).build_aborted_outcome(&round, previous_digest, &members);
+        (self.state.lock().results).insert(number, (outcome, members, Vec::new()));
+        self.close_round();
+        outcome
+    }
+
+    /// Returns the service after a recovery whose gap follows the outcome of `last_round`. It keeps
+    /// every result.
+    pub fn recover(&self, last_round: u64, first_round: u64) -> Arc<Self> {
+        let results = self.state.lock().results.clone();
+        let last_outcome = results.get(&RoundNumber(last_round)).map(|(last, ..)| last);
+        let recovered =
+            Self::with_fixture((self.fixture).recover(last_outcome, RoundNumber(first_round)));
+        recovered.state.lock().results = results;
+        recovered
+    }
+
+    fn find_last_outcome(&self) -> Option<Outcome> {
+        let state = self.state.lock();
+        let (open_round, _) = state.locate_open_round();
+        let outcomes = state.results.values().map(|&(outcome, ..)| outcome);
+        (outcomes.filter(|outcome| outcome.round() < open_round)).max_by_key(Outcome::round)
     }
 
     pub fn count_members(&self) -> usize {
@@ -98,14 +140,30 @@ impl Mock {
         let get_header = |name: &str| head.headers.get(name).map(|value| value.to_str().unwrap());
         let base_path = self.fixture.trust.build_base_path().unwrap();
         let path = head.uri.path().strip_prefix(&base_path).unwrap_or_default();
-        if path == CURRENT_ROUND_PATH {
-            return Ok((200, self.describe_open_round()));
+        match (head.method.as_str(), path) {
+            ("GET", CURRENT_ROUND_PATH) => return Ok((200, self.describe_open_round())),
+            ("GET", EPOCHS_PATH) => {
+                return Ok((200, self.fixture.trust.task.to_chain().to_bytes()));
+            }
+            ("POST", WITNESS_PATH) => {
+                let body = body.unwrap().next().await.unwrap().unwrap();
+                let witness = Witness::from_bytes(&body).unwrap();
+                witness.verify(&self.fixture.trust).unwrap();
+                self.state.lock().witnesses.push(witness);
+                return Ok((204, Vec::new()));
+            }
+            _ => {}
         }
         let segments: Vec<&str> = path.split('/').collect();
         let ["", "rounds", round, resource @ ..] = &segments[..] else {
             return Err(reject(ErrorCode::NotFound));
         };
         let round: RoundNumber = round.parse().unwrap();
+        if self.fixture.trust.task.find_gap(round).is_some()
+            && !self.state.lock().results.contains_key(&round)
+        {
+            return Err(reject(ErrorCode::RoundInGap));
+        }
         let entry = get_header(ENTRY_HEADER).map(|text| decode_base64::<Entry>(text).unwrap());
         match resource {
             ["model"] => self.assign_model(&body.unwrap().next().await.unwrap().unwrap()),
@@ -138,8 +196,9 @@ impl Mock {
 
     fn derive_round(&self, round: RoundNumber) -> Round {
         let model = self.state.lock().models.get(&round).copied();
-        self.fixture
-            .derive_round(round)
+        let mut descriptor = *self.fixture.derive_round(round).descriptor();
+        descriptor.selection_seed[0] ^= self.state.lock().ratchet_id;
+        Round::from_trusted_descriptor(self.fixture.trust.task.clone(), descriptor)
             .with_model(model.unwrap_or_default())
     }
 
@@ -163,15 +222,16 @@ impl Mock {
         Ok((204, Vec::new()))
     }
 
-    fn describe_open_round(&self) -> Vec<u8> {
+    pub fn describe_open_round(&self) -> Vec<u8> {
         let (round, remaining) = self.state.lock().locate_open_round();
         let current = CurrentRound {
             round,
             duration_ms: ROUND_DURATION.as_millis() as u64,
             remaining_ms: remaining.as_millis() as u64,
-            announcement: encode_base64(&self.fixture.announce(&self.fixture.derive_round(round))),
+            announcement: encode_base64(&self.fixture.announce(&self.derive_round(round))),
             model_digest: self.derive_round(round).model_digest(),
-            last_outcome: None,
+            last_outcome: (self.find_last_outcome())
+                .map(|outcome| encode_base64(&self.fixture.certify(outcome))),
         };
         serde_json::to_vec(&current).unwrap()
     }

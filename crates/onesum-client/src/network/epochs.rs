@@ -1,0 +1,103 @@
+//! Reconciles the client with an aggregator that is ahead of it or behind it.
+//!
+//! One that is ahead is asked for its epoch chain. One that is behind gets the witness.
+
+use std::sync::Arc;
+
+use http::Method;
+use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH};
+use onesum_protocol::{Document, EpochChain, Trust, Witness};
+use parking_lot::Mutex;
+
+use super::Aggregators;
+use super::failover::Failover;
+use crate::epochs::advance_trust;
+use crate::reply::check_status;
+use crate::{RequestError, RollbackError};
+
+/// The trust file at the latest verified epoch. Clones share it.
+#[derive(Clone)]
+pub(crate) struct LatestTrust(Arc<Mutex<Arc<Trust>>>);
+
+impl LatestTrust {
+    pub(crate) fn new(trust: Arc<Trust>) -> Self {
+        Self(Arc::new(Mutex::new(trust)))
+    }
+
+    pub(crate) fn get_trust(&self) -> Arc<Trust> {
+        Arc::clone(&self.0.lock())
+    }
+
+    /// Verifies `chain` and adopts it. After an error nothing has changed.
+    pub(crate) fn advance_to(&self, chain: &EpochChain) -> Result<(), RequestError> {
+        let mut trust = self.0.lock();
+        if trust.task.to_chain() != *chain {
+            *trust = advance_trust(&trust, chain)?.into();
+        }
+        Ok(())
+    }
+
+    /// Applies the reply to `GET BASE/epochs`.
+    pub(crate) fn apply_reply(&self, status: u16, body: &[u8]) -> Result<(), RequestError> {
+        self.advance_to(&EpochChain::from_bytes(check_status(status, body)?)?)
+    }
+}
+
+/// What one operation knows about the task's progress.
+pub(crate) struct KnownProgress {
+    pub(crate) trust: LatestTrust,
+    /// The device's witness when the operation began, or only the epochs if there is no device.
+    pub(crate) witness: Witness,
+}
+
+impl Aggregators {
+    /// Runs `parse` on a reply from `url_index`, and again if that aggregator has a later epoch.
+    pub(super) async fn reconcile_reply<T>(
+        &self,
+        failover: &mut Failover<'_>,
+        url_index: usize,
+        parse: impl Fn() -> Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
+        let mut error = match parse() {
+            Ok(value) => return Ok(value),
+            Err(error) => error,
+        };
+        let Some(known) = &self.known_progress else {
+            return Err(error);
+        };
+        if error.suggests_new_epoch() {
+            let request = self.get(url_index, EPOCHS_PATH, &[], failover.get_reply_timeout());
+            let reply = request.await?;
+            match (known.trust.apply_reply(reply.status, &reply.body)).and_then(|()| parse()) {
+                Ok(value) => return Ok(value),
+                // An aggregator of release 0.2 has no epochs.
+                Err(cause) if cause.code() == Some(ErrorCode::NotFound) => {}
+                Err(cause) => error = cause,
+            }
+        }
+        if let RequestError::Rollback(rollback) = &error {
+            (self.send_witness(failover, url_index, rollback, &known.witness)).await;
+        }
+        Err(error)
+    }
+
+    /// Sends the evidence for `rollback`, unless that URL has confirmed it during this operation. A
+    /// failure is ignored, since the retry that follows sends it again.
+    pub(super) async fn send_witness(
+        &self,
+        failover: &mut Failover<'_>,
+        url_index: usize,
+        rollback: &RollbackError,
+        known: &Witness,
+    ) {
+        if failover.has_witness() {
+            return;
+        }
+        let body = rollback.select_evidence(known.clone()).to_bytes().into();
+        let timeout = failover.get_reply_timeout();
+        let request = self.send_document(url_index, Method::POST, WITNESS_PATH, body, timeout);
+        if request.await.is_ok_and(|reply| reply.status == 204) {
+            failover.record_witness_delivery();
+        }
+    }
+}

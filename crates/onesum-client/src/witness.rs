@@ -1,0 +1,160 @@
+//! The rule that a device never follows a service back in time.
+//!
+//! A service that is reverted to a snapshot, or started again from a copy, opens a round a second
+//! time, and the difference of the two sums reveals the devices that joined only one. So a device
+//! keeps the latest certified statements that it has seen, and uploads only to a round after them.
+//!
+//! Every function takes statements that are already verified, and does no network I/O.
+
+use onesum_protocol::{
+    Certificate, Descriptor, Digest, EpochError, Hashable, Outcome, Round, RoundNumber, Task,
+    Trust, VerifiedOutcome, Witness,
+};
+
+use crate::{ClientError, WitnessStore};
+
+/// How a reply contradicts a [`Witness`]. An aggregator that lags by a moment causes it too.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RollbackError {
+    #[error("the aggregator's epoch is superseded: {0}")]
+    Epoch(EpochError),
+    #[error("round {0} belongs to an epoch that a recovery has ended")]
+    EpochEnded(RoundNumber),
+    #[error("round {round} is presented as open, but round {finished} already has an outcome")]
+    RoundFinished {
+        round: RoundNumber,
+        finished: RoundNumber,
+    },
+    #[error("round {round} is presented as open, but round {opened} has already opened")]
+    LaterRoundOpened {
+        round: RoundNumber,
+        opened: RoundNumber,
+    },
+    #[error("round {0} has another descriptor than the one that this device holds")]
+    ConflictingDescriptor(RoundNumber),
+    #[error("the outcome of round {0} contradicts the outcome that this device holds")]
+    ConflictingOutcome(RoundNumber),
+}
+
+impl RollbackError {
+    /// Returns what to `POST` to the aggregator that caused this error.
+    ///
+    /// The descriptor names a round that the device prepared an upload for, so it is included only
+    /// if nothing else shows the contradiction.
+    pub fn select_evidence(&self, mut known: Witness) -> Witness {
+        let needs_descriptor = matches!(
+            self,
+            Self::LaterRoundOpened { .. } | Self::ConflictingDescriptor(_)
+        );
+        known.descriptor.take_if(|_| !needs_descriptor);
+        known
+    }
+}
+
+/// Returns `trust` at the device's latest epoch, unless it is at a later one already.
+pub fn load_latest_trust(store: &dyn WitnessStore, trust: &Trust) -> Result<Trust, ClientError> {
+    let epochs = store.load_witness(&trust.task)?.epochs;
+    Ok(trust.advance_to(&epochs).unwrap_or_else(|_| trust.clone()))
+}
+
+/// Adds the epochs of `task`, and `outcome` if it is of the latest, to the device's witness. Fails if
+/// either contradicts the witness. Anything that is merely older changes nothing.
+pub fn record_progress(
+    store: &dyn WitnessStore,
+    task: &Task,
+    outcome: Option<&VerifiedOutcome>,
+) -> Result<(), ClientError> {
+    store.update_witness(task, &|known| match merge_epochs(known, task) {
+        Err(RollbackError::Epoch(EpochError::Outdated { .. })) => Ok(()),
+        Err(error) => Err(error),
+        Ok(()) => merge_outcome(known, task, outcome.map(VerifiedOutcome::certificate)),
+    })
+}
+
+/// Adds what came with the open `round` to `known`, and checks that the round is after it.
+pub(crate) fn admit_round(
+    known: &mut Witness,
+    round: &Round,
+    last_outcome: Option<&Certificate<Outcome>>,
+) -> Result<(), RollbackError> {
+    let (task, descriptor) = (round.task(), round.descriptor());
+    merge_epochs(known, task)?;
+    merge_outcome(known, task, last_outcome)?;
+    check_upload(known, descriptor.task_digest, descriptor.round)?;
+    check_descriptor(known, descriptor)
+}
+
+/// Checks that an upload for `round` of the epoch with `task_digest` may still be sent.
+///
+/// Its descriptor needs no check: a round with another one has no key for the upload.
+pub(crate) fn check_upload(
+    known: &Witness,
+    task_digest: Digest,
+    round: RoundNumber,
+) -> Result<(), RollbackError> {
+    if (known.epochs.0.last()).is_some_and(|link| link.epoch.digest() != task_digest) {
+        return Err(RollbackError::EpochEnded(round));
+    }
+    let finished = (known.outcome.as_ref()).map(|outcome| outcome.statement.round());
+    let opened = (known.descriptor.as_ref()).map(|descriptor| descriptor.statement.round);
+    match (finished, opened) {
+        (Some(finished), _) if round <= finished => {
+            Err(RollbackError::RoundFinished { round, finished })
+        }
+        (_, Some(opened)) if round < opened => {
+            Err(RollbackError::LaterRoundOpened { round, opened })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A recovery replaces whatever was known before it: its owners may have given those rounds up.
+fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), RollbackError> {
+    let epochs = task.to_chain();
+    (known.epochs.check_successor(&epochs)).map_err(RollbackError::Epoch)?;
+    if epochs.recovery_count() > known.epochs.recovery_count() {
+        *known = Witness::default();
+    }
+    known.epochs = epochs;
+    Ok(())
+}
+
+fn merge_outcome(
+    known: &mut Witness,
+    task: &Task,
+    certificate: Option<&Certificate<Outcome>>,
+) -> Result<(), RollbackError> {
+    let is_of_latest_epoch = |certificate: &&Certificate<Outcome>| {
+        certificate.statement.descriptor.task_digest == task.digest()
+    };
+    let Some(certificate) = certificate.filter(is_of_latest_epoch) else {
+        return Ok(());
+    };
+    let outcome = &certificate.statement;
+    check_descriptor(known, &outcome.descriptor)?;
+    let held = known.outcome.as_ref().map(|held| &held.statement);
+    if held.is_some_and(|held| are_contradictory(held, outcome) || are_contradictory(outcome, held))
+    {
+        return Err(RollbackError::ConflictingOutcome(outcome.round()));
+    }
+    if held.is_none_or(|held| held.round() < outcome.round()) {
+        known.outcome = Some(certificate.clone());
+    }
+    Ok(())
+}
+
+/// Whether `later` is a second outcome of the round of `earlier`, or follows one.
+fn are_contradictory(earlier: &Outcome, later: &Outcome) -> bool {
+    (later.round() == earlier.round() && later != earlier)
+        || (later.round() == earlier.round().next() && later.previous_digest != earlier.digest())
+}
+
+fn check_descriptor(known: &Witness, descriptor: &Descriptor) -> Result<(), RollbackError> {
+    match known.descriptor.as_ref().map(|held| &held.statement) {
+        Some(held) if held.round == descriptor.round && held != descriptor => {
+            Err(RollbackError::ConflictingDescriptor(descriptor.round))
+        }
+        _ => Ok(()),
+    }
+}
