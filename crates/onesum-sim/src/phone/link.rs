@@ -105,7 +105,12 @@ impl Link {
             () = reached_fault.cancelled() => {}
             reply = &mut exchange => return reply,
         }
-        self.faults.lock().pop_front();
+        // A dropout's fault stays, because the client may cancel this future and send again. Its
+        // body is valid only up to the header, and must never arrive whole.
+        let is_transient = matches!(fault.kind, FaultKind::Break | FaultKind::LoseReply);
+        if is_transient {
+            self.faults.lock().pop_front();
+        }
         match fault.kind {
             FaultKind::GoSilent => *self.silent_request.lock() = Some(exchange),
             FaultKind::LoseReply => {
@@ -117,7 +122,7 @@ impl Link {
                 drop(exchange);
             }
         }
-        if matches!(fault.kind, FaultKind::Break | FaultKind::LoseReply) {
+        if is_transient {
             return Err(RequestError::Connection(
                 "the simulated connection broke".to_owned(),
             ));
@@ -195,7 +200,71 @@ fn truncate_stream(body: BodyStream, byte_limit: usize, reached: CancellationTok
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use onesum_protocol::api::TASKS_PATH;
+    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{DeviceId, RoundNumber};
+    use tokio::time::timeout;
+
     use super::*;
+    use crate::history::Clock;
+
+    /// Takes bodies in another task, as the HTTP stack does, and never replies.
+    #[derive(Default)]
+    struct SilentServer {
+        longest_body_bytes: Arc<AtomicUsize>,
+    }
+
+    #[async_trait]
+    impl Transport for SilentServer {
+        async fn send(&self, request: Request<Option<BodyStream>>) -> SendResult {
+            let longest_body_bytes = self.longest_body_bytes.clone();
+            let count_chunk = move |byte_count, chunk: Bytes| {
+                longest_body_bytes.fetch_max(byte_count + chunk.len(), Relaxed);
+                async move { Ok(byte_count + chunk.len()) }
+            };
+            tokio::spawn(request.into_body().unwrap().try_fold(0, count_chunk));
+            pending().await
+        }
+    }
+
+    /// The client abandons a request that seems stalled, at any moment, and then sends another.
+    #[tokio::test(start_paused = true)]
+    async fn a_dropout_sends_nothing_past_its_fault_however_its_request_ends() {
+        let (server, url) = (Arc::new(SilentServer::default()), "http://127.0.0.1");
+        let recorder = Recorder::new(
+            Arc::new(Fixture::new(1).trust),
+            [url.parse().unwrap()].into(),
+            Clock::start(),
+            RoundNumber::FIRST,
+            DeviceId([0; 16]),
+        );
+        let speed = Speed {
+            bytes_per_second: 10_000.0,
+        };
+        let shape = Shape {
+            uplink: speed,
+            downlink: speed,
+            write_bytes: 100,
+        };
+        for kind in [FaultKind::DropOut, FaultKind::GoSilent] {
+            for cancellation_ms in 0..50 {
+                let faults = [Fault { offset: 40, kind }];
+                let link = Link::new(server.clone(), recorder.clone(), shape, &faults);
+                for timeout_ms in [cancellation_ms, 1_000] {
+                    let request = Request::put(format!("{url}{TASKS_PATH}"));
+                    let sending = link.send(request.body(Some(build_stream(&[100]))).unwrap());
+                    let result = timeout(Duration::from_millis(timeout_ms), sending).await;
+                    assert!(result.is_err());
+                }
+                let byte_count = server.longest_body_bytes.load(Relaxed);
+                assert_eq!(byte_count, 40, "{kind:?} after {cancellation_ms} ms");
+                assert!(link.wait_for_dropout().now_or_never().is_some());
+            }
+        }
+    }
 
     fn build_stream(chunk_sizes: &'static [usize]) -> BodyStream {
         stream::iter(chunk_sizes)

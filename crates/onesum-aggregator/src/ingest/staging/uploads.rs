@@ -163,7 +163,7 @@ impl Staging {
     }
 
     /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
-    fn start_request(
+    pub(super) fn start_request(
         &self,
         round: RoundNumber,
         entry: &Entry,
