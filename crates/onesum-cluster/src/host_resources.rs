@@ -42,16 +42,16 @@ pub(crate) fn measure_spill_share(directory: &Path, aggregator_count: usize) -> 
 fn read_cgroup_limit(mount_directory: &Path, memberships: &str) -> u64 {
     let read_limit = |line: &str| {
         let (controllers, cgroup) = line.split_once(':')?.1.split_once(":/")?;
-        let file_name = match controllers {
-            "" => "memory.max",
-            "memory" => "memory.limit_in_bytes",
+        let file_names: &[_] = match controllers {
+            // Above `memory.high` the kernel throttles a process, instead of killing it.
+            "" => &["memory.max", "memory.high"],
+            "memory" => &["memory.limit_in_bytes"],
             _ => return None,
         };
         let hierarchy = mount_directory.join(controllers);
         (Path::new(cgroup).ancestors())
-            .filter_map(|ancestor| {
-                fs::read_to_string(hierarchy.join(ancestor).join(file_name)).ok()
-            })
+            .flat_map(|ancestor| file_names.iter().map(|name| ancestor.join(name)))
+            .filter_map(|path| fs::read_to_string(hierarchy.join(path)).ok())
             .filter_map(|text| text.trim().parse::<u64>().ok())
             .min()
     };
@@ -73,6 +73,8 @@ mod tests {
             ("slice/memory.max", "3000\n"),
             ("slice/unlimited/memory.max", "max\n"),
             ("slice/limited/memory.max", "2000\n"),
+            ("slice/throttled/memory.max", "2000\n"),
+            ("slice/throttled/memory.high", "1500\n"),
             ("memory/memory.limit_in_bytes", "1000\n"),
         ] {
             let path = mount.path().join(name);
@@ -82,6 +84,7 @@ mod tests {
         for (memberships, expected_limit) in [
             ("0::/slice/unlimited\n", 3_000),
             ("0::/slice/limited\n", 2_000),
+            ("0::/slice/throttled\n", 1_500),
             // A version 1 container has its own cgroup mounted as the root.
             ("4:memory:/docker/1f\n1:cpu:/\n0::/\n", 1_000),
             ("0::/\n", u64::MAX),
