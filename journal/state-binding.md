@@ -34,6 +34,27 @@ average of about 20 on 32 cores. Three runs, with the methods interleaved.
 
 Erasing after the reply would save at most 0.35 ms, and a power loss could then leave a valid backup of a superseded state.
 
+## File systems that cannot bind
+
+A review restored 12 backups in place on ext4 with 128-byte inodes, which has no birth times, and 10 passed for the current state.
+A musl build had none on any file system, because Rust's standard library calls `statx` only with glibc. And on unionfs-fuse, one
+remount renumbered the inodes and emptied all four replicas.
+
+| Option | Result |
+|---|---|
+| Call `statx` directly | Chosen. It gives musl the values that glibc builds recorded, so the format stays. |
+| Add the inode's generation (`FS_IOC_GETVERSION`) | Needs a second format and an unsafe call, for a deprecated ext4 layout. It does nothing for FUSE or NFS. |
+| Test whether inode numbers persist | Needs a remount. |
+| Refuse known bad types | FUSE is one type with both behaviours, and the next file system would pass unnoticed. |
+| Accept known good types that report a birth time | Chosen, at every start, with one key to skip it. |
+
+## The host id
+
+An empty replica needs only two peers on the host of its last voter, since the lock on the platform secret shows that the voter has
+ended. The id was the secret's inode number and change time. overlayfs shows both unchanged in every mount of an image, and gives
+each mount its own lock. The id now names the lock: it adds the device id, which differs between live mounts, and the boot id, since
+two machines can have equal device ids. A replica that loses its disk across a reboot therefore waits for all three peers.
+
 ## What passes
 
 Snapshots below the file system; an unbound copy restored into a directory without the marker; a directory that is renamed away

@@ -1,8 +1,8 @@
 //! Files that can tell whether they have been copied or restored from a backup.
 //!
-//! Each version of a bound file is a new inode, and starts with a header that names that inode's
-//! number and birth time. No copying tool preserves those, and renames, reboots and remounts do.
-//! The device id is left out, because it can change at a reboot.
+//! Each version of a bound file is a new inode, and starts with a header that holds its
+//! [`FileIdentity`]. No copying tool preserves that. Renames do, and so do reboots and remounts on
+//! file systems that store inode numbers.
 //!
 //! | Restore | Result |
 //! |---|---|
@@ -10,20 +10,17 @@
 //! | Over the current file, in place | The header names the inode of an earlier version. |
 //! | From a hard link (`cp -al`) | That inode was overwritten with zeros when it was replaced. |
 //! | From a snapshot of the block device or file system | Not detected. |
-//!
-//! File systems reuse inode numbers, ext4 immediately, and the birth time tells the uses apart.
-//! Where [`Metadata::created`] is unsupported, a copy that gets the recorded number is not detected.
+//! | Into the recorded inode number, without [birth times](FileIdentity::has_birth_time) | Not detected. |
 
-use std::fs::{self, File, Metadata, OpenOptions, Permissions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use zeroize::Zeroizing;
 
-use crate::{ignore_not_found, sync_parent_directory};
+use crate::{FileIdentity, ignore_not_found, sync_parent_directory};
 
 /// The magic bytes and the format version.
 const HEADER_PREFIX: [u8; 5] = *b"1SBF\x01";
@@ -91,36 +88,6 @@ pub fn replace_bound_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     ignore_not_found(erase_file(&replaced_path)).map(drop)
 }
 
-/// What a rename keeps and a copy does not. A text format embeds it in place of the header, through
-/// [`replace_file_with`](crate::replace_file_with).
-#[derive(
-    Clone, Copy, Debug, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct FileIdentity {
-    inode: u64,
-    birth_time_nanoseconds: Option<u128>,
-}
-
-impl FileIdentity {
-    /// Birth times count only if both are known: a kernel or mount may stop or start reporting them.
-    pub fn is_same_file(&self, other: &Self) -> bool {
-        let birth_times = (self.birth_time_nanoseconds).zip(other.birth_time_nanoseconds);
-        self.inode == other.inode && birth_times.is_none_or(|(left, right)| left == right)
-    }
-}
-
-impl From<&Metadata> for FileIdentity {
-    fn from(metadata: &Metadata) -> Self {
-        let birth_time =
-            (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Self {
-            inode: metadata.ino(),
-            birth_time_nanoseconds: birth_time.map(|time| time.as_nanos()),
-        }
-    }
-}
-
 fn read_current_version(
     path: &Path,
     max_bytes: u64,
@@ -137,14 +104,14 @@ fn read_current_version(
         file.read_exact(&mut contents)?;
         // A version that was replaced during the read may have been erased too.
         if path.metadata()?.ino() == metadata.ino() {
-            return Ok((contents, FileIdentity::from(&metadata)));
+            return Ok((contents, FileIdentity::from_file(&file)?));
         }
     }
 }
 
 fn create_bound_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let mut file = (OpenOptions::new().write(true).create_new(true).mode(0o600)).open(path)?;
-    let identity = FileIdentity::from(&file.metadata()?);
+    let identity = FileIdentity::from_file(&file)?;
     file.write_all(&borsh::to_vec(&(HEADER_PREFIX, identity))?)?;
     file.write_all(contents)?;
     file.sync_all()

@@ -4,6 +4,7 @@
 //! here that creates a name has done so when it returns `Ok`. All of them block.
 
 mod binding;
+mod identity;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -11,7 +12,8 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-pub use binding::{Binding, BoundFile, FileIdentity, read_bound_file, replace_bound_file};
+pub use binding::{Binding, BoundFile, read_bound_file, replace_bound_file};
+pub use identity::FileIdentity;
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
@@ -94,7 +96,7 @@ fn write_temporary_file<C: AsRef<[u8]>>(
     encode: impl FnOnce(FileIdentity) -> C,
 ) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(get_parent_directory(path))?;
-    let contents = encode(FileIdentity::from(&file.as_file().metadata()?));
+    let contents = encode(FileIdentity::from_file(file.as_file())?);
     file.write_all(contents.as_ref())?;
     file.as_file().sync_all()?;
     Ok(file)

@@ -31,6 +31,16 @@ pub enum LauncherError {
     )]
     AlreadyRunning(PathBuf),
     #[error(
+        "the file system of the platform secret {} cannot lock it, as on NFS; keep it on a local file system",
+        .0.display()
+    )]
+    LockUnsupported(PathBuf),
+    #[error(
+        "cannot keep the state in {}: {cause}. Set state_directory to another file system, or accept that risk with allow_any_file_system = true",
+        path.display()
+    )]
+    UnsupportedFileSystem { path: PathBuf, cause: String },
+    #[error(
         "the enclave binary {} does not exist; install it from the source checkout with `make install` or `cargo install --locked --path crates/onesum-enclave`",
         .0.display()
     )]

@@ -2,7 +2,7 @@
 //!
 //! It is kept apart from the state directory, so a replica keeps its keys when that disk is replaced.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -18,6 +18,9 @@ use crate::locked_stack::run_on_locked_stack;
 const PLATFORM_KEY_CONTEXT: &str = "onesum v1 platform key";
 const HOST_ID_CONTEXT: &str = "onesum v1 host id";
 const ROOT_SECRET_CONTEXT: &str = "onesum v1 enclave root secret";
+
+/// Random at each boot of the kernel.
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 /// More than a valid file holds.
 const MAX_FILE_BYTES: usize = 256;
@@ -90,20 +93,38 @@ impl PlatformSecretFile {
         .map_err(map_file_error("read", &self.path))
     }
 
-    /// Identifies the locked file. A copy has another change time, which no program can set. So does
-    /// the original after a `chmod`, which only makes an empty replica wait for one more peer.
+    /// Identifies the lock, so that two starts with one id never run at once.
+    ///
+    /// A lock belongs to one inode of one mounted file system in one running kernel. Containers and
+    /// machines from one image share the inode number and change time, but not both the device id and
+    /// the boot id. A reboot, a remount or a `chmod` can change the id too, which only makes an
+    /// empty replica wait for one more peer.
     pub fn identify_host(&self) -> io::Result<Digest> {
+        // A sandbox may hide the boot id. Then no start counts as another's host.
+        let boot_id =
+            fs::read(BOOT_ID_PATH).unwrap_or_else(|_| Secret::generate().as_bytes().to_vec());
         let metadata = self.file.metadata()?;
-        let identity = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        let change_time = (metadata.ctime(), metadata.ctime_nsec());
+        let identity = (boot_id, metadata.dev(), metadata.ino(), change_time);
         Ok(Digest::hash_in_context(HOST_ID_CONTEXT, &identity))
     }
 
     pub fn lock(path: &Path) -> Result<Self, LauncherError> {
         let file = File::open(path).map_err(map_file_error("open the platform secret", path))?;
-        let path = path.to_owned();
+        Self::lock_open_file(file, path.to_owned())
+    }
+
+    fn lock_open_file(file: File, path: PathBuf) -> Result<Self, LauncherError> {
         match file.try_lock() {
             Ok(()) => Ok(Self { file, path }),
             Err(TryLockError::WouldBlock) => Err(LauncherError::AlreadyRunning(path)),
+            // NFS gives the first for a file that is open only for reading, and the second if its
+            // server has no lock manager.
+            Err(TryLockError::Error(error))
+                if matches!(error.raw_os_error(), Some(libc::EBADF | libc::ENOLCK)) =>
+            {
+                Err(LauncherError::LockUnsupported(path))
+            }
             Err(TryLockError::Error(error)) => Err(map_file_error("lock", &path)(error)),
         }
     }
@@ -113,5 +134,53 @@ impl Drop for PlatformSecretFile {
     fn drop(&mut self) {
         // Closing would not release the lock while a concurrent fork shares the descriptor.
         let _ = self.file.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_testing::MountNamespace;
+    use rustix::fs::{Mode, OFlags};
+
+    use super::*;
+
+    fn identify_host(path: &Path) -> Digest {
+        let secret_file = PlatformSecretFile::lock(path).unwrap();
+        secret_file.identify_host().unwrap()
+    }
+
+    #[test]
+    fn a_restart_keeps_the_host_id_and_a_copied_secret_does_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, copy_path] = ["secret", "copy"].map(|name| directory.path().join(name));
+        fs::write(&path, "").unwrap();
+        fs::copy(&path, &copy_path).unwrap();
+        assert_eq!(identify_host(&path), identify_host(&path));
+        assert_ne!(identify_host(&path), identify_host(&copy_path));
+    }
+
+    #[test]
+    fn two_containers_from_one_image_are_two_hosts() {
+        let directory = tempfile::tempdir().unwrap();
+        let script = "mount -t tmpfs tmpfs . && cd \"$PWD\" && mkdir image && touch image/secret
+            for name in first second; do
+                mkdir $name $name.upper $name.work
+                mount -t overlay overlay -o lowerdir=image,upperdir=$name.upper,workdir=$name.work $name
+            done";
+        let Some(mounts) = MountNamespace::create(directory.path(), script) else {
+            return;
+        };
+        // Each mount has a lock of its own, so both launchers can run at once.
+        let first = PlatformSecretFile::lock(&mounts.resolve("first/secret")).unwrap();
+        let second_id = identify_host(&mounts.resolve("second/secret"));
+        assert_ne!(first.identify_host().unwrap(), second_id);
+    }
+
+    /// `flock` refuses an `O_PATH` descriptor with the error that NFS gives for a read-only one.
+    #[test]
+    fn a_file_system_that_cannot_lock_the_secret_is_explained() {
+        let file = rustix::fs::open(".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+        let result = PlatformSecretFile::lock_open_file(file.into(), "secret".into());
+        assert!(matches!(result, Err(LauncherError::LockUnsupported(_))));
     }
 }

@@ -1,8 +1,12 @@
 //! Helpers that the test suites share. Each panics where a test should fail.
 
+mod mounts;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
+
+pub use mounts::MountNamespace;
 
 /// Generous, because it only turns a hang into a failure.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);

@@ -27,7 +27,7 @@ pub(super) struct Binding {
 impl Binding {
     /// Whether the file at `path`, from which this was read, is a copy of a file that was used.
     pub(super) fn is_copy_of_used_file(&self, path: &Path) -> io::Result<bool> {
-        if read_identity(path)?.is_same_file(&self.file) {
+        if FileIdentity::from_path(path)?.is_same_file(&self.file) {
             return Ok(false);
         }
         let origin = self.origin.as_ref();
@@ -48,16 +48,16 @@ impl Origin {
     pub(super) fn new(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: std::path::absolute(path)?.to_string_lossy().into_owned(),
-            directory: read_identity(get_parent_directory(path))?,
+            directory: FileIdentity::from_path(get_parent_directory(path))?,
         })
     }
 
     /// False wherever the origin is not visible, which is normal on a device.
     fn has_replaced(&self, original: &FileIdentity) -> bool {
         let path = Path::new(&self.path);
-        read_identity(get_parent_directory(path))
+        FileIdentity::from_path(get_parent_directory(path))
             .is_ok_and(|directory| directory.is_same_file(&self.directory))
-            && read_identity(path).is_ok_and(|file| !file.is_same_file(original))
+            && FileIdentity::from_path(path).is_ok_and(|file| !file.is_same_file(original))
     }
 }
 
@@ -95,8 +95,4 @@ impl<'a> AttemptCounter<'a> {
             XattrFlags::empty(),
         );
     }
-}
-
-fn read_identity(path: &Path) -> io::Result<FileIdentity> {
-    Ok(FileIdentity::from(&path.metadata()?))
 }

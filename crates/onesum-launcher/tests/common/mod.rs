@@ -68,6 +68,7 @@ impl Cluster {
                 replica_index: index as u8,
                 platform_secret: root.join(format!("secrets/{index}")),
                 state_directory: root.join(format!("state/{index}")),
+                allow_any_file_system: false,
                 pid_file: root.join(format!("{index}.pid")),
                 binary: Some(ENCLAVE_BINARY.into()),
                 server: ServerConfig::new(find_free_address(), Some(server_tls.clone())),
