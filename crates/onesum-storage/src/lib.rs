@@ -15,6 +15,6 @@ pub use blob::{
     run_store,
 };
 pub use ledger::{
-    CommitStatus, Ledger, LedgerConfig, LedgerError, MAX_TRANSACTION_OPERATIONS,
+    CommitStatus, Ledger, LedgerConfig, LedgerError, LedgerId, MAX_TRANSACTION_OPERATIONS,
     MAX_TRANSACTION_SIZE, Record, Transaction, Version, open_ledger,
 };

@@ -138,6 +138,10 @@ impl Ledger for LedgerLink {
         self.call_ledger(request, effect).await
     }
 
+    async fn read_id(&self) -> Result<onesum_storage::LedgerId, LedgerError> {
+        self.0.cluster.ledger.read_id().await
+    }
+
     async fn maintain(&self) -> Result<(), LedgerError> {
         let ledger = self.0.cluster.ledger.clone();
         self.call_ledger("maintain".into(), async move { ledger.maintain().await })

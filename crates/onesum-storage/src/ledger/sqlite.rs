@@ -3,6 +3,9 @@
 //! In WAL mode with `synchronous=FULL`, a commit becomes visible only after its fsync. Readers
 //! never wait for a writer. A killed process releases its locks; one that is paused inside a commit
 //! makes other commits time out until it resumes.
+//!
+//! A process keeps a deleted file open, and would go on with a ledger of its own. So every call
+//! fails once the path names another file.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -10,13 +13,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use onesum_fs::create_durable_directory;
+use onesum_fs::{FileIdentity, create_durable_directory, ignore_not_found};
 use onesum_runtime::run_blocking;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::{
-    CommitStatus, Ledger, LedgerError, Operation, Record, Transaction, Version, get_prefix_end,
+    CommitStatus, Ledger, LedgerError, LedgerId, Operation, Record, Transaction, Version,
+    get_prefix_end,
 };
 
 /// Stored in `PRAGMA user_version`.
@@ -44,13 +48,15 @@ pub(super) struct SqliteLedger {
 }
 
 struct Connections {
+    /// The file that the connections have open.
+    identity: FileIdentity,
     writer: SharedConnection,
     /// Separate connections, so that a `get` waits for neither a commit nor a large scan.
     reader: SharedConnection,
     scanner: SharedConnection,
 }
 
-struct SharedConnection(Arc<Mutex<Connection>>);
+type SharedConnection = Arc<Mutex<Connection>>;
 
 impl SqliteLedger {
     /// Fails only if retrying cannot help. A full, failing or locked disk fails later calls instead.
@@ -72,6 +78,28 @@ impl SqliteLedger {
         };
         apply_timeout(self.connections.get_or_try_init(open_connections)).await
     }
+
+    async fn run_query<T: Send + 'static>(
+        &self,
+        select_connection: fn(&Connections) -> &SharedConnection,
+        query: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        let connections = self.connect().await?;
+        let (path, identity) = (self.path.clone(), connections.identity);
+        let call = async {
+            let mut connection = select_connection(connections).clone().lock_owned().await;
+            let query_and_check = move || {
+                let result = query(&mut connection);
+                // Checked afterwards, so that no result comes from a file that was already replaced.
+                if !read_identity(&path)?.is_same_file(&identity) {
+                    return Err(LedgerError::Replaced(path));
+                }
+                Ok(result?)
+            };
+            run_blocking(query_and_check).await
+        };
+        apply_timeout(call).await
+    }
 }
 
 impl Connections {
@@ -90,7 +118,14 @@ impl Connections {
         let start_time = Instant::now();
         loop {
             let error = match Self::try_open(path) {
-                Ok(Ok(connections)) => return Ok(connections),
+                Ok(Ok([writer, reader, scanner])) => {
+                    return Ok(Self {
+                        identity: read_identity(path)?,
+                        writer,
+                        reader,
+                        scanner,
+                    });
+                }
                 Ok(Err(schema_version)) => {
                     return Err(reject(&format_args!(
                         "schema version {schema_version} is not {SCHEMA_VERSION}; \
@@ -116,7 +151,7 @@ impl Connections {
     }
 
     /// The inner error is an unsupported schema version.
-    fn try_open(path: &Path) -> rusqlite::Result<Result<Self, i32>> {
+    fn try_open(path: &Path) -> rusqlite::Result<Result<[SharedConnection; 3], i32>> {
         let mut writer = open_connection(path)?;
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
         match transaction.pragma_query_value(None, "user_version", |row| row.get(0))? {
@@ -131,11 +166,10 @@ impl Connections {
         // write synchronizes the WAL, so that no read returns a record that is not durable.
         increment_revision(&transaction)?;
         transaction.commit()?;
-        Ok(Ok(Self {
-            writer: SharedConnection::new(writer),
-            reader: SharedConnection::new(open_connection(path)?),
-            scanner: SharedConnection::new(open_connection(path)?),
-        }))
+        let connections = [writer, open_connection(path)?, open_connection(path)?];
+        Ok(Ok(
+            connections.map(|connection| Arc::new(Mutex::new(connection)))
+        ))
     }
 }
 
@@ -149,7 +183,7 @@ impl Ledger for SqliteLedger {
                 .query_row([key], read_record)
                 .optional()
         };
-        self.connect().await?.reader.run_query(query).await
+        self.run_query(|all| &all.reader, query).await
     }
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
@@ -163,13 +197,13 @@ impl Ledger for SqliteLedger {
                 .query_map(params![start, end], read_record)?
                 .collect()
         };
-        self.connect().await?.scanner.run_query(query).await
+        self.run_query(|all| &all.scanner, query).await
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         transaction.validate()?;
         let query = move |connection: &mut Connection| apply_transaction(connection, &transaction);
-        let result = self.connect().await?.writer.run_query(query).await;
+        let result = self.run_query(|all| &all.writer, query).await;
         if matches!(result, Err(LedgerError::Full(_))) {
             // After a checkpoint, the next commit reuses the WAL instead of extending it.
             let _ = self.maintain().await;
@@ -177,28 +211,16 @@ impl Ledger for SqliteLedger {
         result
     }
 
+    async fn read_id(&self) -> Result<LedgerId, LedgerError> {
+        Ok(LedgerId::Sqlite(self.connect().await?.identity))
+    }
+
     async fn maintain(&self) -> Result<(), LedgerError> {
         // SQLite reuses free pages by itself. A passive checkpoint waits for no other process.
-        (self.connect().await?.writer)
-            .run_query(|connection| connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)"))
-            .await
-    }
-}
-
-impl SharedConnection {
-    fn new(connection: Connection) -> Self {
-        Self(Arc::new(Mutex::new(connection)))
-    }
-
-    async fn run_query<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
-    ) -> Result<T, LedgerError> {
-        let call = async {
-            let mut connection = self.0.clone().lock_owned().await;
-            Ok(run_blocking(move || query(&mut connection)).await?)
+        let query = |connection: &mut Connection| {
+            connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
         };
-        apply_timeout(call).await
+        self.run_query(|all| &all.writer, query).await
     }
 }
 
@@ -216,6 +238,15 @@ async fn apply_timeout<T>(
 ) -> Result<T, LedgerError> {
     let result = tokio::time::timeout(CALL_TIMEOUT, call).await;
     result.unwrap_or(Err(LedgerError::Timeout(CALL_TIMEOUT)))
+}
+
+fn read_identity(path: &Path) -> Result<FileIdentity, LedgerError> {
+    ignore_not_found(
+        path.metadata()
+            .map(|metadata| FileIdentity::from(&metadata)),
+    )
+    .map_err(|error| LedgerError::Unavailable(format!("{}: {error}", path.display())))?
+    .ok_or_else(|| LedgerError::Replaced(path.to_owned()))
 }
 
 fn open_connection(path: &Path) -> rusqlite::Result<Connection> {

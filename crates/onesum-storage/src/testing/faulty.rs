@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use super::{Call, CallKind, FaultInjector};
 use crate::{
-    Backend, BackendError, BlobName, CommitStatus, Ledger, LedgerError, Record, Transaction,
+    Backend, BackendError, BlobName, CommitStatus, Ledger, LedgerError, LedgerId, Record,
+    Transaction,
 };
 
 impl FaultInjector {
@@ -64,6 +65,10 @@ impl Ledger for Faulty<dyn Ledger> {
         self.faults
             .run_call(call, LedgerError::Unavailable, effect)
             .await
+    }
+
+    async fn read_id(&self) -> Result<LedgerId, LedgerError> {
+        self.inner.read_id().await
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 
 use crate::ledger::Operation;
 use crate::{
-    Backend, BackendError, BlobName, CommitStatus, Ledger, LedgerError, Record, Transaction,
-    Version,
+    Backend, BackendError, BlobName, CommitStatus, Ledger, LedgerError, LedgerId, Record,
+    Transaction, Version,
 };
 
 /// A [`Ledger`] in memory.
@@ -21,6 +21,7 @@ pub struct MemoryLedger(Arc<Mutex<LedgerState>>);
 struct LedgerState {
     records: BTreeMap<String, Record>,
     revision: i64,
+    id: u64,
 }
 
 /// A blob [`Backend`] in memory.
@@ -36,16 +37,19 @@ impl MemoryLedger {
         Self::default()
     }
 
-    /// Returns an independent copy of the current contents, like a backup.
+    /// Returns an independent copy of the current contents, like a backup. Its id is not this ledger's.
     pub fn create_snapshot(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        let mut state = self.0.lock().clone();
+        state.id += 1;
+        Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Replaces the contents with those of `snapshot`. Later writes reuse versions, as they do in a
-    /// restored database.
+    /// Replaces the contents with those of `snapshot`, and keeps the id. Later writes reuse versions,
+    /// as they do in a restored database.
     pub fn restore_snapshot(&self, snapshot: &Self) {
-        let state = snapshot.0.lock().clone();
-        *self.0.lock() = state;
+        let restored = snapshot.0.lock().clone();
+        let mut state = self.0.lock();
+        (state.records, state.revision) = (restored.records, restored.revision);
     }
 }
 
@@ -92,6 +96,10 @@ impl Ledger for MemoryLedger {
             }
         }
         Ok(CommitStatus::Applied(version))
+    }
+
+    async fn read_id(&self) -> Result<LedgerId, LedgerError> {
+        Ok(LedgerId::Memory(self.0.lock().id))
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {

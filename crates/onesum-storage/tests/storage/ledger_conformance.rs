@@ -67,6 +67,10 @@ async fn scan_keys(ledger: &dyn Ledger, prefix: &str, start: &str) -> Vec<String
 }
 
 async fn check_conditions([writer, reader]: Handles) {
+    assert_eq!(
+        writer.read_id().await.unwrap(),
+        reader.read_id().await.unwrap()
+    );
     assert_eq!(reader.get("a").await, Ok(None));
     let creation = Transaction::new()
         .require_absent("a")

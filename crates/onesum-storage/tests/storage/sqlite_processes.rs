@@ -154,3 +154,24 @@ async fn unusable_files_are_rejected() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_replaced_file_fails_every_call_and_a_renamed_one_keeps_its_id() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
+    let path = first.join("ledger.db");
+    let ledger = open_sqlite(&path).await.unwrap();
+    let id = ledger.read_id().await.unwrap();
+
+    std::fs::rename(&first, &second).unwrap();
+    let replaced = LedgerError::Replaced(path.clone());
+    assert_eq!(ledger.get("a").await, Err(replaced.clone()));
+    let new_ledger = open_sqlite(&path).await.unwrap();
+    assert_eq!(ledger.scan("", "").await, Err(replaced.clone()));
+    let write = Transaction::new().put("a", "1");
+    assert_eq!(ledger.commit(write).await, Err(replaced));
+
+    assert_ne!(new_ledger.read_id().await.unwrap(), id);
+    let renamed = open_sqlite(&second.join("ledger.db")).await.unwrap();
+    assert_eq!(renamed.read_id().await.unwrap(), id);
+}
