@@ -36,7 +36,8 @@ pub fn run_key_rotation(arguments: RotationArguments) -> anyhow::Result<ExitCode
         let next_step = "restart the aggregators one at a time";
         return report_step(&deployment.activate_receipt_key()?, next_step);
     }
-    let next_step = "give trust.toml to every device, and run this command with --activate";
+    let next_step = "give trust.toml to every device, restart the aggregators one at a time, and \
+                     run this command with --activate";
     report_step(&deployment.stage_receipt_key()?, next_step)
 }
 
