@@ -42,3 +42,46 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="OnesumIntakeStopped"}', value: 1 }
+
+  - name: an idle task raises no alert, although its last round was aborted
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x30 }
+      - { series: 'onesum_last_outcome_aborted{job="onesum", instance="a"}', values: 0 0 0 1x27 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0 0 0 1x27 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+      - expr: count(max_over_time(ALERTS{alertstate="firing", severity="page"}[30m]))
+        eval_time: 30m
+        exp_samples: []
+
+  - name: consecutive aborts page, although each round first awaits its model
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x12 }
+      - { series: 'onesum_last_outcome_aborted{job="onesum", instance="a"}', values: 1x12 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0 0 0 1 0 0 0 1 0 0 0 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="OnesumRoundsAborting"}', value: 1 }
+
+  - name: many invalid uploads and one faulty validation reply raise tickets, but a few invalid uploads do not
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x60 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x60 }
+      - { series: 'onesum_refused_uploads_total{job="onesum", instance="a", reason="proof"}', values: 0+10x30 500+200x29 }
+      - { series: 'onesum_faulty_validation_replies_total{job="onesum", instance="a", replica="2"}', values: 0x40 1x19 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="OnesumReplicaRepliesFaulty", severity="ticket"}', value: 1 }
+          - { labels: '{alertname="OnesumUploadsInvalid", severity="ticket"}', value: 1 }

@@ -25,15 +25,21 @@ groups:
         annotations:
           summary: Fewer than three enclave replicas can vote.
 
+      # An idle task keeps its last outcome for as long as its open round awaits a model.
+      - record: onesum:last_outcome_aborted:unless_idle
+        expr: |
+          max(onesum_last_outcome_aborted{job="onesum"})
+            unless min(min_over_time(onesum_awaiting_model{job="onesum"}[5m])) == 1
+
       - alert: OnesumRoundsAborting
-        expr: max(onesum_last_outcome_aborted{job="onesum"}) == 1
+        expr: onesum:last_outcome_aborted:unless_idle == 1
         for: 10m
         labels: { severity: page }
         annotations:
           summary: Consecutive rounds were aborted. `onesum status` gives the reasons.
 
       - alert: OnesumRoundAborted
-        expr: max(onesum_last_outcome_aborted{job="onesum"}) == 1
+        expr: onesum:last_outcome_aborted:unless_idle == 1
         labels: { severity: ticket }
         annotations:
           summary: The latest round was aborted. `onesum status` gives the reason.
@@ -77,6 +83,21 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: An aggregator has used up its staging budget, connections or bandwidth. Raise that, or add an aggregator.
+
+      - alert: OnesumUploadsInvalid
+        expr: |
+          sum(rate(onesum_refused_uploads_total{job="onesum"}[10m]))
+            > 0.05 * sum(rate(onesum_committed_updates_total{job="onesum"}[10m]))
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: More than one upload in twenty fails validation. `onesum suspects --isolated` lists the devices.
+
+      - alert: OnesumReplicaRepliesFaulty
+        expr: sum by (replica) (increase(onesum_faulty_validation_replies_total{job="onesum"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Enclave replica {{ $labels.replica }} gave a wrong validation reply. Check its host."
 
       - alert: OnesumReceiptsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(onesum_receipt_seconds_bucket{job="onesum"}[5m]))) > 5

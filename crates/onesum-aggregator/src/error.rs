@@ -32,6 +32,10 @@ pub enum AggregatorError {
     EpochChanged(EpochChain),
     #[error("the epoch chain is invalid: {0}")]
     Epoch(#[from] EpochError),
+    #[error(
+        "the trust file is from an earlier release and lacks has_models; stop the deployment and run `onesum migrate`"
+    )]
+    HasModelsMissing,
     #[error("the ledger record {key} is unusable: {reason}")]
     CorruptRecord { key: String, reason: String },
     #[error("this node has not read round {0} from the ledger")]

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{ModelAssignment, Signed, Trust};
+use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 
+use crate::error::Result;
 use crate::ledger::LedgerView;
 use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -37,7 +38,7 @@ impl Models {
             );
             return Err(RequestError::new(ErrorCode::RoundNotOpen, detail));
         }
-        match apply_storage_timeout(self.view.get_or_set_model(round, model)).await?? {
+        match apply_storage_timeout(self.get_or_set_model(round, model)).await?? {
             Some(stored) if stored == model => Ok(()),
             Some(stored) => Err(RequestError::new(
                 ErrorCode::ModelConflict,
@@ -50,5 +51,19 @@ impl Models {
                 format!("round {round} has closed"),
             )),
         }
+    }
+
+    /// A round with members keeps their model, also if they joined before the task had models.
+    async fn get_or_set_model(
+        &self,
+        round: RoundNumber,
+        model: ModelDigest,
+    ) -> Result<Option<ModelDigest>> {
+        if (self.view.get_log(round)).is_ok_and(|log| log.count_members() > 0) {
+            // The log can be newer than the head.
+            let head = self.view.refresh().await?;
+            return Ok((round >= head.pending_round()).then(|| head.get_model(round)));
+        }
+        self.view.get_or_set_model(round, model).await
     }
 }

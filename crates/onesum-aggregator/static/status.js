@@ -34,7 +34,8 @@ function renderTable(id, rows, emptyText = "Not probed yet") {
 function renderOpenRound(round) {
   setContent(getElement("round"), `Round ${round.round}`);
   setContent(getElement("members"), formatNumber(round.member_count));
-  setContent(getElement("remaining"), formatSeconds(round.remaining_ms));
+  setContent(getElement("remaining"), round.is_awaiting_model ? "paused" : formatSeconds(round.remaining_ms));
+  setContent(getElement("model"), round.is_awaiting_model ? "awaited" : (round.model_digest?.slice(0, 12) ?? "none"));
 
   const maxCount = Math.ceil((1.1 * Math.max(round.member_count, MIN_MEMBER_COUNT)) / 500) * 500;
   // The plot is drawn in pixels, so that its labels keep their size on a narrow screen.

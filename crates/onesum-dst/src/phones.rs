@@ -52,10 +52,14 @@ impl Phones {
     /// Runs a new phone in the open round. Returns that round if the phone got a receipt.
     pub async fn run_phone(&self, plan: PhonePlan) -> Option<RoundNumber> {
         let cluster = &self.cluster;
-        let open = create_client(cluster, plan, None)
-            .fetch_open_round()
-            .await
-            .ok()?;
+        let open = loop {
+            let client = create_client(cluster, plan, None);
+            let open = client.fetch_open_round().await.ok()?;
+            if !cluster.plan.has_models || open.announced_model != ModelDigest::NONE {
+                break open;
+            }
+            tokio::time::sleep(crate::trainer::POLL_INTERVAL).await;
+        };
         let round = bind_model(open.round.with_model(open.announced_model), plan.behavior);
         let phone_index = self.next_index.fetch_add(1, Ordering::Relaxed);
         let device = Arc::new(MemoryDevice::new(

@@ -94,6 +94,7 @@ impl Simulation {
             result = self.run_phases(&plan, &injector) => result,
             _ = join_all((0..self.cluster.urls.len()).map(poll_aggregator)) => unreachable!("polling never ends"),
             never = self.send_abort_commands() => never,
+            never = self.trainer.assign_awaited_models() => never,
         };
         trace::add_count(
             "virtual seconds after the prefix",

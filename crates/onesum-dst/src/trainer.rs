@@ -2,19 +2,26 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, ModelDigest, Outcome, RoundNumber};
 use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::client::create_client;
 use crate::cluster::Cluster;
 use crate::plan::PhonePlan;
 use crate::trace;
 
+/// The time between two requests for an open round that awaits its model.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
 pub struct Trainer {
     cluster: Arc<Cluster>,
+    /// Also those of calls that have not ended.
+    requested_models: Mutex<Vec<(RoundNumber, ModelDigest)>>,
     assignments: Mutex<Vec<Assignment>>,
 }
 
@@ -39,14 +46,35 @@ impl Trainer {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self {
             cluster,
+            requested_models: Mutex::default(),
             assignments: Mutex::default(),
         }
     }
 
-    /// Assigns a new model to `round`, so that any two calls for one round conflict.
+    /// Assigns a model whenever the open round lacks one, also after a rollback.
+    pub async fn assign_awaited_models(&self) -> ! {
+        if !self.cluster.plan.has_models {
+            std::future::pending::<()>().await;
+        }
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let client = create_client(&self.cluster, PhonePlan::RELIABLE, None);
+            if let Ok(open) = client.fetch_open_round().await
+                && open.announced_model == ModelDigest::NONE
+            {
+                self.assign_model(open.round.number()).await;
+            }
+        }
+    }
+
+    /// In a task with models, assigns a new one to `round`, so that any two calls for one round conflict.
     pub async fn assign_model(&self, round: RoundNumber) {
         let cluster = &self.cluster;
+        if !cluster.plan.has_models {
+            return;
+        }
         let (model, start) = (ModelDigest(rand::random()), cluster.clock.read());
+        self.requested_models.lock().push((round, model));
         let client = create_client(cluster, PhonePlan::RELIABLE, None);
         let result = client
             .assign_model(round, model, &cluster.trainer_key)
@@ -92,7 +120,6 @@ impl Trainer {
         };
         let rollbacks = &self.cluster.rollbacks;
         let is_lost = outcome.verdict.abort_reason() == Some(AbortReason::StorageLost);
-        let mut is_known = certified == ModelDigest::NONE;
         for assignment in self
             .assignments
             .lock()
@@ -100,7 +127,6 @@ impl Trainer {
             .filter(|assignment| assignment.round == round)
         {
             let is_certified = assignment.model == certified;
-            is_known |= is_certified;
             match (assignment.reply, is_certified) {
                 (AssignmentReply::Accepted, true) if rollbacks.may_have_lost_log(round) => {
                     trace::add_count("model assignments kept across a rollback", 1)
@@ -118,7 +144,11 @@ impl Trainer {
                 _ => {}
             }
         }
-        if !is_known {
+        if certified == ModelDigest::NONE {
+            if self.cluster.plan.has_models && outcome.members.count > 0 {
+                report("but the round has members and the task has models");
+            }
+        } else if !self.requested_models.lock().contains(&(round, certified)) {
             report("which the trainer did not assign to it");
         }
         let is_published = outcome.verdict.abort_reason().is_none();

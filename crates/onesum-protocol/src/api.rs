@@ -153,7 +153,8 @@ pub struct CurrentRound {
     pub remaining_ms: u64,
     /// The [`Announcement`](crate::Announcement), in base64.
     pub announcement: String,
-    /// The model that the round admits. A device compares it with its own, and never signs it.
+    /// The model that the round admits. A device compares it with its own, and never signs it. In a
+    /// task with models, it is [`ModelDigest::NONE`] until the trainer has assigned one.
     pub model_digest: ModelDigest,
     /// The latest outcome certificate, in base64, for the device's [`Witness`](crate::Witness).
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -178,6 +179,9 @@ pub struct Status {
     pub unready_reason: Option<String>,
     /// The open round, once the aggregator has read the ledger.
     pub open_round: Option<OpenRoundStatus>,
+    /// The number of closed rounds without an outcome. They directly precede the open round.
+    #[serde(default)]
+    pub unfinalized_round_count: u64,
     /// The latest outcomes, newest first.
     pub outcomes: Vec<OutcomeStatus>,
     /// The enclave replicas, by replica index.
@@ -195,6 +199,12 @@ pub struct OpenRoundStatus {
     pub duration_ms: u64,
     /// The time to the deadline.
     pub remaining_ms: u64,
+    /// Whether the round is paused until the trainer assigns its model.
+    #[serde(default)]
+    pub is_awaiting_model: bool,
+    /// The round's model, if it has one.
+    #[serde(default)]
+    pub model_digest: Option<ModelDigest>,
     /// Receipted members so far, at all aggregators.
     pub member_count: u32,
     /// Pairs of elapsed milliseconds and member count, as this aggregator observed them.
@@ -290,7 +300,15 @@ impl From<EntryError> for Problem {
 
 impl From<AssignmentError> for Problem {
     fn from(error: AssignmentError) -> Self {
-        Self::new(ErrorCode::InvalidSignature, error)
+        let code = match error {
+            AssignmentError::WrongTask | AssignmentError::Signature(_) => {
+                ErrorCode::InvalidSignature
+            }
+            AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest => {
+                ErrorCode::BadRequest
+            }
+        };
+        Self::new(code, error)
     }
 }
 
@@ -336,8 +354,10 @@ pub enum ErrorCode {
     WrongModel,
     /// Final: the body failed validation. This is the device's one verdict for the round.
     InvalidUpload,
-    /// Final: the round is closed, has a member, or was assigned another model.
+    /// Final: the round was assigned another model.
     ModelConflict,
+    /// The round takes no upload until the trainer assigns its model.
+    ModelPending,
     /// This aggregator does not hold the body up to the given offset.
     WrongOffset,
     /// A later request for the same device replaced this one.
@@ -388,7 +408,7 @@ impl ErrorCode {
             Self::NotFound | Self::RoundAborted | Self::NotMember => (404, false),
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
             Self::IncompleteBody => (408, true),
-            Self::WrongOffset | Self::Superseded => (409, true),
+            Self::WrongOffset | Self::Superseded | Self::ModelPending => (409, true),
             Self::ConflictingUpdate | Self::WrongModel | Self::ModelConflict => (409, false),
             Self::InvalidUpload => (422, false),
             Self::RoundClosed

@@ -58,14 +58,22 @@ impl Document for Signed<ModelAssignment> {
 }
 
 impl Signed<ModelAssignment> {
-    /// Returns the assignment if a trainer key signed it for a round of the trusted task.
+    /// Returns the assignment if a trainer key signed it for a round of the trusted task, and that
+    /// task can take its model.
     pub fn verify_assignment(&self, trust: &Trust) -> Result<&ModelAssignment, AssignmentError> {
         if self.statement.task_digest != trust.task.digest()
             || self.statement.round < trust.task.parameters().first_round
         {
             return Err(AssignmentError::WrongTask);
         }
-        Ok(self.verify(&trust.trainer_keys)?)
+        let assignment = self.verify(&trust.trainer_keys)?;
+        if trust.has_models == Some(false) {
+            return Err(AssignmentError::TaskWithoutModels);
+        }
+        if assignment.model_digest == ModelDigest::NONE {
+            return Err(AssignmentError::ZeroDigest);
+        }
+        Ok(assignment)
     }
 }
 
@@ -77,4 +85,10 @@ pub enum AssignmentError {
     WrongTask,
     #[error("the model assignment is not signed by one of trainer_keys: {0}")]
     Signature(#[from] SignatureError),
+    #[error(
+        "the task has no models; create it with `onesum init --models` or has_models=True, or stop it and run `onesum migrate --models`"
+    )]
+    TaskWithoutModels,
+    #[error("the zero digest means no model, and cannot be assigned")]
+    ZeroDigest,
 }

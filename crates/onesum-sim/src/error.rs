@@ -21,6 +21,8 @@ pub enum SimulationError {
     MissingSetting(&'static str),
     #[error("a shard needs a running deployment and --start-round, the same for every shard")]
     UncoordinatedShard,
+    #[error("the trust file has has_models = {has_models}; add --set assign_models={has_models}")]
+    ModelsMismatch { has_models: bool },
     #[error(
         "faults need the run's own cluster; for a running deployment, remove concurrency, down_replica and corrupted_replica from [faults]"
     )]

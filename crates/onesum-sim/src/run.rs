@@ -86,6 +86,9 @@ pub async fn run_scenario(
         target
             .start(timeout, runner.fleet.scenario.faults.down_replica)
             .await?;
+        if let Some((key, start_round)) = target.trainer_key.as_ref().zip(options.start_round) {
+            (create_trainer(&runner, key).start_earlier_rounds(start_round)).await?;
+        }
         let opening = wait_for_first_round(
             &runner.observer,
             &runner.poller,
@@ -215,6 +218,15 @@ fn estimate_buffer_count(
     estimate_peak_bodies(&plans, upload_size, round_duration)
 }
 
+fn create_trainer<'a>(runner: &'a RoundRunner, key: &'a SigningKey) -> Trainer<'a> {
+    Trainer {
+        scenario: &runner.fleet.scenario,
+        client: &runner.observer,
+        poller: &runner.poller,
+        key,
+    }
+}
+
 /// [`run_rounds`], beside a trainer if there is a `trainer_key`.
 async fn train_rounds(
     runner: &Arc<RoundRunner>,
@@ -226,13 +238,7 @@ async fn train_rounds(
     let Some(key) = trainer_key else {
         return run_rounds(runner, first, log, report).await;
     };
-    let scenario = &runner.fleet.scenario;
-    let trainer = Trainer {
-        scenario,
-        client: &runner.observer,
-        poller: &runner.poller,
-        key,
-    };
+    let (scenario, trainer) = (&runner.fleet.scenario, create_trainer(runner, key));
     trainer.assign_model(first.round).await?;
     let later_rounds = first.round.0 + 1..first.round.0 + u64::from(scenario.round_count);
     tokio::try_join!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use onesum_client::{Client, HttpTransport, OpenRound, Transport};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
-use onesum_protocol::{RoundNumber, Trust};
+use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use url::Url;
@@ -29,6 +29,7 @@ pub(crate) struct Opening {
     /// The time from `seen_at` to the deadline.
     pub window: Duration,
     pub duration: Duration,
+    pub has_model: bool,
 }
 
 impl Opening {
@@ -39,6 +40,7 @@ impl Opening {
             seen_at: Instant::now(),
             window: reply.remaining,
             duration: reply.duration,
+            has_model: reply.announced_model != ModelDigest::NONE,
         }
     }
 

@@ -270,6 +270,11 @@ impl Target {
         if enrolment_key.public_key() != trust.task.parameters().enrolment_key {
             return Err(SimulationError::ForeignEnrolmentKey);
         }
+        if trust.has_models == Some(!scenario.assign_models) {
+            return Err(SimulationError::ModelsMismatch {
+                has_models: !scenario.assign_models,
+            });
+        }
         let trainer_key = match &settings.trainer_key {
             _ if !scenario.assign_models => None,
             Some(path) => Some(read_key_file(path)?),

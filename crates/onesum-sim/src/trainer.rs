@@ -5,7 +5,7 @@ use std::ops::Range;
 use onesum_client::Client;
 use onesum_protocol::{ModelDigest, RoundNumber, SigningKey};
 
-use crate::schedule::RoundPoller;
+use crate::schedule::{Opening, RoundPoller};
 use crate::{Behavior, Scenario, SimulationError};
 
 /// Models are assigned this many rounds ahead, so that no fault delays one past its round's opening.
@@ -41,6 +41,23 @@ impl Trainer<'_> {
             .client
             .assign_model(round, model_digest, self.key)
             .await?)
+    }
+
+    /// Starts each round before `first_round` that awaits its model, so that `first_round` opens.
+    pub async fn start_earlier_rounds(
+        &self,
+        first_round: RoundNumber,
+    ) -> Result<(), SimulationError> {
+        let mut next_round = RoundNumber::FIRST;
+        while next_round < first_round {
+            let is_new = |opening: &Opening| opening.round >= next_round;
+            let opening = (self.poller.wait_for(|opening| Some(opening).filter(is_new))).await;
+            if opening.round < first_round && !opening.has_model {
+                self.assign_model(opening.round).await?;
+            }
+            next_round = opening.round.next();
+        }
+        Ok(())
     }
 
     /// Assigns the model of each of `rounds`, which have not opened, as it comes within the lead.

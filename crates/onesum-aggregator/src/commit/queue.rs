@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onesum_crypto::{ProvenUpload, StagedUpload};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Entry, ModelDigest, RoundNumber, ValidEntry};
+use onesum_protocol::{Entry, RoundNumber, ValidEntry};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -54,7 +54,6 @@ impl<T> QueuedUpload<T> {
 pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
-    pub model: ModelDigest,
     /// When the committer first left it to another node that claimed the device.
     pub deferred_at: Option<Instant>,
     _on_drop: oneshot::Sender<()>,
@@ -108,7 +107,6 @@ impl CommitQueue {
         let pending = PendingUpload {
             round,
             entry: *entry.entry(),
-            model: entry.model_digest(),
             deferred_at: None,
             _on_drop: sender,
             _registration: Registration::new(&self.queue_times),

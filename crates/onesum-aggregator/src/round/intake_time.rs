@@ -2,7 +2,7 @@
 //!
 //! The ledger holds elapsed time instead of a wall-clock deadline. A node adds to it the time, on
 //! its monotonic clock, during which it could take uploads. So skewed clocks do not matter, no time
-//! is counted twice, and an outage of all nodes pauses the round.
+//! is counted twice, and an outage of all nodes pauses the round. So does the lack of a model.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ pub(super) struct IntakeTime {
     elapsed: Duration,
     /// The time of that observation, if the node could take uploads.
     running_since: Option<Instant>,
+    /// Whether the round lacked its model then, so that the time since is not intake time.
+    is_paused: bool,
 }
 
 impl IntakeTime {
@@ -34,8 +36,11 @@ impl IntakeTime {
         round: RoundNumber,
         clock: &Clock,
         is_taking_uploads: bool,
+        is_paused: bool,
     ) -> bool {
+        self.is_paused |= is_paused;
         let gap = self.measure_gap(now).filter(|_| is_taking_uploads);
+        self.is_paused = is_paused;
         self.running_since = is_taking_uploads.then_some(now);
         self.recorded = Duration::from_millis(clock.elapsed_ms);
         self.elapsed = if self.round.replace(round) == Some(round) {
@@ -66,7 +71,11 @@ impl IntakeTime {
         clock.elapsed_ms.max(elapsed.as_millis() as u64)
     }
 
+    /// Returns the intake time since the last observation, or `None` after an interruption.
     fn measure_gap(&self, now: Instant) -> Option<Duration> {
+        if self.is_paused {
+            return Some(Duration::ZERO);
+        }
         Some(now - self.running_since?).filter(|&gap| gap <= MAX_OBSERVATION_GAP)
     }
 }

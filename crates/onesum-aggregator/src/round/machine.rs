@@ -31,6 +31,10 @@ pub(super) struct Observation<'a> {
     pub min_member_count: u32,
     /// The member count of the latest outcome.
     pub last_member_count: u32,
+    /// Whether the round lacks its model. It then counts no time and can lose no upload.
+    pub is_awaiting_model: bool,
+    /// Whether the next round would lack its model if it opened now.
+    pub will_await_model: bool,
     pub availability: Availability,
     /// Whether this node lost or refused an upload since the previous observation.
     pub has_lost_upload: bool,
@@ -99,17 +103,24 @@ impl RoundMachine {
             now,
             round,
             clock,
+            is_awaiting_model,
             availability,
             ..
         } = observation;
         let is_taking_uploads = availability == Availability::TakingUploads;
-        let was_interrupted =
-            !(self.intake_time).observe_clock(now, self.process, round, &clock, is_taking_uploads);
+        let was_interrupted = !(self.intake_time).observe_clock(
+            now,
+            self.process,
+            round,
+            &clock,
+            is_taking_uploads,
+            is_awaiting_model,
+        );
         let lease = self.lease.observe_clock(now, self.process, &clock);
         let elapsed_ms = self.intake_time.estimate_elapsed_ms(now, round, &clock);
         let has_loss =
             observation.has_lost_upload || (was_interrupted && observation.has_devices());
-        if has_loss && observation.is_underfilled() {
+        if has_loss && observation.is_underfilled() && !is_awaiting_model {
             // Whole seconds, so that a stream of losses costs one write a second.
             self.last_loss = Some((round, elapsed_ms - elapsed_ms % 1_000));
         }
@@ -199,9 +210,13 @@ impl RoundMachine {
         match overdue_ms {
             Some(overdue_ms) if is_flushed || has_flush_timed_out => {
                 let next = Clock::start(self.round_duration);
+                // The flush counts towards the next round, so that deadlines keep their period.
+                let elapsed_ms = match observation.will_await_model {
+                    true => 0,
+                    false => overdue_ms.min(next.duration_ms / 2),
+                };
                 Some(ClockWrite::Close(Clock {
-                    // The flush counts towards the next round, so that deadlines keep their period.
-                    elapsed_ms: overdue_ms.min(next.duration_ms / 2),
+                    elapsed_ms,
                     leader: clock.leader,
                     tick_count: clock.tick_count,
                     ..next
@@ -221,9 +236,10 @@ impl Observation<'_> {
         self.member_count < self.min_member_count
     }
 
-    /// Starts and takeovers are routine in a task that no device uses yet.
+    /// Whether devices may be uploading, so that an interruption or a takeover counts as a loss.
     fn has_devices(&self) -> bool {
-        self.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT
+        !self.is_awaiting_model
+            && (self.member_count > 0 || self.last_member_count >= MIN_MEMBER_COUNT)
     }
 
     /// A node that is gone for good must extend a round only once. So a missing flush counts if it

@@ -23,6 +23,8 @@ struct Simulation {
     round_duration: Duration,
     min_member_count: u32,
     last_member_count: u32,
+    /// The last round that has its model.
+    last_model_round: RoundNumber,
     /// The backlog of the last node.
     backlog: Duration,
     lost_reply_count: u32,
@@ -41,6 +43,7 @@ impl Simulation {
             round_duration,
             min_member_count: 1_000,
             last_member_count: 0,
+            last_model_round: RoundNumber(u64::MAX),
             backlog: Duration::ZERO,
             lost_reply_count: 0,
             machines: BTreeMap::new(),
@@ -74,6 +77,8 @@ impl Simulation {
             member_count,
             min_member_count: self.min_member_count,
             last_member_count: self.last_member_count,
+            is_awaiting_model: round > self.last_model_round,
+            will_await_model: round >= self.last_model_round,
             availability: Availability::TakingUploads,
             has_lost_upload: false,
             backlog: self.backlog * u32::from(index == 2),
@@ -162,6 +167,22 @@ fn an_outage_pauses_the_round() {
     simulation.run(100.0, 0..0, 1_000);
     simulation.run(12.0, 0..3, 1_000);
     assert_eq!(simulation.close_seconds, [110.2]);
+}
+
+#[test]
+fn a_round_gets_its_whole_duration_from_its_model_and_no_extension_for_earlier_faults() {
+    let mut simulation = Simulation::new(20);
+    simulation.last_member_count = 1_000;
+    simulation.last_model_round = RoundNumber(1);
+    simulation.run(30.0, 0..3, 1_000);
+    simulation.run(10.0, 1..3, 0);
+    simulation.run(10.0, 0..0, 0);
+    simulation.restart(0..3);
+    simulation.run(50.0, 0..3, 0);
+    assert_eq!(simulation.clock.elapsed_ms, 0);
+    simulation.last_model_round = RoundNumber(2);
+    simulation.run(100.0, 0..3, 0);
+    assert_eq!(simulation.close_seconds, [20.1, 120.2]);
 }
 
 #[test]

@@ -89,13 +89,15 @@ pub(super) fn collect_gauges(
             "Members of the open round, at all nodes.",
             open.member_count.into(),
         );
-    }
-    if let Some(head) = head {
-        let round_count = head.open_round().0.saturating_sub(head.pending_round().0);
+        add(
+            "onesum_awaiting_model",
+            "Whether the open round is paused until the trainer assigns its model.",
+            open.is_awaiting_model.into(),
+        );
         add(
             "onesum_unfinalized_rounds",
             "Closed rounds without an outcome.",
-            round_count as f64,
+            status.unfinalized_round_count as f64,
         );
     }
     if let Some(last) = status.outcomes.first() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
-use onesum_protocol::{RoundNumber, Task};
+use onesum_protocol::{ModelDigest, RoundNumber, Task};
 use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
@@ -32,6 +32,7 @@ pub(crate) struct StatusReporter {
     pub name: String,
     pub process: ProcessId,
     pub task: Task,
+    pub has_models: bool,
     pub view: Arc<LedgerView>,
     pub readiness: Arc<Readiness>,
     pub timer: Arc<RoundTimer>,
@@ -84,7 +85,7 @@ impl StatusReporter {
             Some(head) => self.list_outcomes(&head, outcome_count).await,
             None => Vec::new(),
         };
-        let replicas = self.replica_probe.get_report();
+        let (head, replicas) = (self.view.head(), self.replica_probe.get_report());
         Status {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -93,17 +94,27 @@ impl StatusReporter {
             dimension: self.task.parameters().dimension,
             unready_reason: (self.readiness.check_readiness().err())
                 .map(|reason| reason.to_string()),
-            open_round: self.view.head().map(|head| OpenRoundStatus {
-                round: head.open_round(),
-                duration_ms: get_deadline_ms(&head),
-                remaining_ms: self.timer.estimate_remaining_ms(&head),
-                member_count: (self.view.get_log(head.open_round()))
-                    .map_or(0, |log| log.count_members()),
-                member_history: self.member_history.list_samples(),
+            open_round: head.as_deref().map(|head| self.describe_open_round(head)),
+            unfinalized_round_count: head.map_or(0, |head| {
+                (head.open_round().0).saturating_sub(head.pending_round().0)
             }),
             outcomes,
             replicas: replicas.map_or_else(Vec::new, |report| report.list_statuses()),
             stores: self.store_probe.list_statuses(),
+        }
+    }
+
+    fn describe_open_round(&self, head: &Head) -> OpenRoundStatus {
+        let round = head.open_round();
+        let model = head.resolve_model(round, self.has_models);
+        OpenRoundStatus {
+            round,
+            duration_ms: get_deadline_ms(head),
+            remaining_ms: self.timer.estimate_remaining_ms(head),
+            is_awaiting_model: model.is_none(),
+            model_digest: model.filter(|&model| model != ModelDigest::NONE),
+            member_count: (self.view.get_log(round)).map_or(0, |log| log.count_members()),
+            member_history: self.member_history.list_samples(),
         }
     }
 

@@ -96,13 +96,6 @@ async fn start_after_void_batch(cluster: &Cluster) -> [TestCommitter; 2] {
     let loser = TestCommitter::start(cluster).await;
     let winner = TestCommitter::start(cluster).await;
     let phones = cluster.prepare_phones(&loser.round, 1);
-    // Storing the model later would refresh the view, and show the loser the winner's batch.
-    loser
-        .node
-        .view
-        .get_or_set_model(RoundNumber::FIRST, Default::default())
-        .await
-        .unwrap();
     winner.queue_uploads(&phones).await.await;
     loser.queue_uploads(&phones).await.await;
     winner.node.view.refresh().await.unwrap();

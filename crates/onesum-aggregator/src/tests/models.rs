@@ -1,17 +1,18 @@
 //! A round has one model, which only the trainer sets.
 
 use onesum_protocol::api::{self, CurrentRound, ErrorCode};
-use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
-use onesum_storage::testing::{CallKind, Fault};
-use tokio::io::AsyncWriteExt;
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::{Ledger, Transaction};
+use onesum_testing::wait_for_value;
 use tokio::time::sleep;
 
 use super::harness::{
     Cluster, Phone, TestNode, crash, get_code, is_append, is_outcome_write, send,
 };
-use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
-use crate::ledger::MIN_RESTORE_TIME;
+use crate::Aggregator;
+use crate::ledger::{MIN_RESTORE_TIME, RoundModel, keys};
+use crate::round::get_deadline_ms;
 
 const MODEL: ModelDigest = ModelDigest([1; 32]);
 const OTHER_MODEL: ModelDigest = ModelDigest([2; 32]);
@@ -23,13 +24,17 @@ async fn put_assignment(node: &TestNode, signed: Signed<ModelAssignment>) -> Opt
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
-    let cluster = Cluster::new(2);
+    let cluster = Cluster::with_models(2);
     let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
     let round = cluster.fetch_open_round(&node).await;
     let prepare = |model, count| cluster.prepare_phones(&round.clone().with_model(model), count);
     let phones = prepare(MODEL, 1_000);
     assert_eq!(
         get_code(node.upload(&phones[0]).await),
+        Some(ErrorCode::ModelPending)
+    );
+    assert_eq!(
+        get_code(node.upload(&prepare(ModelDigest::NONE, 1)[0]).await),
         Some(ErrorCode::WrongModel)
     );
 
@@ -42,6 +47,10 @@ async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
         (
             fixture.assign_model(RoundNumber(66), MODEL),
             Some(ErrorCode::RoundNotOpen),
+        ),
+        (
+            fixture.assign_model(round.number(), ModelDigest::NONE),
+            Some(ErrorCode::BadRequest),
         ),
         (assignment.clone(), None),
         (assignment.clone(), None),
@@ -87,42 +96,58 @@ async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_assignment_wins_against_refused_and_unfinished_uploads_and_loses_against_a_member() {
+async fn a_task_without_models_refuses_an_assignment_and_stores_no_model() {
     let cluster = Cluster::new(2);
-    let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
-    let phone = cluster
-        .prepare_phones(&cluster.fetch_open_round(&node).await, 1)
-        .remove(0);
-    let device = fixture.derive_device(0);
-    let faulty = Phone::prepare_faulty(
-        &cluster.fetch_open_round(&node).await,
-        device,
-        UploadFault::WrongCommitment,
-    );
+    let node = cluster.start_node().await;
+    let assignment = (cluster.enclave.fixture).assign_model(RoundNumber::FIRST, MODEL);
     assert_eq!(
-        get_code(node.upload(&faulty).await),
-        Some(ErrorCode::InvalidUpload)
+        put_assignment(&node, assignment).await,
+        Some(ErrorCode::BadRequest)
     );
-    let mut stream = send_prefix(&node, &phone, 1).await;
-    wait_for_prefix(&node, &phone, 1).await;
-    assert_eq!(
-        put_assignment(&node, fixture.assign_model(phone.round, MODEL)).await,
-        None
-    );
-    stream.write_all(&phone.body[1..]).await.unwrap();
-    assert!(read_reply(stream).await.contains("wrong_model"));
+    cluster.fill_round(&node, 1).await;
+    assert!(cluster.read_head().await.models.is_empty());
+}
 
-    cluster.close_round().await;
-    let round = cluster.fill_round(&node, 1).await[0].round;
-    assert_eq!(
-        put_assignment(&node, fixture.assign_model(round, MODEL)).await,
-        Some(ErrorCode::ModelConflict)
-    );
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_with_members_from_before_the_task_had_models_is_published() {
+    // Release 0.2 stored a record with the round's first batch.
+    for has_record in [false, true] {
+        let mut cluster = Cluster::new(2);
+        let node = cluster.start_node().await;
+        let phones = cluster.fill_round(&node, 1_000).await;
+        crash(node).await;
+        if has_record {
+            let key = keys::build_model_key(RoundNumber::FIRST);
+            let put = Transaction::new().put(key, RoundModel(ModelDigest::NONE).to_bytes());
+            let _unconditional = cluster.ledger.commit(put).await.unwrap();
+        }
+
+        cluster.settings.trust.has_models = Some(true);
+        let node = cluster.start_node().await;
+        let assignment = (cluster.enclave.fixture).assign_model(RoundNumber::FIRST, MODEL);
+        assert_eq!(
+            put_assignment(&node, assignment).await,
+            Some(ErrorCode::ModelConflict)
+        );
+        // The restart extends the round, and only a running clock then reaches its deadline.
+        wait_for_value(async || cluster.read_head().await.clock.value.restart_ms).await;
+        (cluster.set_elapsed_ms(|head| get_deadline_ms(head) - 100)).await;
+        cluster.assert_published(&node, &phones).await;
+    }
+}
+
+#[tokio::test]
+async fn a_trust_file_without_has_models_needs_a_migration() {
+    let mut cluster = Cluster::new(2);
+    cluster.settings.trust.has_models = None;
+    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let error = Aggregator::new(cluster.settings, dependencies).err();
+    assert!(error.unwrap().to_string().contains("`onesum migrate`"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_batch_does_not_join_a_restored_round_that_lost_its_model() {
-    let cluster = Cluster::new(2);
+    let cluster = Cluster::with_models(2);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await.with_model(MODEL);
     let backup = cluster.ledger.create_snapshot();
@@ -144,7 +169,7 @@ async fn a_late_batch_does_not_join_a_restored_round_that_lost_its_model() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_missed_an_outcome_and_its_rollback_accepts_no_model_for_that_round() {
-    let cluster = Cluster::new(2);
+    let cluster = Cluster::with_models(2);
     let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
     let reads =
         (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);

@@ -388,7 +388,6 @@ async fn a_version_1_watermark_in_the_stores_reveals_a_restored_ledger() {
 async fn a_final_refusal_stands_when_the_upload_reaches_the_restored_ledger() {
     let cluster = Cluster::new(2);
     let (first, second) = (cluster.start_node().await, cluster.start_node().await);
-    // The late batch applies only if the backup holds the round's model, which a member fixes.
     cluster.fill_round(&first, 1).await;
     let backup = cluster.ledger.create_snapshot();
     let append = second.faults.inject_always(Fault::ApplyLate, is_append);

@@ -105,6 +105,7 @@ impl Deployment {
             url_key: Some(keys.url_key),
             owner_keys: keys.list_owner_public_keys(),
             trainer_keys: vec![keys.trainer_key.public_key()],
+            has_models: Some(false),
             // No stored data needs an old measurement: results and sealed states name none, and
             // aggregators fetch an announcement again if its measurement is not listed.
             measurements: vec![Digest::hash_bytes(binary)],

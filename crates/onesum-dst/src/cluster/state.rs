@@ -61,7 +61,10 @@ impl Cluster {
         Self {
             plan,
             admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.clone()),
-            trust: Arc::new(fixture.trust),
+            trust: Arc::new(Trust {
+                has_models: Some(plan.has_models),
+                ..fixture.trust
+            }),
             enrolment_key: fixture.enrolment_key,
             trainer_key: fixture.trainer_key,
             receipt_key: fixture.receipt_key,

@@ -12,7 +12,7 @@ use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The open round; its uploads in progress are refused
+    /// The open round; its uploads in progress are refused. One that awaits its model is aborted
     round: RoundNumber,
     #[command(flatten)]
     aggregator: super::node::Arguments,

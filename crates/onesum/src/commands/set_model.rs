@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The file that devices pass to `onesum submit --model`; only its digest is sent
     #[arg(value_name = "FILE")]
     model: PathBuf,
-    /// The open round, if it has no member yet, or one of the next 64
+    /// The open round or one of the next 64
     #[arg(long, value_parser = parse_round)]
     round: RoundNumber,
     #[command(flatten)]

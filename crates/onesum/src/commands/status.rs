@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::ensure;
 use indicatif::DecimalBytes;
 use onesum_client::{Aggregators, HttpTransport, read_trust_file};
-use onesum_protocol::api::{ReplicaStatus, Status};
-use onesum_protocol::{MigrationRequired, Version};
+use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MigrationRequired, Version};
 
 use super::client_arguments::UrlArguments;
 use crate::output::print_line;
@@ -76,16 +76,15 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
             format!("{}, dimension {}", status.task_digest, status.dimension),
         ),
     ];
-    lines.extend(status.open_round.iter().map(|open| {
-        let (remaining, duration) = (open.remaining_ms / 1000, open.duration_ms / 1000);
-        (
-            format!("round {}", open.round),
-            format!(
-                "open, {} members, {remaining} s of {duration} s left",
-                open.member_count
-            ),
-        )
-    }));
+    if let Some(open) = &status.open_round {
+        lines.push((format!("round {}", open.round), describe_open_round(open)));
+        let closed_rounds = std::iter::successors(open.round.previous(), |round| round.previous());
+        let closed_count = status.unfinalized_round_count.min(DESCRIPTOR_LOOKAHEAD);
+        lines.extend(
+            (closed_rounds.take(closed_count as usize))
+                .map(|round| (format!("round {round}"), "closed, no outcome yet".into())),
+        );
+    }
     lines.extend(
         status
             .outcomes
@@ -117,6 +116,18 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
         )
     }));
     lines
+}
+
+fn describe_open_round(open: &OpenRoundStatus) -> String {
+    if open.is_awaiting_model {
+        return "awaits its model; `onesum set-model` starts it".into();
+    }
+    let (remaining, duration) = (open.remaining_ms / 1000, open.duration_ms / 1000);
+    let model = (open.model_digest).map_or(String::new(), |model| format!(", model {model}"));
+    format!(
+        "open, {} members, {remaining} s of {duration} s left{model}",
+        open.member_count
+    )
 }
 
 fn describe_replica(replica: &ReplicaStatus) -> String {

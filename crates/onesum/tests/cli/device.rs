@@ -298,7 +298,7 @@ fn a_device_that_becomes_faulty_is_refused_and_no_new_device_is_blamed() {
 
 #[test]
 fn a_round_admits_and_certifies_only_its_assigned_model() {
-    let service = Service::start("--round-seconds 3600");
+    let service = Service::start("--round-seconds 3600 --models");
     let workspace = &service.workspace;
     workspace.write_file("model.bin", "weights");
     workspace.write_file("other.bin", "other weights");

@@ -8,6 +8,7 @@ mod crashes;
 mod harness;
 mod limits;
 mod migration;
+mod models;
 mod monitoring;
 mod phones;
 mod replacement;

@@ -1,17 +1,17 @@
-//! Uploads that are refused before their receipt: faulty ones, and those for another model.
+//! Faulty uploads, which are refused before their receipt.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use onesum_client::{PreparedUpload, Wait, hash_model_file};
+use onesum_client::PreparedUpload;
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
-use onesum_protocol::{Device, ModelDigest, Round, RoundNumber, generate_secret};
+use onesum_protocol::{Device, Round, generate_secret};
 use onesum_testing::wait_until_async;
 
-use crate::harness::{ENCLAVES, FLOOR, Service, apply_timeout, build_options};
-use crate::phones::{Cohort, Phone, prepare_phones, stream_uploads};
+use crate::harness::{ENCLAVES, FLOOR, Service, build_options};
+use crate::phones::{Phone, prepare_phones, stream_uploads};
 use futures::StreamExt;
 
 /// A uniform update of dimension 101 has a norm near 5.8 * 2^31, so no honest update is clipped.
@@ -102,31 +102,4 @@ async fn refused_device_is_named_and_revoked() {
     service.workspace.write_file("invalid.txt", invalid_list);
     service.expect_operator_failure("revoke --file invalid.txt", "line 2 is not a device id");
     assert_eq!(service.run_operator_command("revoke --list"), "");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn round_with_a_model_takes_only_its_updates_and_certifies_its_digest() {
-    let service = Service::start(build_options(Backend::Local)).await;
-    let (client, workspace) = (service.build_client(), &service.workspace);
-    let [model, other_model] = ["model.bin", "other.bin"].map(|name| {
-        workspace.write_file(name, name);
-        hash_model_file(workspace.resolve(name)).unwrap()
-    });
-    service.run_client_command(
-        "set-model model.bin --round 2 --trainer-key task/authority/trainer.key",
-    );
-    service.run_operator_command("close 1");
-
-    let round = service.wait_for_round(2).await.round;
-    for wrong_model in [ModelDigest::NONE, other_model] {
-        let phones = service.prepare_phones(&round.clone().with_model(wrong_model), 1);
-        let error = client.upload(&phones[0].upload).await.unwrap_err();
-        assert_eq!(error.code(), Some(ErrorCode::WrongModel));
-    }
-    let mut cohort = Cohort::new(round.with_model(model));
-    let phones = service.prepare_phones(&cohort.round, FLOOR);
-    cohort.upload_all(&client, &phones).await;
-    service.publish_round(&cohort).await;
-    let audit = client.audit_round(RoundNumber(2), None, Wait::UntilFinal);
-    assert_eq!(apply_timeout(audit).await.unwrap().0.model_digest(), model);
 }
