@@ -14,6 +14,8 @@ use crate::trace;
 
 /// The latency of a request or a reply, in milliseconds.
 const LATENCY_MS: Range<f64> = 1.0..12.0;
+/// The latency of a write to a healthy disk, in milliseconds.
+const DISK_LATENCY_MS: Range<f64> = 1.0..5.0;
 /// The delay of a late request or reply, in milliseconds. The longest exceed every call's timeout.
 const LATE_DELAY_MS: Range<f64> = 30.0..12_000.0;
 /// The share of lost messages for which the caller gets no error, and must time out.
@@ -28,6 +30,7 @@ pub enum Host {
     Store(usize),
     Replica(usize),
     Phone,
+    RivalProposer,
 }
 
 /// A fault of one host.
@@ -44,6 +47,10 @@ pub enum HostFault {
     FullDisk,
     /// Every validation reply of a replica has a flipped bit.
     CorruptValidation,
+    /// The first request of each release waits at the replica until the fault ends.
+    DelayedRelease,
+    /// Each request for a replica's signature on an outcome waits until the fault ends.
+    DelayedOutcome,
 }
 
 /// A fault of one call.
@@ -68,6 +75,8 @@ pub enum LinkFault {
 #[derive(Clone, Debug)]
 pub enum Rule {
     Hosts(HostFault, Vec<Host>),
+    /// Each write of these hosts takes up to this much longer.
+    SlowDisks(Duration, Vec<Host>),
     Links {
         fault: LinkFault,
         sources: Vec<Host>,
@@ -117,6 +126,19 @@ impl Network {
 
     pub fn has_fault(&self, host: Host, fault: HostFault) -> bool {
         self.0.borrow().has_any_fault(host, &[fault])
+    }
+
+    /// Waits for as long as one durable write of `host` takes.
+    pub async fn wait_for_disk(&self, host: Host) {
+        let mut latency = draw_log_uniform(&mut rand::rng(), DISK_LATENCY_MS);
+        for rule in self.0.borrow().rules.values() {
+            if let Rule::SlowDisks(max_latency, hosts) = rule
+                && hosts.contains(&host)
+            {
+                latency += max_latency.mul_f64(rand::random_range(0.5..1.0));
+            }
+        }
+        sleep(latency).await;
     }
 
     /// Waits until `host` has `fault`.
@@ -206,7 +228,7 @@ impl State {
     fn has_any_fault(&self, host: Host, faults: &[HostFault]) -> bool {
         self.rules.values().any(|rule| match rule {
             Rule::Hosts(fault, hosts) => faults.contains(fault) && hosts.contains(&host),
-            Rule::Links { .. } => false,
+            Rule::SlowDisks(..) | Rule::Links { .. } => false,
         })
     }
 
@@ -222,7 +244,7 @@ impl State {
                 let is_affected = sources.contains(&source) && targets.contains(&target);
                 (is_affected && rand::random_bool(*probability)).then_some((*fault, rule_id))
             }
-            Rule::Hosts(..) => None,
+            Rule::Hosts(..) | Rule::SlowDisks(..) => None,
         })
     }
 }

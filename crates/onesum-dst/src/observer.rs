@@ -9,7 +9,7 @@ use onesum_sim::{FetchStatus, PublicReader};
 
 use crate::client::create_client;
 use crate::cluster::{Cluster, DirectTransport};
-use crate::network::sleep_randomly;
+use crate::network::{Host, HostFault, sleep_randomly};
 use crate::phones::Phones;
 use crate::plan::PhonePlan;
 use crate::trace;
@@ -86,9 +86,14 @@ impl Observer {
         refusals
     }
 
-    /// Waits until every aggregator has served the whole result of `round`.
+    /// Waits until every running aggregator has served the whole result of `round`.
     pub async fn wait_for_result(&self, round: RoundNumber) {
-        for index in 0..self.cluster.urls.len() {
+        let is_running = |&index: &usize| {
+            let has_fault =
+                |fault| (self.cluster.network).has_fault(Host::Aggregator(index), fault);
+            !has_fault(HostFault::Crash) && !has_fault(HostFault::Pause)
+        };
+        for index in (0..self.cluster.urls.len()).filter(is_running) {
             while self.reader.fetch_result(index, round).await != FetchStatus::Complete {
                 sleep_randomly(REQUEST_INTERVAL_MS).await;
             }

@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, maybe_done};
-use onesum_protocol::{Certificate, Document, Outcome, RoundNumber};
+use futures::future::{join_all, join3, maybe_done};
+use onesum_protocol::{Certificate, Document, MIN_MEMBER_COUNT, Outcome, RoundNumber};
 use onesum_sim::checker::Checker;
 use onesum_sim::history::{DocumentKind, Event, RunEnd};
 use onesum_sim::{EventLog, Scenario, Shard};
@@ -16,18 +16,18 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, supervise_aggregator};
 use crate::faults::FaultInjector;
-use crate::network::{HostFault, Rule, sleep_randomly};
+use crate::network::{HostFault, Rule, RuleGuard, sleep_randomly};
 use crate::observer::Observer;
 use crate::phones::Phones;
-use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan};
+use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, list_replicas};
 use crate::trace;
 use crate::trainer::Trainer;
 
 /// Determines the devices and their updates. A round may end under the floor.
-const SCENARIO: &str = "phone_count = 1100\nexpected_outcome = 'aborted'";
-const PHONES_PER_EARLIER_ROUND: u32 = 3;
-/// Lets every aggregator read an assignment, so that no phone of the prefix is told a stale model.
-const MODEL_DELAY: Duration = Duration::from_millis(200);
+const SCENARIO: &str = "phone_count = 3200\nexpected_outcome = 'aborted'";
+const PHONES_PER_FINISHED_ROUND: u32 = 3;
+/// Lets every aggregator read the ledger, so that no phone of the prefix is told a stale round or model.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
 /// Lets the replicas receive the first members within the prefix, so that no seed repeats that work.
 const FEED_DELAY: Duration = Duration::from_millis(300);
 
@@ -47,6 +47,8 @@ pub struct Simulation {
     trainer: Trainer,
     observer: Observer,
     events: Mutex<UnboundedReceiver<Event>>,
+    /// Keeps the prefix's full rounds from their release.
+    release_delay: Mutex<Option<RuleGuard>>,
 }
 
 /// A step did not end in time.
@@ -67,7 +69,9 @@ impl Simulation {
             tokio::spawn(supervise_aggregator(cluster.clone(), index));
         }
         let scenario = Scenario::from_toml(SCENARIO).expect("SCENARIO is valid");
+        let delay = Rule::Hosts(HostFault::DelayedRelease, list_replicas());
         let simulation = Self {
+            release_delay: Mutex::new(Some(cluster.network.add_rule(delay))),
             phones: Phones::new(cluster.clone(), scenario.clone()),
             trainer: Trainer::new(cluster.clone()),
             observer: Observer::new(cluster.clone()),
@@ -102,7 +106,7 @@ impl Simulation {
         );
         let last_round = result.unwrap_or_else(|error| {
             self.cluster.history.record_failure(error);
-            RoundNumber(self.cluster.plan.earlier_round_count)
+            RoundNumber(self.cluster.plan.finished_round_count)
         });
         self.check_timeline(plan.profile);
         self.stop_aggregators().await;
@@ -114,29 +118,31 @@ impl Simulation {
             sleep_randomly(1.0..400.0).await;
             self.phones.run_phone(PhonePlan::RELIABLE).await
         };
-        let fill_round = async |round, phone_count| {
+        let fill_round = async |phone_count| {
+            let round = self.cluster.get_last_round();
             if self.cluster.plan.has_models {
                 self.trainer.assign_model(round).await;
-                sleep(MODEL_DELAY).await;
             }
+            sleep(ANNOUNCEMENT_DELAY).await;
             join_all((0..phone_count).map(&run_phone)).await;
+            if phone_count > 0 {
+                let model = self.trainer.get_last_model();
+                self.cluster.feed_replicas(model).await;
+                sleep(FEED_DELAY).await;
+            }
+            round
         };
-        for round in (1..=self.cluster.plan.earlier_round_count).map(RoundNumber) {
-            fill_round(round, PHONES_PER_EARLIER_ROUND).await;
+        let plan = self.cluster.plan;
+        for _ in 0..plan.finished_round_count {
+            let round = fill_round(PHONES_PER_FINISHED_ROUND).await;
             self.cluster.close_round(round).await;
             self.observer.wait_for_result(round).await;
         }
-        fill_round(
-            self.cluster.get_last_round(),
-            self.cluster.plan.initial_member_count,
-        )
-        .await;
-        if self.cluster.plan.initial_member_count > 0 {
-            self.cluster
-                .feed_replicas(self.trainer.get_last_model())
-                .await;
-            sleep(FEED_DELAY).await;
+        for _ in 0..plan.pending_round_count {
+            let round = fill_round(MIN_MEMBER_COUNT).await;
+            self.cluster.close_round(round).await;
         }
+        fill_round(plan.initial_member_count).await;
     }
 
     /// Runs the phones and faults, and then requires progress. Returns the last finished round.
@@ -156,27 +162,20 @@ impl Simulation {
                 self.trainer.assign_model(round).await
             },
         ));
-        let mut clients = pin!(maybe_done(join(phones, assignments)));
+        let release = async {
+            injector.wait_for_trigger(plan.first_release).await;
+            self.release_delay.lock().take();
+        };
+        let mut clients = pin!(maybe_done(join3(phones, assignments, release)));
         let mut faults = pin!(self.run_faults(plan, injector));
         tokio::select! {
             result = &mut faults => result?,
             () = &mut clients => faults.await?,
         }
-        let round_timeout = self.get_round_timeout();
-        apply_timeout(
-            "the phones and the trainer to finish",
-            round_timeout,
-            clients,
-        )
-        .await?;
+        let step = "the phones and the trainer to finish";
+        apply_timeout(step, self.get_round_timeout(), clients).await?;
 
-        let get_receipt =
-            async { while self.phones.run_phone(PhonePlan::RELIABLE).await.is_none() {} };
-        apply_timeout("a receipt after the faults", RECOVERY_TIMEOUT, get_receipt).await?;
-        let last_round = self
-            .phones
-            .find_last_round()
-            .expect("a phone has a receipt");
+        let last_round = (self.phones.find_last_round()).expect("a phone has a receipt");
         self.cluster.close_round(last_round).await;
         for round in (1..=last_round.0).rev().map(RoundNumber) {
             if self.cluster.rollbacks.may_have_lost_result(round) {
@@ -197,7 +196,8 @@ impl Simulation {
         Ok(last_round)
     }
 
-    /// Returns once the round in which the last fault ended has closed without an operator.
+    /// Returns once a new phone has a receipt after the last transient fault, and its round has
+    /// closed without an operator.
     async fn run_faults(
         &self,
         plan: &SeedPlan,
@@ -210,8 +210,16 @@ impl Simulation {
             faults,
         )
         .await?;
-        trace::record_event("all faults have ended");
-        let round = self.cluster.get_last_round();
+        trace::record_event("all transient faults have ended");
+        let get_receipt = async {
+            loop {
+                if let Some(round) = self.phones.run_phone(PhonePlan::RELIABLE).await {
+                    return round;
+                }
+            }
+        };
+        let round =
+            apply_timeout("a receipt after the faults", RECOVERY_TIMEOUT, get_receipt).await?;
         let step = format!("round {round} to close");
         apply_timeout(
             &step,

@@ -3,7 +3,7 @@
 //! It is global because log events and panics arrive through global hooks. It is recorded the same
 //! way whether or not it is printed, so that a replay cannot differ from the run.
 
-use std::fmt::{Debug, Display};
+use std::fmt::{self, Debug, Display};
 use std::io;
 use std::sync::LazyLock;
 
@@ -145,4 +145,23 @@ impl io::Write for LogWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Returns the enum variant with which the `Debug` text of `value` starts, or else `Ok`. The fields
+/// can be large, and are not formatted.
+pub fn format_variant_name(value: &impl Debug) -> String {
+    struct FirstFragment(String);
+
+    impl fmt::Write for FirstFragment {
+        fn write_str(&mut self, fragment: &str) -> fmt::Result {
+            if fragment.starts_with(char::is_uppercase) {
+                fragment.clone_into(&mut self.0);
+            }
+            Err(fmt::Error)
+        }
+    }
+
+    let mut output = FirstFragment("Ok".into());
+    let _stopped_early = fmt::write(&mut output, format_args!("{value:?}"));
+    output.0
 }

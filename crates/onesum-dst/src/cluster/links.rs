@@ -1,29 +1,26 @@
 //! An aggregator's connections to the ledger, the stores and the replicas, over the network.
 
-use std::fmt::{self, Debug, Display, Write};
+use std::fmt::{Debug, Display};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_aggregator::Dependencies;
-use onesum_enclave::message::{Reply, Request};
-use onesum_protocol::Document;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
-use onesum_sim::history::{Event, ReplicaExchange};
-use onesum_storage::testing::{MemoryBackend, list_written_keys};
+use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
 use onesum_storage::{
     Backend, BackendError, BlobName, BlobStore, CommitStatus, Ledger, LedgerError, Record,
     Transaction,
 };
-use rand::seq::IndexedRandom;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::Cluster;
 use super::process::Process;
 use crate::network::{ConnectionError, Host, HostFault};
 use crate::plan::STORE_COUNT;
-use crate::trace;
+use crate::trace::{self, format_variant_name};
 
 /// The timeout of a ledger call, as in the etcd client.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -47,7 +44,10 @@ pub(super) fn connect_dependencies(cluster: &Arc<Cluster>, process: &Process) ->
     };
     let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
     Dependencies {
-        ledger: Arc::new(LedgerLink(connect(Host::Ledger))),
+        ledger: Arc::new(LedgerLink(
+            connect(Host::Ledger),
+            cluster.select_ledger(process.host),
+        )),
         blobs: BlobStore::from_backends((0..STORE_COUNT).map(connect_store).collect())
             .expect("the stores have distinct names"),
         quorum: Quorum::with_links(
@@ -64,7 +64,8 @@ struct Link {
     target: Host,
 }
 
-struct LedgerLink(Arc<Link>);
+/// A process keeps the ledger that it opened at its start.
+struct LedgerLink(Arc<Link>, MemoryLedger);
 
 struct StoreLink(Arc<Link>, MemoryBackend);
 
@@ -110,13 +111,13 @@ impl LedgerLink {
 #[async_trait]
 impl Ledger for LedgerLink {
     async fn get(&self, key: &str) -> Result<Option<Record>, LedgerError> {
-        let (ledger, key) = (self.0.cluster.ledger.clone(), key.to_owned());
+        let (ledger, key) = (self.1.clone(), key.to_owned());
         self.call_ledger(format!("get {key}"), async move { ledger.get(&key).await })
             .await
     }
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
-        let ledger = self.0.cluster.ledger.clone();
+        let ledger = self.1.clone();
         let (prefix, start) = (prefix.to_owned(), start.to_owned());
         self.call_ledger(format!("scan {prefix}"), async move {
             ledger.scan(&prefix, &start).await
@@ -125,14 +126,15 @@ impl Ledger for LedgerLink {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
-        let link = self.0.clone();
+        let (link, ledger) = (self.0.clone(), self.1.clone());
         let request = format!("commit {}", list_written_keys(&transaction).join(" "));
         let effect = async move {
             if link.has_fault(HostFault::FullDisk) {
                 return Err(LedgerError::Full(FULL_DISK_MESSAGE.into()));
             }
-            let status = link.cluster.ledger.commit(transaction).await?;
-            link.cluster.observe_open_round().await;
+            let status = ledger.commit(transaction).await?;
+            link.cluster.observe_open_round(&ledger).await;
+            link.cluster.network.wait_for_disk(link.target).await;
             Ok(status)
         };
         self.call_ledger(request, effect).await
@@ -143,7 +145,7 @@ impl Ledger for LedgerLink {
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {
-        let ledger = self.0.cluster.ledger.clone();
+        let ledger = self.1.clone();
         self.call_ledger("maintain".into(), async move { ledger.maintain().await })
             .await
     }
@@ -174,7 +176,9 @@ impl Backend for StoreLink {
             if link.has_fault(HostFault::FullDisk) {
                 return Err(BackendError::Failed(FULL_DISK_MESSAGE.into()));
             }
-            store.put(&name, content).await
+            store.put(&name, content).await?;
+            link.cluster.network.wait_for_disk(link.target).await;
+            Ok(())
         };
         self.call_store(request, effect).await
     }
@@ -206,76 +210,16 @@ impl Backend for StoreLink {
 impl ReplicaLink for EnclaveLink {
     async fn send_request(&self, frame: Bytes) -> Result<LinkReply, LinkError> {
         let (link, replica_index) = (self.0.clone(), self.1);
-        let effect = async move { call_replica(&link, replica_index, &frame) };
+        let disconnected = CancellationToken::new();
+        let _guard = disconnected.clone().drop_guard();
+        let effect = async move {
+            let replica = &link.cluster.replicas[replica_index];
+            (replica.serve_call(&link.cluster, link.process.host, &frame, &disconnected)).await
+        };
         let result = self.0.process.send_request(self.0.target, effect).await;
         Ok(LinkReply {
-            frame: result.map_err(|error| LinkError(error.to_string()))?,
+            frame: (result.flatten()).map_err(|error| LinkError(error.to_string()))?,
             peak_memory_bytes: None,
         })
     }
-}
-
-/// Passes `frame` to any instance of the replica, and adds the exchange to the history.
-fn call_replica(link: &Link, replica_index: usize, frame: &[u8]) -> Bytes {
-    let instances = link.cluster.replicas[replica_index].lock();
-    let instance = instances
-        .choose(&mut rand::rng())
-        .expect("a replica has an instance");
-    let is_corrupted = link.has_fault(HostFault::CorruptValidation);
-    instance.set_validation_corrupted(is_corrupted);
-    instance.set_disk_full(link.has_fault(HostFault::FullDisk));
-    let reply_frame = instance
-        .handle_frame(frame)
-        .expect("the instance is running");
-    instance.set_disk_full(false);
-
-    let request = Request::from_bytes(frame).expect("an aggregator's request decodes");
-    let reply = Reply::from_bytes(&reply_frame).expect("a replica's reply decodes");
-    let reply_text = match &reply {
-        Reply::Refused(refusal) => refusal.to_string(),
-        reply => format_variant_name(reply),
-    };
-    let (source, target, request_name) = (
-        link.process.host,
-        link.target,
-        format_variant_name(&request),
-    );
-    trace::record_request(format_args!(
-        "{source:?} -> {target:?}: {request_name}: {reply_text}"
-    ));
-    if is_corrupted && matches!(reply, Reply::Validation(_)) {
-        trace::add_count("corrupted validation replies", 1);
-    }
-    // A status only repeats votes that the history already holds, and no check reads a validation.
-    if !matches!(reply, Reply::Status(_) | Reply::Validation(_)) {
-        link.cluster
-            .history
-            .record(Event::Replica(Box::new(ReplicaExchange {
-                replica_index: replica_index as u8,
-                round: link.cluster.get_last_round(),
-                end: link.cluster.clock.read(),
-                request,
-                reply,
-            })));
-    }
-    reply_frame.into()
-}
-
-/// Returns the enum variant with which the `Debug` text of `value` starts, or else `Ok`. The fields
-/// can be large, and are not formatted.
-fn format_variant_name(value: &impl Debug) -> String {
-    struct FirstFragment(String);
-
-    impl Write for FirstFragment {
-        fn write_str(&mut self, fragment: &str) -> fmt::Result {
-            if fragment.starts_with(char::is_uppercase) {
-                fragment.clone_into(&mut self.0);
-            }
-            Err(fmt::Error)
-        }
-    }
-
-    let mut output = FirstFragment("Ok".into());
-    let _stopped_early = write!(output, "{value:?}");
-    output.0
 }

@@ -3,6 +3,7 @@
 mod http;
 mod links;
 mod process;
+mod replica;
 mod rollbacks;
 mod state;
 mod supervisor;

@@ -1,6 +1,7 @@
 //! The rollbacks of storage so far, and what they excuse.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use onesum_protocol::{ModelDigest, RoundNumber};
 use onesum_sim::history::Timestamp;
@@ -12,6 +13,7 @@ use crate::plan::StorageScope;
 pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
+    has_forked_ledger: AtomicBool,
     /// Each trainer's call that overlaps lost writes, with the interval from the rollback to its end.
     repeated_assignments: Mutex<Vec<(RoundNumber, ModelDigest, RangeInclusive<Timestamp>)>>,
 }
@@ -29,8 +31,13 @@ impl Rollbacks {
         self.rollbacks.lock().push(rollback);
     }
 
+    pub fn record_fork(&self) {
+        self.has_forked_ledger.store(true, Ordering::Relaxed);
+    }
+
     pub fn includes_ledger(&self) -> bool {
-        (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
+        self.has_forked_ledger.load(Ordering::Relaxed)
+            || (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
     }
 
     /// Whether the ledger may have lost a write that was made during `interval`.

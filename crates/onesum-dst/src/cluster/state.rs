@@ -5,7 +5,7 @@ use std::sync::Arc;
 use onesum_aggregator::Admin;
 use onesum_protocol::{ModelDigest, REPLICA_COUNT, RoundNumber, SigningKey, Trust};
 use onesum_quorum::Quorum;
-use onesum_quorum::testing::{TestReplica, TestReplicas};
+use onesum_quorum::testing::TestReplicas;
 use onesum_sim::EventLog;
 use onesum_sim::history::Clock;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
@@ -15,8 +15,9 @@ use tokio::time::Instant;
 use url::Url;
 
 use super::process::Listener;
+use super::replica::ReplicaHost;
 use super::rollbacks::Rollbacks;
-use crate::network::Network;
+use crate::network::{Host, Network};
 use crate::plan::{GroupPlan, STORE_COUNT};
 use crate::timeline::Timeline;
 use crate::trace;
@@ -33,9 +34,10 @@ pub struct Cluster {
     pub urls: Arc<[Url]>,
     pub network: Network,
     pub ledger: MemoryLedger,
+    /// An aggregator that opens another ledger when it starts, with that ledger.
+    pub ledger_fork: Mutex<Option<(Host, MemoryLedger)>>,
     pub stores: [MemoryBackend; STORE_COUNT],
-    /// The instances of each replica. A cloned replica has two.
-    pub replicas: [Mutex<Vec<Arc<TestReplica>>>; REPLICA_COUNT],
+    pub replicas: [ReplicaHost; REPLICA_COUNT],
     /// The listener of each aggregator that takes new requests.
     pub(super) listeners: Vec<Mutex<Option<Listener>>>,
     /// The operator's connection to the ledger. No fault affects it.
@@ -71,8 +73,9 @@ impl Cluster {
             urls: (0..plan.aggregator_count).map(build_url).collect(),
             network: Network::default(),
             ledger,
+            ledger_fork: Mutex::default(),
             stores: std::array::from_fn(|index| MemoryBackend::new(format!("store-{index}"))),
-            replicas: replicas.map(|replica| Mutex::new(vec![replica])),
+            replicas: std::array::from_fn(|index| ReplicaHost::new(index, replicas[index].clone())),
             listeners: (0..plan.aggregator_count)
                 .map(|_| Mutex::default())
                 .collect(),
@@ -84,7 +87,20 @@ impl Cluster {
         }
     }
 
-    /// The highest round that the ledger has ever held as open.
+    /// Returns an operator's connection to `ledger`, which can be a snapshot or a fork.
+    pub fn connect_admin(&self, ledger: &MemoryLedger) -> Admin {
+        Admin::new(Arc::new(ledger.clone()), (*self.trust).clone())
+    }
+
+    /// Returns the ledger that the aggregator `host` opens if it starts now.
+    pub(super) fn select_ledger(&self, host: Host) -> MemoryLedger {
+        match &*self.ledger_fork.lock() {
+            Some((forked_host, fork)) if *forked_host == host => fork.clone(),
+            _ => self.ledger.clone(),
+        }
+    }
+
+    /// The highest round that any ledger has ever held as open.
     pub fn get_last_round(&self) -> RoundNumber {
         *self.last_round.borrow()
     }
@@ -108,7 +124,7 @@ impl Cluster {
             .close_round(round, self.plan.round_duration)
             .await;
         result.expect("the memory ledger does not fail");
-        self.observe_open_round().await;
+        self.observe_open_round(&self.ledger).await;
     }
 
     /// Starts to send the open round's members to the replicas. The aggregators send the last ones
@@ -120,13 +136,13 @@ impl Cluster {
         );
         let members = self.admin.read_members(round, max_clients).await;
         let members = members.expect("the memory ledger does not fail");
-        let links = (self.replicas.each_ref()).map(|instances| instances.lock()[0].clone() as _);
+        let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
         Quorum::with_links((*self.trust).clone(), links).feed_entries(round, model, &members);
     }
 
     /// Must follow every write to the ledger, so that the timeline has the exact time of each close.
-    pub(super) async fn observe_open_round(&self) {
-        if let Ok(round) = self.admin.read_open_round().await
+    pub(super) async fn observe_open_round(&self, ledger: &MemoryLedger) {
+        if let Ok(round) = self.connect_admin(ledger).read_open_round().await
             && self
                 .timeline
                 .lock()

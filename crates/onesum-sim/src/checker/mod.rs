@@ -4,6 +4,7 @@
 //! the order of events, so it takes them as they happen, or from the files of several shards.
 //! `docs/fault-testing.md` lists the checks.
 
+mod acks;
 mod files;
 mod finality;
 mod report;
@@ -134,10 +135,12 @@ impl Checker {
         let mut previous = None;
         for round in (rounds.start().0..=rounds.end().0).map(RoundNumber) {
             let evidence = get_evidence(&mut self.rounds, round);
-            let mut losses =
-                (self.storage_losses.iter()).filter(|loss| loss.rounds.contains(&round));
-            evidence.check_verdict(self.expected_outcome, losses.clone().next().is_some());
-            if !losses.any(|loss| loss.includes_blobs) {
+            let has_lost_members = self.storage_losses.contains(&StorageLoss::Members(round));
+            evidence.check_verdict(self.expected_outcome, has_lost_members);
+            let has_lost_result = (self.storage_losses.iter()).any(
+                |loss| matches!(loss, StorageLoss::Results(rounds) if rounds.contains(&round)),
+            );
+            if !has_lost_result {
                 evidence.check_completeness();
             }
             evidence.check_members_have_records(|device_id| {
@@ -188,15 +191,16 @@ impl Checker {
                     );
                 }
             }
-            (request, reply) => {
+            (request, _) => {
                 let round = match request {
                     ReplicaRequest::DescribeRelease { round, .. } => *round,
                     ReplicaRequest::CastVote(request) => request.round,
+                    ReplicaRequest::HoldLock(lock) => lock.proposal.round,
                     ReplicaRequest::ReleaseKey(confirmation)
                     | ReplicaRequest::SignOutcome(confirmation) => confirmation.proposal.round,
                     _ => return,
                 };
-                get_evidence(rounds, round).add_replica_reply(request, reply, task)
+                get_evidence(rounds, round).add_replica_exchange(exchange, task)
             }
         }
     }

@@ -4,20 +4,22 @@
 
 use std::collections::HashMap;
 
-use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest, Value};
+use onesum_enclave::message::{Reply as ReplicaReply, Request as ReplicaRequest, Subject, Value};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     AbortReason, Certificate, DeviceId, Digest, Document, Hashable, Outcome, Release, RoundNumber,
     Task, Verdict, VerifiedOutcome, Version, Vote,
 };
 
+use super::acks::AckEvidence;
 use super::votes::VoteTally;
 use super::{Coverage, Promise, Violation};
 use crate::OutcomeKind;
 use crate::audit::PlainSums;
 use crate::discrepancy::{Discrepancy, check_exchange, check_phone};
 use crate::history::{
-    DocumentKind, Event, Exchange, Observation, PhoneRecord, Reply, ServedDocument, Timestamp,
+    DocumentKind, Event, Exchange, Observation, PhoneRecord, ReplicaExchange, Reply,
+    ServedDocument, Timestamp,
 };
 
 pub(super) struct RoundEvidence {
@@ -30,6 +32,9 @@ pub(super) struct RoundEvidence {
     devices: HashMap<DeviceId, DeviceEvidence>,
     releases: VoteTally,
     outcomes: VoteTally,
+    acks: AckEvidence,
+    /// Only a history with the aggregators' own requests to the replicas has the true time.
+    first_outcome_vote: Option<Timestamp>,
     /// The releases whose key a replica was seen to give out.
     unmasked_releases: Vec<Release>,
     /// Each value that a replica was asked to vote for, and whether it did.
@@ -49,6 +54,8 @@ struct DeviceEvidence {
     is_reported_invalid: bool,
     first_receipt_end: Option<Timestamp>,
     last_denial_start: Timestamp,
+    /// The first reply that the round has closed or filled up without the device.
+    first_exclusion_end: Option<Timestamp>,
 }
 
 impl RoundEvidence {
@@ -62,6 +69,8 @@ impl RoundEvidence {
             devices: HashMap::new(),
             releases: VoteTally::default(),
             outcomes: VoteTally::default(),
+            acks: AckEvidence::default(),
+            first_outcome_vote: None,
             unmasked_releases: Vec::new(),
             vote_requests: Vec::new(),
             deferred: Vec::new(),
@@ -96,12 +105,9 @@ impl RoundEvidence {
     }
 
     /// Counts the vote or the key with which a replica answered.
-    pub fn add_replica_reply(
-        &mut self,
-        request: &ReplicaRequest,
-        reply: &ReplicaReply,
-        task: &Task,
-    ) {
+    pub fn add_replica_exchange(&mut self, exchange: &ReplicaExchange, task: &Task) {
+        let ReplicaExchange { request, reply, .. } = exchange;
+        self.acks.add_exchange(request, reply);
         match (request, reply) {
             (_, ReplicaReply::Release(release)) => self.check_floor(release, task),
             (ReplicaRequest::CastVote(request), reply) => {
@@ -114,6 +120,7 @@ impl RoundEvidence {
             (ReplicaRequest::SignOutcome(confirmation), ReplicaReply::Vote(vote)) => {
                 if let Value::Outcome(outcome) = &confirmation.proposal.value {
                     self.add_outcome_votes(outcome, &[*vote], task);
+                    keep_earliest(&mut self.first_outcome_vote, exchange.end);
                 }
             }
             (ReplicaRequest::ReleaseKey(confirmation), ReplicaReply::Key { .. }) => {
@@ -154,6 +161,13 @@ impl RoundEvidence {
         for conflict in self.outcomes.describe_conflicts("outcomes") {
             self.report(Promise::P6, conflict);
         }
+        for (subject, detail) in self.acks.list_violations() {
+            let promise = match subject {
+                Subject::Release => Promise::P3,
+                Subject::Outcome => Promise::P6,
+            };
+            self.report(promise, detail);
+        }
         self.check_releases();
         let refused_devices = self.list_devices(|_, device| {
             device.is_reported_invalid && device.has_record && !device.has_invalid_upload
@@ -161,16 +175,30 @@ impl RoundEvidence {
         for device_id in refused_devices {
             self.report_discrepancy(Err(Discrepancy::RefusedHonestDevice(device_id)));
         }
+        self.check_denials();
+    }
+
+    /// Checks that no reply denies a receipt. Only a public abort may exclude a device that has one.
+    fn check_denials(&mut self) {
         let denials = self.list_devices(|_, device| {
             (device.first_receipt_end).is_some_and(|end| end < device.last_denial_start)
         });
         for device_id in denials {
-            self.report(
-                Promise::P1,
-                format!(
-                    "device {device_id} had a receipt before its commit: a later lookup found none"
-                ),
+            let detail = format!(
+                "device {device_id} had a receipt before its commit: a later lookup found none"
             );
+            self.report(Promise::P1, detail);
+        }
+        let exclusions = self.list_devices(|_, device| {
+            let ends = device.first_exclusion_end.zip(self.first_outcome_vote);
+            device.first_receipt_end.is_some()
+                && ends.is_some_and(|(exclusion, outcome)| exclusion < outcome)
+        });
+        for device_id in exclusions {
+            let detail = format!(
+                "device {device_id} got both a receipt and a final refusal before the outcome"
+            );
+            self.report(Promise::P1, detail);
         }
     }
 
@@ -418,9 +446,9 @@ type VerificationResult = Result<(), onesum_protocol::VerificationError>;
 impl DeviceEvidence {
     fn add_exchange(&mut self, exchange: &Exchange) {
         match exchange.reply {
-            Some(Reply::Receipt(_)) => {
-                let end = self.first_receipt_end.get_or_insert(exchange.end);
-                *end = exchange.end.min(*end);
+            Some(Reply::Receipt(_)) => keep_earliest(&mut self.first_receipt_end, exchange.end),
+            Some(Reply::Problem(ErrorCode::RoundClosed | ErrorCode::RoundFull)) => {
+                keep_earliest(&mut self.first_exclusion_end, exchange.end)
             }
             Some(Reply::Problem(ErrorCode::NoReceipt | ErrorCode::RoundNotOpen)) => {
                 self.last_denial_start = self.last_denial_start.max(exchange.start);
@@ -428,4 +456,8 @@ impl DeviceEvidence {
             _ => {}
         }
     }
+}
+
+fn keep_earliest(earliest: &mut Option<Timestamp>, time: Timestamp) {
+    *earliest = Some(earliest.map_or(time, |earliest| earliest.min(time)));
 }

@@ -366,10 +366,7 @@ fn a_storage_lost_abort_needs_a_storage_loss_in_its_round() {
         COHORT.fixture.certify(outcome).to_bytes(),
     );
     let mut replace_sum_with_loss = |round| {
-        events[PHONE_COUNT + 2] = Event::StorageLoss(StorageLoss {
-            rounds: round..=round,
-            includes_blobs: false,
-        });
+        events[PHONE_COUNT + 2] = Event::StorageLoss(StorageLoss::Members(round));
         events.clone()
     };
     assert_violation(

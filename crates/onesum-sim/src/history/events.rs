@@ -110,13 +110,14 @@ impl FaultRecord {
     }
 }
 
-/// A rollback or loss of the ledger or of all stores. Nothing else justifies a `storage_lost` abort.
+/// What a rollback or loss of the ledger or of all stores has destroyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageLoss {
-    /// The rounds whose data may be lost.
-    pub rounds: RangeInclusive<RoundNumber>,
-    /// Whether the stores lost data, so that the results of those rounds may be unavailable.
-    pub includes_blobs: bool,
+#[serde(rename_all = "snake_case")]
+pub enum StorageLoss {
+    /// A member, a checkpoint or the close of this round. Nothing else justifies a `storage_lost` abort.
+    Members(RoundNumber),
+    /// Possibly every copy of the results of these rounds.
+    Results(RangeInclusive<RoundNumber>),
 }
 
 /// One search of the cluster's files for plain updates.

@@ -1,0 +1,262 @@
+//! What a seed does, as a pure function of the seed.
+//!
+//! Consecutive seeds form a group, which shares a deployment and a prefix: the time until the
+//! *main round* has its first members. Each seed continues from there with its own phones and faults.
+
+mod fault;
+mod phones;
+mod profiles;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber};
+use onesum_sim::derive_rng;
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+
+pub use self::fault::{Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
+pub use self::phones::{PhonePlan, SecondUpload};
+use crate::network::{Host, draw_log_uniform};
+
+pub const STORE_COUNT: usize = 3;
+const GROUP_SIZE: u64 = 50;
+const PHONES_PER_SEED: Range<usize> = 16..32;
+const BURSTS_PER_SEED: Range<usize> = 1..3;
+
+/// No extension of a round under the floor starts after this, or after two durations if that is later.
+const LAST_EXTENSION_START: Duration = Duration::from_secs(60);
+
+/// The deployment and the prefix of a group.
+#[derive(Clone, Copy, Debug)]
+pub struct GroupPlan {
+    pub aggregator_count: usize,
+    pub round_duration: Duration,
+    pub commit_interval: Duration,
+    /// The small rounds that the prefix finishes.
+    pub finished_round_count: u64,
+    /// The full rounds after those. The prefix closes them, and each seed finalizes them.
+    pub pending_round_count: u64,
+    /// The members of the main round at the end of the prefix.
+    pub initial_member_count: u32,
+    /// Whether the trainer assigns a model to each round of the prefix.
+    pub has_models: bool,
+    pub norm_bound: Option<u64>,
+}
+
+/// What follows the prefix.
+pub struct SeedPlan {
+    pub profile: Profile,
+    /// When the prefix's [`HostFault::DelayedRelease`](crate::network::HostFault) ends.
+    pub first_release: Trigger,
+    pub phones: Vec<(Trigger, PhonePlan)>,
+    pub faults: Vec<Fault>,
+    /// The trainer's calls, each with the number of rounds from the open one to its round.
+    pub assignments: Vec<(Trigger, u64)>,
+}
+
+/// A family of fault schedules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Profile {
+    /// Faults that must abort no round. One store, and one replica at a time, may lose its disk.
+    Tolerated,
+    /// Some hosts never recover, and the others must finish every round.
+    PermanentFailure,
+    /// A rival proposer asks for votes while replicas restart, lose their state or are cloned.
+    ContestedDecision,
+    /// Replicas lose their state together with a rollback, between two partitions.
+    SiteLoss,
+    /// One aggregator runs on a copy of the ledger.
+    ForkedLedger,
+    /// The ledger, all stores or both are rolled back, among faults that lose no disk.
+    StorageLoss,
+    /// The round after the main round gets a model. Near its first commit, the ledger is rolled
+    /// back to before that assignment.
+    LostAssignment,
+    /// All aggregators restart during the main round, while calls to the ledger fail.
+    TotalRestart,
+    /// One aggregator restarts repeatedly. Nothing else stops, so all time is intake time.
+    CrashLoop,
+}
+
+/// When something happens.
+#[derive(Clone, Copy, Debug)]
+pub enum Trigger {
+    AfterPrefix(Duration),
+    /// After the main round closes, so that short delays fall into its finalization.
+    AfterClose(Duration),
+}
+
+pub fn get_group_index(seed: u64) -> u64 {
+    seed / GROUP_SIZE
+}
+
+/// Splits a non-empty range at the boundaries of groups.
+pub fn split_into_groups(seeds: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    (get_group_index(seeds.start)..=get_group_index(seeds.end - 1)).map(move |group_index| {
+        let start = group_index * GROUP_SIZE;
+        start.max(seeds.start)..start.saturating_add(GROUP_SIZE).min(seeds.end)
+    })
+}
+
+pub fn list_stores() -> Vec<Host> {
+    (0..STORE_COUNT).map(Host::Store).collect()
+}
+
+pub fn list_replicas() -> Vec<Host> {
+    (0..REPLICA_COUNT).map(Host::Replica).collect()
+}
+
+impl GroupPlan {
+    pub fn draw(group_index: u64) -> Self {
+        let rng = &mut derive_rng(group_index, "group plan", &[]);
+        // With 8 members missing, the seed's own phones and faults decide whether the round publishes.
+        let member_counts = [
+            (0, 1),
+            (10, 1),
+            (MIN_MEMBER_COUNT - 8, 5),
+            (MIN_MEMBER_COUNT, 13),
+        ];
+        Self {
+            aggregator_count: choose_weighted(rng, &[(1, 1), (2, 4), (3, 6), (4, 1)]),
+            round_duration: Duration::from_secs(choose_weighted(rng, &[(5, 4), (10, 5), (32, 1)])),
+            commit_interval: Duration::from_millis(choose_weighted(rng, &[(100, 1), (500, 3)])),
+            finished_round_count: choose_weighted(rng, &[(0, 6), (1, 1)]),
+            pending_round_count: choose_weighted(rng, &[(0, 1), (1, 8), (2, 1)]),
+            initial_member_count: choose_weighted(rng, &member_counts),
+            has_models: rng.random_bool(0.5),
+            norm_bound: rng.random_bool(0.5).then_some(1 << 20),
+        }
+    }
+
+    /// The longest intake time that the service allows a round.
+    pub fn get_max_intake_time(&self) -> Duration {
+        LAST_EXTENSION_START.max(2 * self.round_duration) + self.round_duration
+    }
+
+    /// The first round that has no outcome at the end of the prefix.
+    pub fn get_first_pending_round(&self) -> RoundNumber {
+        RoundNumber::FIRST.advance_by(self.finished_round_count)
+    }
+
+    pub fn list_aggregators(&self) -> Vec<Host> {
+        (0..self.aggregator_count).map(Host::Aggregator).collect()
+    }
+}
+
+impl Trigger {
+    fn add_delay(self, extra: Duration) -> Self {
+        match self {
+            Self::AfterPrefix(delay) => Self::AfterPrefix(delay + extra),
+            Self::AfterClose(delay) => Self::AfterClose(delay + extra),
+        }
+    }
+}
+
+impl SeedPlan {
+    pub fn draw(group: GroupPlan, seed: u64) -> Self {
+        let mut rng = derive_rng(seed, "seed plan", &[]);
+        let profiles = [
+            (Profile::Tolerated, 12),
+            (Profile::PermanentFailure, 4),
+            (Profile::ContestedDecision, 4),
+            (Profile::SiteLoss, 0),
+            (Profile::ForkedLedger, 0),
+            (Profile::StorageLoss, 7),
+            (Profile::LostAssignment, 1),
+            (Profile::TotalRestart, 3),
+            (Profile::CrashLoop, u32::from(group.aggregator_count > 1)),
+        ];
+        let profile = choose_weighted(&mut rng, &profiles);
+        let mut planner = Planner { group, rng };
+        let mut faults = planner.draw_faults(profile);
+        let keeps_results = !faults.iter().any(|fault| fault.kind.restores_stores());
+        let mut phones = planner.draw_list(PHONES_PER_SEED, |planner| {
+            (planner.draw_trigger(0.1), planner.draw_phone(keeps_results))
+        });
+        phones.extend(
+            planner
+                .draw_list(BURSTS_PER_SEED, Planner::draw_burst)
+                .concat(),
+        );
+        // The fault model allows one such replica.
+        faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
+        let mut assignments = planner.draw_list(0..5, |planner| {
+            (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
+        });
+        if profile == Profile::LostAssignment {
+            assignments.push((planner.draw_close_delay(20..60), 0));
+            phones.push((planner.draw_close_delay(200..260), PhonePlan::RELIABLE));
+        }
+        for fault in &faults {
+            if let FaultKind::SiteLoss(_) | FaultKind::ForkedLedger { .. } = fault.kind {
+                phones.extend(planner.draw_quick_phones(fault.start));
+            }
+        }
+        Self {
+            profile,
+            first_release: match planner.rng.random_bool(0.7) {
+                true => planner.draw_close_delay(0..100),
+                false => planner.draw_trigger(0.0),
+            },
+            phones,
+            faults,
+            assignments,
+        }
+    }
+}
+
+struct Planner {
+    group: GroupPlan,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Planner {
+    fn draw_trigger(&mut self, after_close_share: f64) -> Trigger {
+        match self.rng.random_bool(after_close_share) {
+            true => Trigger::AfterClose(draw_log_uniform(&mut self.rng, 10.0..1_200.0)),
+            false => Trigger::AfterPrefix(self.draw_round_share(0.0..1.2)),
+        }
+    }
+
+    fn draw_close_delay(&mut self, delay_ms: Range<u64>) -> Trigger {
+        Trigger::AfterClose(Duration::from_millis(self.rng.random_range(delay_ms)))
+    }
+
+    fn draw_fault_duration(&mut self) -> Duration {
+        draw_log_uniform(&mut self.rng, 100.0..20_000.0)
+    }
+
+    fn draw_round_share(&mut self, shares: Range<f64>) -> Duration {
+        let duration_ms = self.group.round_duration.as_millis() as f64;
+        Duration::from_millis((duration_ms * self.rng.random_range(shares)) as u64)
+    }
+
+    /// Draws one host in half of all calls, and otherwise any positive number.
+    fn draw_subset(&mut self, hosts: &[Host]) -> Vec<Host> {
+        let max_count = self.choose(&[1, hosts.len()]);
+        let count = self.rng.random_range(1..=max_count);
+        hosts.sample(&mut self.rng, count).copied().collect()
+    }
+
+    fn draw_list<T>(
+        &mut self,
+        lengths: Range<usize>,
+        draw_item: impl Fn(&mut Self) -> T,
+    ) -> Vec<T> {
+        (0..self.rng.random_range(lengths))
+            .map(|_| draw_item(self))
+            .collect()
+    }
+
+    fn choose<T: Copy>(&mut self, items: &[T]) -> T {
+        *items.choose(&mut self.rng).expect("items is not empty")
+    }
+}
+
+fn choose_weighted<T: Copy>(rng: &mut Xoshiro256PlusPlus, items: &[(T, u32)]) -> T {
+    let item = items.choose_weighted(rng, |(_, weight)| *weight);
+    item.expect("a weight is positive").0
+}
