@@ -241,12 +241,9 @@ async fn apply_timeout<T>(
 }
 
 fn read_identity(path: &Path) -> Result<FileIdentity, LedgerError> {
-    ignore_not_found(
-        path.metadata()
-            .map(|metadata| FileIdentity::from(&metadata)),
-    )
-    .map_err(|error| LedgerError::Unavailable(format!("{}: {error}", path.display())))?
-    .ok_or_else(|| LedgerError::Replaced(path.to_owned()))
+    ignore_not_found(FileIdentity::from_path(path))
+        .map_err(|error| LedgerError::Unavailable(format!("{}: {error}", path.display())))?
+        .ok_or_else(|| LedgerError::Replaced(path.to_owned()))
 }
 
 fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
