@@ -193,6 +193,8 @@ class Layout:
             "noise_bound covers threshold": 10 * (isqrt(self.noise_threshold) + 2) ** 2
             <= 278 * self.noise_bound**2,
             "slack <= 2.9": 232_000 * period**2 <= 278 * 29**2 * (period - 2) ** 2,
+            "slack <= 2.9 in a sum that wraps": 232_000 * period**4
+            <= 278 * 29**2 * (period - 2) ** 4,
             "link does not wrap": link_bound * self.noise_scale < self.modulus,
             "message sum does not wrap": 2
             * self.max_clients

@@ -59,7 +59,7 @@ impl TestRound {
         let (seed, mut key_sum) = (Seed::from_bytes(SEED), KeySum::default());
         key_sum.add_seed(&seed);
         let mut body = vec![0; layout.upload_size()];
-        let clipped = ClippedUpdate::new(layout, &update).unwrap();
+        let clipped = ClippedUpdate::new(layout, &update, &[], &[0; 32]).unwrap();
         Self {
             claim: prepare_upload(&parameters, UPLOAD_ID, seed, &clipped, &mut body).unwrap(),
             parameters,

@@ -108,6 +108,10 @@ class Layout:
         norm = noise_norm << (self.slots_per_coefficient * self.parameters.slot_bits + 33)
         return norm**2 + N * ((2 * max_clients + 2) * modulus) ** 2 < (modulus << 32) ** 2
 
+    def compute_max_sum_norm(self, member_count: int) -> int:
+        """Returns the bound on the norm of the slots in a result of `member_count` members."""
+        return 29 * member_count * self.parameters.clipping_bound // 10
+
     def compute_max_noise_norm(self, member_count: int) -> int:
         """Returns the bound on the norm of `E` in a result of `member_count` members."""
         return member_count * self.noise_bound + isqrt(self.coefficient_count)

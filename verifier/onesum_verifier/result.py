@@ -44,6 +44,12 @@ def verify_result(
         "noise_norm",
         f"the norm of the noise exceeds {max_norm}",
     )
+    max_norm = layout.compute_max_sum_norm(member_count)
+    require(
+        sum(value * value for value in slots) <= max_norm**2,
+        "sum_norm",
+        f"the norm of the sum exceeds {max_norm}, which {member_count} valid uploads cannot reach",
+    )
     require(
         max(opening.hash_sum) < member_count << 32,
         "hash_range",

@@ -52,6 +52,7 @@ def prepare_submission(
     device_id, binding = credential[:16], descriptor.digest + context.model_digest
     randomness = derive_key("onesum v2 hedged randomness", random_bytes + private_key + binding)
     info = b"onesum v2 member seed" + binding + device_id
+    update = upload.clip_update(context.task.parameters, update, randomness)
     for attempt in itertools.count():
         material = upload.derive_key_material(update, randomness, attempt)
         encapsulation = derive_key_pair(material)[1]

@@ -77,6 +77,7 @@ def test_round(case: Case) -> None:
 
 def check_upload(round: mask.Round, client: Case, update: list[int]) -> Upload:
     seed, identifier = get_bytes(client, "seed"), get_bytes(client, "id")
+    update = upload.clip_update(round.layout.parameters, update, bytes(32))
     prepared = upload.prepare_upload(round, seed, identifier, update)
     header, challenge_seed = prepared.body[:96], get_bytes(CRYPTO, "challenge_seed")
     reply = upload.compute_reply(round, seed, identifier, header, challenge_seed)

@@ -72,7 +72,7 @@ def test_upload_gets_a_receipt(cluster: Cluster) -> None:
 
 
 def test_unclipped_upload_is_refused(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(upload, "_clip_update", lambda _, update: list(update))
+    monkeypatch.setattr(upload, "clip_update", lambda _, update, __: list(update))
     project = upload._project
     monkeypatch.setattr(upload, "_project", lambda *inputs: [v // 16 for v in project(*inputs)])
     with pytest.raises(HTTPError) as caught:

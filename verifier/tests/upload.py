@@ -2,6 +2,7 @@
 
 import operator
 import struct
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from math import isqrt
@@ -34,6 +35,28 @@ class Upload:
     hash_values: list[int]
 
 
+def clip_update(parameters: Parameters, update: Sequence[int], rounding_key: bytes) -> list[int]:
+    """Step 1, without exact values."""
+    bound, squared_norm = parameters.clipping_bound, _compute_inner_product(update, update)
+    if squared_norm <= bound**2:
+        return list(update)
+    norm = isqrt(squared_norm - 1) + 1
+    min_scale = (max(bound - isqrt(len(update)) - 1, 0) << 32) // norm
+    max_scale = (bound << 32) // norm
+    stream = _open_stream("clipping dither", rounding_key)
+    dithers = [stream.read_integer(4) for _ in update]
+
+    def scale_update(step: int) -> list[int]:
+        scale = min_scale + (max_scale - min_scale) * step // 1024
+        pairs = zip(update, dithers, strict=True)
+        return [(abs(x) * scale + dither >> 32) * (-1 if x < 0 else 1) for x, dither in pairs]
+
+    def is_too_long(step: int) -> bool:
+        return sum(value * value for value in scale_update(step)) > bound**2
+
+    return scale_update(bisect_left(range(1024), True, key=is_too_long) - 1)
+
+
 def derive_key_material(update: Sequence[int], randomness: bytes, attempt: int) -> bytes:
     """Step 2."""
     parts = encode_signed(update, 4), randomness, encode_unsigned([attempt], 4)
@@ -41,9 +64,9 @@ def derive_key_material(update: Sequence[int], randomness: bytes, attempt: int) 
 
 
 def prepare_upload(round: Round, seed: bytes, identifier: bytes, update: Sequence[int]) -> Upload:
-    """Step 1, and steps 3 to 8."""
+    """Steps 3 to 8, for the clipped `update`."""
     layout, parameters = round.layout, round.layout.parameters
-    slots = _clip_update(parameters, update) + [0] * (layout.slot_count - len(update))
+    slots = list(update) + [0] * (layout.slot_count - len(update))
     key = _read_binomials(_open_stream("mask key", seed), N)
     noise_stream = _open_stream("mask noise", encode_signed(key, 4))
     noise = _read_binomials(noise_stream, layout.coefficient_count)
@@ -183,14 +206,6 @@ def _prove_norm(
         product = _compute_inner_product(rows[: -lag * ROW_LENGTH], rows[lag * ROW_LENGTH :])
         products.append((product - product_mask) % GROUP_ORDER)
     return shares, products
-
-
-def _clip_update(parameters: Parameters, update: Sequence[int]) -> list[int]:
-    bound, squared_norm = parameters.clipping_bound, _compute_inner_product(update, update)
-    if squared_norm <= bound**2:
-        return list(update)
-    scale = (bound << 32) // (isqrt(squared_norm - 1) + 1)
-    return [(abs(value) * scale >> 32) * (-1 if value < 0 else 1) for value in update]
 
 
 def _derive_projection(layout: Layout, upload_id: bytes, masked_digest: bytes) -> list[list[int]]:

@@ -28,7 +28,7 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
     for update in updates {
         let mut body = allocate_resident(layout.upload_size());
         let (seed, claim) = measure_cpu(&mut cost.client, || {
-            ClippedUpdate::new(layout, update)
+            ClippedUpdate::new(layout, update, &[], &[0; 32])
                 .map(|update| prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body))
         })?;
         cost.upload_bytes += body.len();

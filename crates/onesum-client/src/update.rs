@@ -1,6 +1,6 @@
 //! The checks on an update that need no round.
 
-use onesum_crypto::clip_outside_ranges;
+use onesum_crypto::ClippedUpdate;
 use onesum_protocol::{Device, Digest, ModelDigest, Task, Update};
 use zeroize::Zeroizing;
 
@@ -12,8 +12,7 @@ pub(crate) struct CheckedUpdate {
     /// The hash of the caller's values, before clipping.
     pub(crate) hash: Digest,
     pub(crate) model_digest: ModelDigest,
-    /// The values to mask, if the task has a norm bound. They are copied whether or not they exceed
-    /// it, so that the time does not reveal `is_clipped`.
+    /// The values to mask, if the task has a norm bound.
     pub(crate) bounded_values: Option<Zeroizing<Vec<i32>>>,
     pub(crate) is_clipped: bool,
 }
@@ -29,22 +28,19 @@ pub(crate) fn check_update(
     if given != bound && given != ModelDigest::NONE {
         return Err(ClientError::InconsistentModel { bound, given });
     }
-    task.layout().check_update(values)?;
+    let is_clipped = ClippedUpdate::check(task.layout(), values, update.exact_ranges())?;
     if !device
         .credential()
         .is_issued_by(task.parameters().enrolment_key)
     {
         return Err(ClientError::ForeignCredential);
     }
-    let mut checked = CheckedUpdate {
-        hash: hash_update(device, values),
+    let hash = hash_update(device, values);
+    let clipped = ClippedUpdate::new(task.layout(), values, update.exact_ranges(), &hash.0)?;
+    Ok(CheckedUpdate {
+        hash,
+        bounded_values: (task.layout().norm_bound()).map(|_| clipped.values().to_vec().into()),
         model_digest: bound,
-        bounded_values: None,
-        is_clipped: false,
-    };
-    if let Some(norm_bound) = task.layout().norm_bound() {
-        let values = checked.bounded_values.insert(values.to_vec().into());
-        checked.is_clipped = clip_outside_ranges(values, update.exact_ranges(), norm_bound)?;
-    }
-    Ok(checked)
+        is_clipped: is_clipped | update.is_clipped(),
+    })
 }

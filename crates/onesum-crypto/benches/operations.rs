@@ -53,7 +53,7 @@ fn measure_round(dimension: usize) {
         .collect();
     let mut body = vec![1; layout.upload_size()];
     let mut run_attempt = |attempt_index| {
-        let update = ClippedUpdate::new(&layout, &values).unwrap();
+        let update = ClippedUpdate::new(&layout, &values, &[], &[0; 32]).unwrap();
         let seed = *update.derive_key_material(&[1; 32], attempt_index);
         let claim = prepare_upload(&round, ID, Seed::from_bytes(seed), &update, &mut body);
         claim.map(|claim| (Seed::from_bytes(seed), claim))
@@ -66,6 +66,11 @@ fn measure_round(dimension: usize) {
                 Err(Restart) => attempt_index += 1,
             }
         }
+    });
+
+    let bounded_layout = Layout::new(dimension, 32, max_clients, Some(1 << 30)).unwrap();
+    measure("device: clip to a norm bound", run_count, || {
+        ClippedUpdate::new(&bounded_layout, &values, &[], &[0; 32]).unwrap()
     });
 
     let responder = Responder::new(NonZeroUsize::MIN);

@@ -46,7 +46,12 @@ fn run_upload(dimension: usize, norm_bound: Option<u64>) {
     mark_secret(&mut seed);
     mark_secret(&mut challenge_seed);
 
-    let update = ClippedUpdate::new(&layout, &values).expect("the update is valid");
+    // As in an encoded update, the weight and an integer tensor are exempt from scaling.
+    let exact_ranges = [0..1, 500..502];
+    let is_clipped = ClippedUpdate::check(&layout, &values, &exact_ranges);
+    black_box(&is_clipped);
+    let update =
+        ClippedUpdate::new(&layout, &values, &exact_ranges, &seed).expect("the update is valid");
     black_box((update.is_clipped(), update.derive_key_material(&seed, 0)));
     let mut body = vec![0; layout.upload_size()];
     let mut claim = prepare_upload(&round, b"", Seed::from_bytes(seed), &update, &mut body)

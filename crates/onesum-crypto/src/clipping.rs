@@ -1,64 +1,87 @@
-//! Scales an update down to the task's norm bound, in constant time.
+//! Scales an update down to the task's norm bound, with unbiased rounding and in constant time.
+//!
+//! Rounding at random lengthens a vector, by an amount that depends on its values. So each value's
+//! dither is drawn once, and a bisection finds the largest scale whose rounded vector fits.
 
 use std::ops::Range;
 
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
 
-use crate::constant_time::{compute_square_root, find_largest, is_less};
-use crate::keystream::derive_digest;
+use crate::buffer::Buffer;
+use crate::constant_time::{compute_square_root, declassify_choice, find_largest, is_less};
+use crate::keystream::{Keystream, derive_digest};
 use crate::layout::Layout;
 use crate::shape::UpdateError;
 use crate::simd::dispatch;
 
-/// The fractional bits of the scale.
+/// The fractional bits of a scale, and the width of a dither.
 const SCALE_BITS: u32 = 32;
+
+/// The steps of the bisection, each one pass over the update. It forgoes a norm of about
+/// `sqrt(dimension) / 2^SEARCH_BITS` at most.
+const SEARCH_BITS: u32 = 10;
 
 /// An update that fits a layout, and whose norm is within the layout's bound.
 pub struct ClippedUpdate<'a> {
     pub(crate) layout: Layout,
-    values: &'a [i32],
-    /// A fixed-point factor of at most 1. Products are rounded toward zero.
-    scale: Zeroizing<u64>,
+    input: &'a [i32],
+    /// Replaces `input` if the layout has a bound, whether or not the norm exceeds it.
+    scaled: Option<Buffer<i32>>,
+    is_clipped: Choice,
 }
 
 impl<'a> ClippedUpdate<'a> {
-    /// Checks `values`, and clips them if their norm exceeds the bound. Refusing them instead would
-    /// reveal one bit. The time does not depend on valid values.
-    pub fn new(layout: &Layout, values: &'a [i32]) -> Result<Self, UpdateError> {
-        layout.check_update(values)?;
-        let scale = layout
-            .norm_bound()
-            .map_or(1 << SCALE_BITS, |bound| compute_scale(values, bound.into()));
+    /// Checks `values`, and scales those outside the disjoint `exact_ranges` if the norm of all
+    /// exceeds the bound. Refusing them instead would reveal one bit. The time does not depend on
+    /// valid values.
+    ///
+    /// `rounding_key` must be secret: predictable rounding errors would mark the update in a sum.
+    pub fn new(
+        layout: &Layout,
+        values: &'a [i32],
+        exact_ranges: &[Range<usize>],
+        rounding_key: &[u8; 32],
+    ) -> Result<Self, UpdateError> {
+        let clipper = Clipper::new(layout, values, exact_ranges)?;
         Ok(Self {
             layout: *layout,
-            values,
-            scale: scale.into(),
+            input: values,
+            scaled: (clipper.as_ref()).map(|clipper| clipper.scale_update(rounding_key)),
+            is_clipped: clipper.map_or(0.into(), |clipper| clipper.is_clipped()),
         })
+    }
+
+    /// Returns the error or the [`Self::is_clipped`] of [`Self::new`], in one pass.
+    pub fn check(
+        layout: &Layout,
+        values: &[i32],
+        exact_ranges: &[Range<usize>],
+    ) -> Result<bool, UpdateError> {
+        let clipper = Clipper::new(layout, values, exact_ranges)?;
+        Ok(clipper.is_some_and(|clipper| clipper.is_clipped().into()))
     }
 
     /// Whether the norm exceeded the bound. It is secret: report it only to the local caller.
     pub fn is_clipped(&self) -> bool {
-        *self.scale >> SCALE_BITS == 0
+        self.is_clipped.into()
     }
 
     /// The values that enter the sum.
-    pub fn values(&self) -> impl Iterator<Item = i32> {
-        self.values
-            .iter()
-            .map(|value| scale_value(*value, *self.scale) as i32)
+    pub fn values(&self) -> &[i32] {
+        (self.scaled.as_ref()).map_or(self.input, |scaled| &scaled[..self.input.len()])
     }
 
     /// Derives the key material of one attempt's encapsulation from fresh `randomness`.
     ///
-    /// It hashes the update, so that two updates get different seeds even if `randomness` repeats.
+    /// It hashes the values, so that two updates get different seeds even if `randomness` repeats.
     pub fn derive_key_material(
         &self,
         randomness: &[u8; 32],
         attempt_index: u32,
     ) -> Zeroizing<[u8; 32]> {
         let parts = [
-            bytemuck::cast_slice(self.values),
+            bytemuck::cast_slice(self.values()),
             randomness.as_slice(),
             &attempt_index.to_le_bytes(),
         ];
@@ -67,38 +90,110 @@ impl<'a> ClippedUpdate<'a> {
 
     /// Writes the values from index `start`, and zeros past the end.
     pub(crate) fn read_values(&self, start: usize, output: &mut [i64]) {
-        let values = self.values.get(start..).unwrap_or_default();
+        let values = self.values().get(start..).unwrap_or_default();
         let (output, padding) = output.split_at_mut(values.len().min(output.len()));
-        if self.layout.norm_bound().is_some() {
-            dispatch!(|_simd| scale_values(values, *self.scale, output));
-        } else {
-            dispatch!(|_simd| widen_values(values, output));
-        }
+        dispatch!(|_simd| widen_values(values, output));
         padding.fill(0);
     }
 }
 
-/// Scales down the `values` outside the disjoint `exact_ranges` until the norm of all of them is at
-/// most `norm_bound`, which is a layout's. Returns whether it was larger.
-pub fn clip_outside_ranges(
-    values: &mut [i32],
-    exact_ranges: &[Range<usize>],
-    norm_bound: u64,
-) -> Result<bool, UpdateError> {
-    let exact_indexes = || exact_ranges.iter().cloned().flatten();
-    let mut exact_values = Zeroizing::new(Vec::with_capacity(exact_indexes().count()));
-    exact_values.extend(exact_indexes().map(|index| std::mem::take(&mut values[index])));
-    let remainder = (u128::from(norm_bound).pow(2))
-        .checked_sub(sum_squares(&exact_values))
-        .ok_or(UpdateError::ExactNorm { norm_bound })?;
-    let scale = Zeroizing::new(compute_scale(values, compute_square_root(remainder).into()));
-    for value in values.iter_mut() {
-        *value = scale_value(*value, *scale) as i32;
+/// A valid update of a layout with a bound.
+struct Clipper<'a> {
+    values: &'a [i32],
+    exact_ranges: &'a [Range<usize>],
+    /// The complement of `exact_ranges`.
+    scaled_ranges: Vec<Range<usize>>,
+    /// The squared norm of the values in `scaled_ranges`.
+    squared_norm: Zeroizing<u128>,
+    /// The part of the squared bound that the exact values leave to those.
+    squared_bound: Zeroizing<u128>,
+}
+
+impl<'a> Clipper<'a> {
+    /// Checks `values`, and returns `None` if `layout` has no bound.
+    fn new(
+        layout: &Layout,
+        values: &'a [i32],
+        exact_ranges: &'a [Range<usize>],
+    ) -> Result<Option<Self>, UpdateError> {
+        layout.check_update(values)?;
+        let Some(norm_bound) = layout.norm_bound() else {
+            return Ok(None);
+        };
+        let sum_ranges = |ranges: &[Range<usize>]| -> u128 {
+            let slices = ranges.iter().map(|range| &values[range.clone()]);
+            slices.map(sum_squares).sum()
+        };
+        let (squared_bound, exact_sum) = (u128::from(norm_bound).pow(2), sum_ranges(exact_ranges));
+        if declassify_choice(is_less(squared_bound, exact_sum)) {
+            return Err(UpdateError::ExactNorm { norm_bound });
+        }
+        let scaled_ranges = complement_ranges(exact_ranges, values.len());
+        Ok(Some(Self {
+            values,
+            exact_ranges,
+            squared_norm: sum_ranges(&scaled_ranges).into(),
+            squared_bound: (squared_bound - exact_sum).into(),
+            scaled_ranges,
+        }))
     }
-    for (index, value) in exact_indexes().zip(exact_values.iter()) {
-        values[index] = *value;
+
+    fn is_clipped(&self) -> Choice {
+        is_less(*self.squared_bound, *self.squared_norm)
     }
-    Ok(*scale >> SCALE_BITS == 0)
+
+    fn scale_update(&self, rounding_key: &[u8; 32]) -> Buffer<i32> {
+        // Each element holds its dither until it is replaced by the scaled value.
+        let mut output = Buffer::new(self.values.len().next_multiple_of(64 / size_of::<i32>()));
+        Keystream::new("onesum v2 clipping dither", rounding_key, 0).fill(&mut output);
+        let scale = self.search_scale(&output).into();
+        let scale = u64::conditional_select(&(1 << SCALE_BITS), &scale, self.is_clipped());
+        for range in &self.scaled_ranges {
+            let (values, output) = (&self.values[range.clone()], &mut output[range.clone()]);
+            dispatch!(|_simd| scale_values(values, scale, output));
+        }
+        for range in self.exact_ranges {
+            output[range.clone()].copy_from_slice(&self.values[range.clone()]);
+        }
+        output
+    }
+
+    /// Returns a scale below 1 at which the values, rounded with `dithers`, fit the bound.
+    fn search_scale(&self, dithers: &[i32]) -> u32 {
+        let bound = compute_square_root(*self.squared_bound);
+        let norm = u128::from(compute_square_root(self.squared_norm.wrapping_sub(1))) + 1;
+        let divide_by_norm = |dividend: u64| {
+            let limit = u128::from(dividend) << SCALE_BITS;
+            find_largest(SCALE_BITS, limit, |scale| scale * norm)
+        };
+        // Rounding moves each value by less than 1, so `min_scale` always fits.
+        let margin = self.values.len().isqrt() as u64 + 1;
+        let is_below_margin = is_less(bound.into(), margin.into());
+        let min_norm = u64::conditional_select(&bound.wrapping_sub(margin), &0, is_below_margin);
+        let (min_scale, max_scale) = (divide_by_norm(min_norm), divide_by_norm(bound));
+        let interpolate_scale = |step: u64| {
+            let offset = ((max_scale - min_scale) * step) >> SEARCH_BITS;
+            (min_scale + offset) as u32
+        };
+        let step = find_largest(SEARCH_BITS, *self.squared_bound, |step| {
+            let scale = interpolate_scale(step as u64);
+            let sum_range = |range: &Range<usize>| {
+                let (values, dithers) = (&self.values[range.clone()], &dithers[range.clone()]);
+                sum_scaled_squares(values, dithers, scale)
+            };
+            self.scaled_ranges.iter().map(sum_range).sum()
+        });
+        interpolate_scale(step)
+    }
+}
+
+/// Returns the ranges of `0..length` that the disjoint `ranges` omit.
+fn complement_ranges(ranges: &[Range<usize>], length: usize) -> Vec<Range<usize>> {
+    let mut sorted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).collect();
+    sorted.sort_by_key(|range| range.start);
+    let starts = [0].into_iter().chain(sorted.iter().map(|range| range.end));
+    let ends = sorted.iter().map(|range| range.start).chain([length]);
+    starts.zip(ends).map(|(start, end)| start..end).collect()
 }
 
 #[inline(always)]
@@ -108,36 +203,39 @@ pub(crate) fn widen_values<T: Copy + Into<i64>>(values: &[T], output: &mut [i64]
     }
 }
 
-/// Returns 2^32 if the norm is at most `bound`, and otherwise `floor(2^32 * bound / ceil(norm))`.
-fn compute_scale(values: &[i32], bound: u128) -> u64 {
-    let squared_norm = dispatch!(|_simd| sum_squares(values));
-    let is_clipped: Choice = is_less(bound * bound, squared_norm);
-    let norm = u128::from(compute_square_root(squared_norm.wrapping_sub(1))) + 1;
-    let scale = find_largest(SCALE_BITS, bound << SCALE_BITS, |scale| scale * norm);
-    u64::conditional_select(&(1 << SCALE_BITS), &scale, is_clipped)
+fn sum_squares(values: &[i32]) -> u128 {
+    dispatch!(|_simd| sum_squared_magnitudes(values.iter().map(|value| value.unsigned_abs())))
+}
+
+fn sum_scaled_squares(values: &[i32], dithers: &[i32], scale: u32) -> u128 {
+    let scale_pair = |(value, dither): (&i32, &i32)| scale_magnitude(*value, scale.into(), *dither);
+    dispatch!(|_simd| sum_squared_magnitudes(values.iter().zip(dithers).map(scale_pair)))
 }
 
 /// Adds the halves of the squares separately, which vectorizes.
 #[inline(always)]
-fn sum_squares(values: &[i32]) -> u128 {
+fn sum_squared_magnitudes(magnitudes: impl Iterator<Item = u32>) -> u128 {
     let (mut low, mut high) = (0_u64, 0_u64);
-    for value in values {
-        let square = u64::from(value.unsigned_abs()).pow(2);
+    for magnitude in magnitudes {
+        let square = u64::from(magnitude).pow(2);
         low += square & u64::from(u32::MAX);
         high += square >> 32;
     }
     u128::from(low) + (u128::from(high) << 32)
 }
 
+/// Replaces each dither in `output` by its scaled value.
 #[inline(always)]
-fn scale_values(values: &[i32], scale: u64, output: &mut [i64]) {
+fn scale_values(values: &[i32], scale: u64, output: &mut [i32]) {
     for (output, value) in output.iter_mut().zip(values) {
-        *output = scale_value(*value, scale);
+        let (magnitude, sign) = (scale_magnitude(*value, scale, *output), value >> 31);
+        *output = (magnitude.cast_signed() ^ sign).wrapping_sub(sign);
     }
 }
 
+/// Rounds up with a probability equal to the fractional part, if `dither` is uniform.
 #[inline(always)]
-fn scale_value(value: i32, scale: u64) -> i64 {
-    let rounding = i64::from((value >> 31).cast_unsigned());
-    (i64::from(value) * scale.cast_signed() + rounding) >> SCALE_BITS
+fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
+    let product = u64::from(value.unsigned_abs()) * scale;
+    ((product + u64::from(dither.cast_unsigned())) >> SCALE_BITS) as u32
 }

@@ -180,6 +180,12 @@ impl Layout {
             .unwrap_or_else(|| compute_default_bound(&self.shape))
     }
 
+    /// Returns the largest norm of the slots in a sum of `member_count` accepted uploads. The
+    /// slack also covers the carries of slots that wrap.
+    pub(crate) fn get_value_sum_bound(&self, member_count: u32) -> u128 {
+        SLACK_TENTHS * u128::from(member_count) * u128::from(self.value_bound()) / 10
+    }
+
     /// `tau_x`.
     pub(crate) fn value_threshold(&self) -> u128 {
         compute_value_threshold(self.value_bound())

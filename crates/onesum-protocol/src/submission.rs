@@ -8,7 +8,8 @@ use zeroize::Zeroizing;
 
 use crate::encapsulation::{build_upload_id, encapsulate_seed};
 use crate::{
-    Device, Digest, EncapsulationError, Entry, MigrationRequired, Round, RoundNumber, Version,
+    Device, Digest, EncapsulationError, Entry, MigrationRequired, Round, RoundNumber, Update,
+    Version,
 };
 
 /// What a device uploads. Neither `entry` nor `body` reveals anything about the update.
@@ -29,7 +30,7 @@ pub struct Submission {
 pub fn prepare_submission(
     round: &Round,
     device: &Device,
-    update: &[i32],
+    update: &(impl Update + ?Sized),
     rng: &mut impl CryptoRng,
 ) -> Result<Submission, SubmissionError> {
     let mut randomness = Zeroizing::new([0; 32]);
@@ -58,7 +59,7 @@ pub(crate) fn allocate_submission(
 pub(crate) fn write_submission(
     round: &Round,
     device: &Device,
-    update: &[i32],
+    update: &(impl Update + ?Sized),
     randomness: &[u8; 32],
     body: &mut [u8],
     write_body: impl Fn(
@@ -76,9 +77,10 @@ pub(crate) fn write_submission(
         return Err(SubmissionError::NotSelected(round.number()));
     }
     let layout = round.task().layout();
-    let clipped = ClippedUpdate::new(layout, update)?;
-    let parameters = round.to_parameters();
     let randomness = hedge_randomness(round, device, randomness);
+    let (values, exact_ranges) = (update.as_values(), update.exact_ranges());
+    let clipped = ClippedUpdate::new(layout, values, exact_ranges, &randomness)?;
+    let parameters = round.to_parameters();
     let mut attempt_index = 0;
     loop {
         let ephemeral_ikm = clipped.derive_key_material(&randomness, attempt_index);
@@ -88,7 +90,7 @@ pub(crate) fn write_submission(
             let (commitment, body_digest) =
                 (claim.commitment.to_bytes(), Digest(claim.body_digest));
             let entry = Entry::sign(round, device, encapsulation, commitment, body_digest);
-            return Ok((entry, clipped.is_clipped()));
+            return Ok((entry, clipped.is_clipped() | update.is_clipped()));
         }
         attempt_index += 1;
     }

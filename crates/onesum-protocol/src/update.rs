@@ -19,6 +19,11 @@ pub trait Update {
     fn exact_ranges(&self) -> &[Range<usize>] {
         &[]
     }
+
+    /// Whether the encoder already scaled the update down to the norm bound.
+    fn is_clipped(&self) -> bool {
+        false
+    }
 }
 
 impl<T: AsRef<[i32]> + ?Sized> Update for T {

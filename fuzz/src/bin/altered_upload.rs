@@ -20,7 +20,7 @@ onesum_fuzz::define_target!(
 fn check_input(input: &[u8]) {
     let (round, edits) = select_round(input);
     let (parameters, layout) = (&round.parameters, round.parameters.layout());
-    let update = ClippedUpdate::new(layout, &round.update).unwrap();
+    let update = ClippedUpdate::new(layout, &round.update, &[], &[0; 32]).unwrap();
     let (seed, mut body) = (Seed::from_bytes(SEED), vec![0; layout.upload_size()]);
     let alter_part = &mut |part: Part| apply_edits(part, edits.as_chunks().0);
     let Ok(claim) =

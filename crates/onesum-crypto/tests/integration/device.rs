@@ -32,11 +32,11 @@ fn invalid_tasks_and_updates_are_refused() {
 
     let layout = Layout::new(2, 8, 1000, Some(5)).unwrap();
     assert!(matches!(
-        ClippedUpdate::new(&layout, &[0]),
+        ClippedUpdate::new(&layout, &[0], &[], &[0; 32]),
         Err(UpdateError::Length { .. })
     ));
     assert!(matches!(
-        ClippedUpdate::new(&layout, &[0, 128]),
+        ClippedUpdate::new(&layout, &[0, 128], &[], &[0; 32]),
         Err(UpdateError::Range { index: 1, .. })
     ));
 }
@@ -62,22 +62,71 @@ fn clipping_changes_exactly_the_updates_above_the_bound() {
             let Ok(layout) = Layout::new(values.len(), 32, 1000, Some(bound)) else {
                 continue;
             };
-            let update = ClippedUpdate::new(&layout, &values).unwrap();
-            let clipped: Vec<_> = update.values().collect();
-            assert_eq!(
-                update.is_clipped(),
-                sum_squares(&values) > u128::from(bound).pow(2)
-            );
+            let update = ClippedUpdate::new(&layout, &values, &[], &[0; 32]).unwrap();
+            let (clipped, squared_bound) = (update.values(), u128::from(bound).pow(2));
+            assert_eq!(update.is_clipped(), sum_squares(&values) > squared_bound);
             assert_eq!(update.is_clipped(), clipped != values);
-            assert!(sum_squares(&clipped) <= u128::from(bound).pow(2));
-            let min_scale = (bound as f64 / (norm + 1) as f64).min(1.0);
+            assert_eq!(
+                ClippedUpdate::check(&layout, &values, &[]),
+                Ok(update.is_clipped())
+            );
+            assert!(sum_squares(clipped) <= squared_bound);
+            let margin = (values.len().isqrt() + 1) as f64;
+            let min_scale = ((bound as f64 - margin) / (norm + 1) as f64).min(1.0);
+            let max_scale = bound as f64 / norm.max(1) as f64;
             for (value, clipped) in values.iter().zip(clipped) {
-                assert!(
-                    f64::from(clipped) * f64::from(value.signum())
-                        >= f64::from(*value).abs() * min_scale - 1.5
-                );
+                let magnitude = f64::from(*value).abs();
+                let range = magnitude * min_scale - 1.5..magnitude * max_scale + 1.0;
+                assert!(range.contains(&(f64::from(*clipped) * f64::from(value.signum()))));
             }
         }
+    }
+}
+
+#[test]
+fn clipping_scales_small_and_large_values_alike_on_average() {
+    const KEY_COUNT: u8 = 200;
+    let pattern = [1, -1, 2, -3, 7, -40];
+    let values = pattern.repeat(500);
+    // The norm is 912.
+    for (bound, expected_scale) in [(900, 0.986), (456, 0.499), (30, 0.028)] {
+        let layout = Layout::new(values.len(), 16, 1000, Some(bound)).unwrap();
+        let mut sums = [0; 6];
+        for key in 0..KEY_COUNT {
+            let update = ClippedUpdate::new(&layout, &values, &[], &[key; 32]).unwrap();
+            for (index, value) in update.values().iter().enumerate() {
+                sums[index % pattern.len()] += value;
+            }
+        }
+        let means = sums.map(|sum| f64::from(sum) / 500.0 / f64::from(KEY_COUNT));
+        let scale = means[5] / f64::from(pattern[5]);
+        assert!((scale - expected_scale).abs() < 0.002, "{scale}");
+        for (mean, value) in means.into_iter().zip(pattern) {
+            // Four standard errors.
+            assert!(
+                (mean - scale * f64::from(value)).abs() < 0.0064,
+                "{means:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn clipping_keeps_exact_ranges_in_any_order_on_every_backend() {
+    let layout = Layout::new(103, 16, 1000, Some(1_300)).unwrap();
+    let mut values = vec![-5_000; 103];
+    (values[0], values[50], values[102]) = (400, 0, -300);
+    let clip_values = || {
+        let update =
+            ClippedUpdate::new(&layout, &values, &[102..103, 7..7, 50..51, 0..1], &[1; 32]);
+        update.unwrap().values().to_vec()
+    };
+    let clipped = clip_values();
+    assert_eq!([clipped[0], clipped[50], clipped[102]], [400, 0, -300]);
+    let count_near = |value: &&i32| (-120..=-119).contains(*value);
+    assert_eq!(clipped.iter().filter(count_near).count(), 100);
+    for backend in Backend::list_supported() {
+        assert_eq!(backend.run_scoped(clip_values), clipped);
     }
 }
 
@@ -91,7 +140,7 @@ fn key_material_depends_on_the_update_the_randomness_and_the_attempt() {
         ([1, 2], 0, 1),
     ]
     .map(|(values, byte, attempt_index)| {
-        *ClippedUpdate::new(&layout, &values)
+        *ClippedUpdate::new(&layout, &values, &[], &[0; 32])
             .unwrap()
             .derive_key_material(&[byte; 32], attempt_index)
     });
@@ -114,7 +163,7 @@ fn share_near_a_wraparound_restarts_and_erases_the_body() {
     let (values, mut body) = (vec![0; layout.dimension()], vec![1; layout.upload_size()]);
     let (round, update) = (
         RoundParameters::new(&layout, &CONTEXT),
-        ClippedUpdate::new(&layout, &values).unwrap(),
+        ClippedUpdate::new(&layout, &values, &[], &[0; 32]).unwrap(),
     );
     assert_eq!(
         prepare_upload(
@@ -138,12 +187,12 @@ fn extreme_values_are_exact_in_the_largest_layout() {
         .take(MAX_DIMENSION)
         .collect();
     let published = round.publish_sum([vec![&round.stage_honest(&values)]]);
-    let expected = ClippedUpdate::new(&round.layout, &values).unwrap();
+    let expected = ClippedUpdate::new(&round.layout, &values, &[], &[0; 32]).unwrap();
     assert!(
-        published
-            .verify_result()
-            .unwrap()
-            .into_iter()
-            .eq(expected.values().map(i64::from))
+        published.verify_result().unwrap().into_iter().eq(expected
+            .values()
+            .iter()
+            .copied()
+            .map(i64::from))
     );
 }

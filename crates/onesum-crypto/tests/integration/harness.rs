@@ -100,7 +100,7 @@ impl TestRound {
             &mut [u8],
         ) -> Result<UploadClaim, Restart>,
     ) -> Upload {
-        let update = ClippedUpdate::new(&self.layout, values).unwrap();
+        let update = ClippedUpdate::new(&self.layout, values, &[], &[0; 32]).unwrap();
         let mut body = vec![0xa5; self.layout.upload_size()];
         loop {
             let id = self

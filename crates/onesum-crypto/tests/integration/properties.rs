@@ -16,9 +16,11 @@ fn altered_upload_is_refused_or_the_result_verifies() {
         let mut rng = StdRng::seed_from_u64(seed);
         let round = sample_round(2 + seed as u32 % 31, &mut rng);
         let values = round.sample_update(&mut rng);
-        let clipped: Vec<_> = ClippedUpdate::new(&round.layout, &values)
+        let clipped: Vec<_> = ClippedUpdate::new(&round.layout, &values, &[], &[0; 32])
             .unwrap()
             .values()
+            .iter()
+            .copied()
             .map(i64::from)
             .collect();
         let honest = round.stage_honest(&values);

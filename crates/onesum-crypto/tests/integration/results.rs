@@ -250,3 +250,34 @@ fn worst_case_members_decode_exactly_at_max_clients() {
         }
     }
 }
+
+/// The aggregator skips the proof check of one member, so everything but the norm is consistent.
+#[test]
+fn sum_that_no_accepted_members_reach_is_refused() {
+    for (norm_bound, bound) in [(Some(1000), 1000), (None, 1 << 32)] {
+        let round = TestRound::new(4, 32, 1000, norm_bound);
+        let published = publish_pair(&round);
+        let verify_offset = |slot_index: usize, value: i64| {
+            let mut result = published.alter_result(|parts| {
+                parts.slots.fill(0);
+                parts.slots[slot_index] = value;
+            });
+            let (hash, masked_sum_digest) = hash_masked_sum(&result);
+            let hash: Vec<_> = hash.into_iter().map(u64::from).collect();
+            (get_result_parts(&mut result).hash_sum).copy_from_slice(&hash);
+            result.verify(&CertifiedSum {
+                commitment_sum: commit_hash(&round.layout, &hash),
+                masked_sum_digest,
+                ..published.certified
+            })
+        };
+        let max_norm = 2 * 29 * bound / 10;
+        assert_eq!(verify_offset(0, -max_norm), Ok(vec![-max_norm, 0, 0, 0]));
+        for slot_index in [0, 255] {
+            assert_eq!(
+                verify_offset(slot_index, max_norm + 1),
+                Err(ResultError::SumNorm)
+            );
+        }
+    }
+}

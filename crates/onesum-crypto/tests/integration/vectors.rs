@@ -62,10 +62,10 @@ fn upload_and_reply_match_the_reference_on_every_backend() {
             Model::new(&round.layout, &CONTEXT),
             generate_update(&round.layout, 5, 2_654_435_761),
         );
-        let clipped: Vec<_> = ClippedUpdate::new(&round.layout, &values)
+        let clipped: Vec<_> = ClippedUpdate::new(&round.layout, &values, &[], &[0; 32])
             .unwrap()
             .values()
-            .collect();
+            .to_vec();
         let upload = round.prepare_honest(&values);
         let (body, commitment) = model.prepare_upload(&upload.id, &upload.seed, &clipped);
         let reply = model.compute_reply(&upload.id, &upload.seed, &body, &CHALLENGE_SEED);
@@ -123,7 +123,7 @@ fn describe_round(round: &TestRound) -> Value {
     let describe_client = |(start, step)| {
         let values = generate_update(layout, start, step);
         let (update, staged) = (
-            ClippedUpdate::new(layout, &values).unwrap(),
+            ClippedUpdate::new(layout, &values, &[], &[0; 32]).unwrap(),
             round.stage_honest(&values),
         );
         let (upload, mut key) = (&staged.upload, KeySum::default());
@@ -131,7 +131,7 @@ fn describe_round(round: &TestRound) -> Value {
         let description = json!({
             "update_start": start,
             "update_step": step,
-            "clipped_prefix": update.values().take(4).collect::<Vec<_>>(),
+            "clipped_prefix": update.values().iter().take(4).collect::<Vec<_>>(),
             "key_material": hex::encode(*update.derive_key_material(&upload.seed, 1)),
             "id": hex::encode(upload.id),
             "seed": hex::encode(upload.seed),

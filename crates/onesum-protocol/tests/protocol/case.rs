@@ -29,6 +29,7 @@ pub enum Step {
     Opening,
     KeyDigest,
     NoiseNorm,
+    SumNorm,
     HashRange,
     Hash,
     MaskedSumDigest,

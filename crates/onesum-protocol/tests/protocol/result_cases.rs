@@ -184,6 +184,9 @@ fn build_opening_cases() -> Vec<Case<ResultInput>> {
     parts.noise[0] = 1 << 24;
     let oversized = result.encode_opening();
     let oversized = &oversized[..oversized.len() - (end - key_start)];
+    // The value fits a slot, so only its norm is at fault.
+    let mut oversized_sum = PUBLISHED.sum.clone();
+    oversized_sum[0] = 1 << 46;
 
     let replace_range = |range, bytes: &[u8]| {
         ResultInput::certify_result(
@@ -229,6 +232,11 @@ fn build_opening_cases() -> Vec<Case<ResultInput>> {
             "oversized noise",
             Step::NoiseNorm,
             replace_range(5..key_start, oversized),
+        ),
+        reject(
+            "sum beyond the members' norm bound",
+            Step::SumNorm,
+            ResultInput::certify_sum(PUBLISHED.outcome, encode_sum(&oversized_sum)),
         ),
         reject(
             "oversized hash sum",

@@ -184,6 +184,7 @@ impl From<VerificationError> for Step {
                 ResultError::KeyDigest => Self::KeyDigest,
                 ResultError::SlotRange => Self::Range,
                 ResultError::NoiseNorm => Self::NoiseNorm,
+                ResultError::SumNorm => Self::SumNorm,
                 ResultError::HashRange => Self::HashRange,
                 ResultError::Commitment => Self::Opening,
                 ResultError::Hash => Self::Hash,

@@ -149,7 +149,7 @@ fn describe_submission() -> Value {
     let mut seed = [0; 32];
     context.export(b"seed", &mut seed).unwrap();
     let update = build_update(device_index);
-    let clipped = ClippedUpdate::new(ROUND.task().layout(), &update).unwrap();
+    let clipped = ClippedUpdate::new(ROUND.task().layout(), &update, &[], &[0; 32]).unwrap();
     let id = [&device.id().0[..], &entry.encapsulation.0].concat();
     let mut expected_body = vec![0; body.len()];
     let claim = prepare_upload(

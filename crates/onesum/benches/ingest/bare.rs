@@ -47,7 +47,7 @@ impl Sample {
     fn derive(layout: &Layout) -> anyhow::Result<Self> {
         let round = RoundParameters::new(layout, &[0; 32]);
         let (values, mut body) = (vec![1; layout.dimension()], vec![0; layout.upload_size()]);
-        let update = ClippedUpdate::new(layout, &values)?;
+        let update = ClippedUpdate::new(layout, &values, &[], &[0; 32])?;
         let (seed, claim) = prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body);
         let header = Header::from_bytes(body.first_chunk().context("a body has a header")?);
         let responder = Responder::new(NonZeroUsize::MIN);

@@ -64,7 +64,7 @@ impl Workload {
         let (layout, parameters) = (*round.task().layout(), round.to_parameters());
         let update: Vec<i32> = rand::rng().random_iter().take(layout.dimension()).collect();
         let mut body = vec![0; layout.upload_size()];
-        let clipped = ClippedUpdate::new(&layout, &update)?;
+        let clipped = ClippedUpdate::new(&layout, &update, &[], &[0; 32])?;
         let (seed, claim) = prepare_with_restarts(&parameters, UPLOAD_ID, &clipped, &mut body);
         drop(clipped);
 
