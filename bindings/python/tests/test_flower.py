@@ -25,6 +25,7 @@ from support import ROUND_SECONDS, THREAD_COUNT
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
+from onesum.flower._model import hash_train_message
 
 NODE_COUNT = 1_100
 MODEL: list[Any] = [np.zeros((2, 3), np.float32), np.array(0, np.int64)]
@@ -182,6 +183,59 @@ def test_the_workflow_replaces_secaggplus(simulation: Simulation) -> None:
 
     simulation.run(ClientApp(create_client, mods=[simulation.create_mod()]), main, NODE_COUNT)
     simulation.check_replies_hide_updates(round_count=1)
+
+
+@pytest.mark.parametrize("honest_weight", [0, 1_000])
+def test_a_negative_weight_does_not_end_the_run(simulation: Simulation, honest_weight: int) -> None:
+    client, (device,) = simulation.cluster.client, simulation.cluster.enroll_devices(1)
+    app = ClientApp(mods=[simulation.create_mod()])
+
+    @app.train()
+    def train(message: Message, context: Context) -> Message:
+        if get_index(context) == 0:
+            # The client scales this down to the norm bound.
+            values = np.zeros(SCHEMA.dimension, np.int64)
+            values[0] = -(2**31)
+            client.submit(device, values, model=hash_train_message(message, context.run_config))
+        # One node's metric has another shape.
+        loss = [0.25, 0.5] if get_index(context) == 0 else 0.25
+        metrics = MetricRecord({"num-examples": honest_weight, "loss": loss})
+        arrays = ArrayRecord([MODEL[0] + np.float32(0.01), MODEL[1]])
+        return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
+
+    def main(grid: Grid, context: Context) -> None:
+        averaging = FedAvg(fraction_evaluate=0, min_train_nodes=NODE_COUNT)
+        strategy = OnesumStrategy(averaging, client, SCHEMA)
+        result = strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
+        if honest_weight == 0:
+            assert not result.arrays
+        else:
+            np.testing.assert_allclose(result.arrays["0"].numpy(), 0.01, rtol=0.004)
+            assert dict(result.train_metrics_clientapp[1]) == {"loss": 0.25}
+
+    simulation.run(app, main, NODE_COUNT)
+    assert client.fetch_result(1).member_count == NODE_COUNT + 1
+
+
+@pytest.mark.parametrize(
+    "metrics",
+    [{"num-examples": -1, "loss": 1.0}, {"num-examples": 1}, {"num-examples": 1, "loss": [1.0]}],
+)
+def test_one_evaluation_reply_does_not_end_the_run(
+    simulation: Simulation, metrics: dict[str, Any]
+) -> None:
+    app = ClientApp()
+
+    @app.evaluate()
+    def evaluate(message: Message, context: Context) -> Message:
+        record = MetricRecord({"num-examples": 1, "loss": 0.25} if get_index(context) else metrics)
+        return Message(RecordDict({"metrics": record}), reply_to=message)
+
+    def main(grid: Grid, context: Context) -> None:
+        strategy = OnesumStrategy(FedAvg(fraction_train=0), simulation.cluster.client, SCHEMA)
+        assert not strategy.start(grid, ArrayRecord(MODEL), num_rounds=1).evaluate_metrics_clientapp
+
+    simulation.run(app, main, node_count=2)
 
 
 def test_a_round_under_the_floor_changes_no_model(simulation: Simulation) -> None:

@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from statistics import mode
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,6 @@ from flwr.app import Message, RecordDict
 from onesum import (
     Client,
     ModelConflictError,
-    RoundAbortedError,
     RoundClosedError,
     Schema,
     VerificationError,
@@ -66,7 +66,7 @@ class Averager:
         return max(open_round.round_number + is_too_late, self._round_number + 1)
 
     def fetch_mean(self, replies: Iterable[Message]) -> WeightedMean | None:
-        """Waits for the assigned round, and returns its mean unless it was aborted."""
+        """Waits for the assigned round, and returns its mean unless it has none."""
         errors = [reply.error for reply in replies if reply.has_error()]
         if errors:
             logger.warning("%d nodes failed, the first with: %r", len(errors), errors[0].reason)
@@ -75,18 +75,26 @@ class Averager:
             raise VerificationError(
                 f"{result!r} has the model {result.model_digest}; expected {self._model_digest}"
             )
-        try:
-            return self._schema.decode(result)
-        except RoundAbortedError:
-            logger.warning("the model is unchanged after %r", result)
+        mean = self._schema.decode(result) if result.abort_reason is None else None
+        if mean is None or mean.total_weight == 0:
+            logger.warning("the model is unchanged after %r, which has no mean", result)
             return None
+        return mean
 
 
 def average_metrics(records: Iterable[Mapping[str, object]]) -> dict[str, Any]:
-    """Averages each numeric metric with equal weights, since the nodes' own weights are secret."""
-    values_by_key = defaultdict(list)
+    """Averages each numeric metric with equal weights, since the nodes' own weights are secret.
+
+    A value whose length differs from that of most nodes is ignored.
+    """
+    arrays_by_key = defaultdict(list)
     for record in records:
         for key, value in record.items():
-            if isinstance(value, int | float | list):
-                values_by_key[key].append(value)
-    return {key: np.mean(np.array(values), 0).tolist() for key, values in values_by_key.items()}
+            items = value if isinstance(value, list) else [value]
+            if all(isinstance(item, int | float) for item in items):
+                arrays_by_key[key].append(np.array(value, float))
+    means = {}
+    for key, arrays in arrays_by_key.items():
+        shape = mode(array.shape for array in arrays)
+        means[key] = np.mean([array for array in arrays if array.shape == shape], 0).tolist()
+    return means

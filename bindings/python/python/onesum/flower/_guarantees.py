@@ -6,7 +6,7 @@ import traceback
 from collections.abc import Iterator
 from types import FrameType, FunctionType, ModuleType
 
-from flwr.client.mod.utils import make_ffn
+from flwr.client.mod import make_ffn
 from flwr.server import strategy as legacy_strategies
 from flwr.serverapp import strategy as strategies
 from flwr.serverapp.strategy.dp_adaptive_clipping import DifferentialPrivacyAdaptiveBase

@@ -129,7 +129,7 @@ class OnesumMod:
             device, update, round_number=instruction.round_number, training_token=training_token
         )
         if receipt.is_clipped:
-            logger.warning("the update was scaled down to the task's norm_bound")
+            logger.warning("the update was scaled down to the schema's clip_norm or the norm_bound")
         context.state[RECORD_KEY] = ConfigRecord({"receipt": bytes(receipt)})
         return reply
 

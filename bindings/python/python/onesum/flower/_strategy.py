@@ -1,17 +1,21 @@
 """The server's side for apps on Flower's Message API."""
 
+import logging
 from collections.abc import Iterable
 from typing import Any
 
 from flwr.app import ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
 from flwr.common.config import get_fused_config
 from flwr.serverapp import Grid
+from flwr.serverapp.exception import InconsistentMessageReplies
 from flwr.serverapp.strategy import Result, Strategy
 
 from onesum import Client, Schema
 from onesum.flower._averager import Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
 from onesum.flower._tensors import build_array_record, name_tensors, restore_types
+
+logger = logging.getLogger(__name__)
 
 
 class OnesumStrategy(Strategy):
@@ -104,7 +108,12 @@ class OnesumStrategy(Strategy):
     def aggregate_evaluate(
         self, server_round: int, replies: Iterable[Message]
     ) -> MetricRecord | None:
-        return self._strategy.aggregate_evaluate(server_round, replies)
+        try:
+            return self._strategy.aggregate_evaluate(server_round, replies)
+        except (InconsistentMessageReplies, ArithmeticError, TypeError, ValueError):
+            # Flower raises these if one node's metrics have other keys or types, or a bad weight.
+            logger.exception("the evaluation of round %d has no metrics", server_round)
+            return None
 
     def summary(self) -> None:
         self._strategy.summary()
