@@ -90,7 +90,8 @@ pub struct WeightedMean(onesum_tensors::WeightedMean);
 
 #[uniffi::export]
 impl WeightedMean {
-    /// Returns the exact sum of the members' weights.
+    /// Returns the sum of the members' weights. If it is 0, the round has no mean and the tensors are
+    /// zero.
     pub fn get_total_weight(&self) -> u64 {
         self.0.total_weight
     }
@@ -139,7 +140,8 @@ impl Participant {
 impl RoundResult {
     /// Divides the sum by the total weight that it contains.
     pub fn decode_mean(&self) -> Result<Arc<WeightedMean>, OnesumError> {
-        match require_schema(&self.schema)?.decode(self.get_sum()?) {
+        let schema = require_schema(&self.schema)?;
+        match schema.decode_round(self.get_sum()?, self.get_member_count()) {
             Ok(mean) => Ok(Arc::new(WeightedMean(mean))),
             Err(error) => Err(OnesumError::InvalidUpdate(error.to_string())),
         }

@@ -21,6 +21,7 @@ pub(crate) struct OwnedUpdate {
     pub values: Zeroizing<Box<[i32]>>,
     pub model_digest: ModelDigest,
     pub exact_ranges: Vec<Range<usize>>,
+    pub is_clipped: bool,
 }
 
 impl Update for OwnedUpdate {
@@ -34,6 +35,10 @@ impl Update for OwnedUpdate {
 
     fn exact_ranges(&self) -> &[Range<usize>] {
         &self.exact_ranges
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.is_clipped
     }
 }
 

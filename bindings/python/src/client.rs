@@ -341,6 +341,7 @@ impl Client {
                 values: copy_values(update, task.layout())?,
                 model_digest: given,
                 exact_ranges: Vec::new(),
+                is_clipped: false,
             });
         };
         encoded.schema.check_task(task).into_py_result()?;
@@ -352,6 +353,7 @@ impl Client {
             values: copy_values(encoded.values.bind(update.py()), task.layout())?,
             model_digest: bound,
             exact_ranges: encoded.exact_ranges.clone(),
+            is_clipped: encoded.is_clipped,
         })
     }
 }

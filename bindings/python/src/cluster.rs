@@ -70,12 +70,11 @@ impl LocalCluster {
         tls: bool,
     ) -> PyResult<Self> {
         let py = dimension_or_schema.py();
-        let defaults = describe_update(dimension_or_schema, value_bits)?;
+        let defaults = describe_update(dimension_or_schema, value_bits, norm_bound)?;
         let options = InitOptions {
             round_seconds: round_seconds.unwrap_or(defaults.round_seconds),
             max_clients: max_clients.unwrap_or(defaults.max_clients),
             min_member_count: min_member_count.unwrap_or(defaults.min_member_count),
-            norm_bound,
             has_models,
             selection_rate: selection_rate.unwrap_or(defaults.selection_rate),
             aggregator_count: aggregator_count.unwrap_or(defaults.aggregator_count),
@@ -218,6 +217,7 @@ impl LocalCluster {
 fn describe_update(
     dimension_or_schema: &Bound<'_, PyAny>,
     value_bits: Option<u32>,
+    norm_bound: Option<u64>,
 ) -> PyResult<InitOptions> {
     let defaults = InitOptions::DEFAULT;
     match (dimension_or_schema.cast::<Schema>(), value_bits) {
@@ -225,7 +225,8 @@ fn describe_update(
             let schema = &schema.get().0;
             Ok(InitOptions {
                 dimension: schema.dimension() as u32,
-                value_bits: schema.parameters().value_bits,
+                value_bits: schema.task_value_bits(),
+                norm_bound: Some(schema.select_norm_bound(norm_bound).into_py_result()?),
                 schema_digest: Some(schema.digest()),
                 ..defaults
             })
@@ -236,6 +237,7 @@ fn describe_update(
         (Err(_), _) => Ok(InitOptions {
             dimension: dimension_or_schema.extract()?,
             value_bits: value_bits.unwrap_or(defaults.value_bits),
+            norm_bound,
             ..defaults
         }),
     }

@@ -29,7 +29,7 @@ impl Outcome {
 
     /// The number of members.
     #[getter]
-    fn member_count(&self) -> u32 {
+    pub fn member_count(&self) -> u32 {
         self.0.members.count
     }
 

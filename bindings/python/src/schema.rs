@@ -7,6 +7,7 @@ use std::sync::Arc;
 use numpy::PyArray1;
 use numpy::prelude::*;
 use onesum_client::DeviceStore;
+use onesum_crypto::MAX_CLIENTS;
 use onesum_protocol::{ModelDigest, Update};
 use onesum_tensors::{Model, SchemaParameters, TensorSpec};
 use pyo3::exceptions::PyValueError;
@@ -31,11 +32,15 @@ pub(crate) struct Schema(pub Arc<onesum_tensors::Schema>);
 #[pymethods]
 impl Schema {
     #[new]
-    #[pyo3(signature = (tensors, *, clip, max_weight, value_bits = 32, clips = None, max_magnitudes = None))]
+    #[pyo3(signature = (
+        tensors, *, clip, max_weight, clip_norm = None, value_bits = 32, clips = None,
+        max_magnitudes = None,
+    ))]
     fn new(
         tensors: &Bound<'_, PyMapping>,
         clip: f64,
         max_weight: u32,
+        clip_norm: Option<f64>,
         value_bits: u32,
         clips: Option<HashMap<String, f64>>,
         max_magnitudes: Option<HashMap<String, u64>>,
@@ -60,6 +65,7 @@ impl Schema {
             value_bits,
             max_weight,
             clip,
+            clip_norm,
             tensors: specs,
         };
         Ok(Self(
@@ -94,6 +100,12 @@ impl Schema {
     #[getter]
     fn max_weight(&self) -> u32 {
         self.0.parameters().max_weight
+    }
+
+    /// The Euclidean norm to which `encode` scales down the floats of a longer update, if any.
+    #[getter]
+    fn clip_norm(&self) -> Option<f64> {
+        self.0.parameters().clip_norm
     }
 
     /// The digest that a task pins, in hexadecimal.
@@ -140,38 +152,22 @@ impl Schema {
             schema: Arc::clone(&self.0),
             model_digest: update.model_digest(),
             exact_ranges: update.exact_ranges().to_vec(),
+            is_clipped: update.is_clipped(),
             values: export_read_only(py, update.values.into_vec()),
             clipped_counts: update.clipped_counts.into_py_dict(py)?.unbind(),
         })
     }
 
     /// Returns the members' weighted mean from a result of this schema's task.
-    fn decode(&self, py: Python<'_>, result: &RoundResult) -> PyResult<WeightedMean> {
-        self.0.check_task(&result.trust.task).into_py_result()?;
-        self.decode_sum(result.sum()?.bind(py))
+    fn decode(&self, py: Python<'_>, result: PyRef<'_, RoundResult>) -> PyResult<WeightedMean> {
+        self.0.check_encoding(&result.trust.task).into_py_result()?;
+        self.decode_array(result.sum()?.bind(py), result.as_super().member_count())
     }
 
-    /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It cannot check the task.
+    /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It knows neither the task
+    /// nor the member count.
     fn decode_sum(&self, sum: &Bound<'_, PyAny>) -> PyResult<WeightedMean> {
-        let (py, array) = (sum.py(), convert_to_array(sum)?);
-        let dtype = array.dtype();
-        if (dtype.kind(), dtype.itemsize(), array.ndim()) != (b'i', size_of::<i64>(), 1) {
-            return Err(PyValueError::new_err(format!(
-                "sum has type {dtype} and shape {:?}; expected a one-dimensional int64 array",
-                array.shape()
-            )));
-        }
-        let array = borrow_array::<i64>(&array)?;
-        let values = array.as_slice()?;
-        let mean = py.detach(|| self.0.decode(values)).into_py_result()?;
-        let tensors = PyDict::new(py);
-        for tensor in mean.tensors {
-            tensors.set_item(tensor.name.clone(), export_tensor(py, tensor)?)?;
-        }
-        Ok(WeightedMean {
-            tensors: tensors.unbind(),
-            total_weight: mean.total_weight,
-        })
+        self.decode_array(sum, MAX_CLIENTS)
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
@@ -184,12 +180,40 @@ impl Schema {
     }
 }
 
+impl Schema {
+    fn decode_array(&self, sum: &Bound<'_, PyAny>, member_count: u32) -> PyResult<WeightedMean> {
+        let (py, array) = (sum.py(), convert_to_array(sum)?);
+        let dtype = array.dtype();
+        if (dtype.kind(), dtype.itemsize(), array.ndim()) != (b'i', size_of::<i64>(), 1) {
+            return Err(PyValueError::new_err(format!(
+                "sum has type {dtype} and shape {:?}; expected a one-dimensional int64 array",
+                array.shape()
+            )));
+        }
+        let array = borrow_array::<i64>(&array)?;
+        let values = array.as_slice()?;
+        let mean = py.detach(|| self.0.decode_round(values, member_count));
+        let mean = mean.into_py_result()?;
+        let tensors = PyDict::new(py);
+        for tensor in mean.tensors {
+            tensors.set_item(tensor.name.clone(), export_tensor(py, tensor)?)?;
+        }
+        Ok(WeightedMean {
+            tensors: tensors.unbind(),
+            total_weight: mean.total_weight,
+        })
+    }
+}
+
 /// Quantized tensors, ready for `Client.submit`.
 #[pyclass(frozen, module = "onesum")]
 pub(crate) struct EncodedUpdate {
     pub schema: Arc<onesum_tensors::Schema>,
     pub model_digest: ModelDigest,
     pub exact_ranges: Vec<Range<usize>>,
+    /// Whether the floats were scaled down to the schema's `clip_norm`. Never send this to a server.
+    #[pyo3(get)]
+    pub is_clipped: bool,
     /// The update's integers, as a read-only array.
     #[pyo3(get)]
     pub values: Py<PyArray1<i32>>,
@@ -212,6 +236,6 @@ impl EncodedUpdate {
 pub(crate) struct WeightedMean {
     /// The tensors, with the schema's order, types and shapes.
     tensors: Py<PyDict>,
-    /// The exact sum of the members' weights.
+    /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
     total_weight: u64,
 }

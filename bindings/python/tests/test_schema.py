@@ -62,7 +62,7 @@ def test_devices_round_independently(cluster: onesum.LocalCluster) -> None:
         schema.encode(tensors, weight=1, device=device, model=None).values
         for device in cluster.enroll_devices(2)
     )
-    assert set(first[1:]) == {2, 3}
+    assert np.ptp(first[1:]) == 1
     assert (first != second).any()
 
 
@@ -129,6 +129,21 @@ def test_an_invalid_schema_is_refused() -> None:
         onesum.Schema(TENSORS, clip=1, max_weight=1, clips={"singel": 2})
     with pytest.raises(onesum.SchemaError):
         onesum.Schema.from_json("{}")
+
+
+def test_clip_norm_is_in_the_units_of_the_floats(device: onesum.Device) -> None:
+    tensors = {"first": np.array([3.0]), "second": np.array([-4.0], np.float32)}
+    schema = onesum.Schema(tensors, clip=10, max_weight=100, clip_norm=2.5, clips={"first": 4})
+    assert pickle.loads(pickle.dumps(schema)).clip_norm == 2.5
+    update = schema.encode(tensors, weight=7, device=device, model=None)
+    mean = schema.decode_sum(update.values.astype(np.int64)).tensors
+    assert update.is_clipped
+    np.testing.assert_allclose([*mean["first"], *mean["second"]], [1.5, -2], rtol=1e-6)
+
+
+def test_a_cluster_refuses_a_norm_bound_beside_a_schema() -> None:
+    with pytest.raises(onesum.SchemaError, match="clip_norm"):
+        onesum.LocalCluster(SCHEMA, norm_bound=5)
 
 
 def test_a_schema_survives_json_and_pickle() -> None:

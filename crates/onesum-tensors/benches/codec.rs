@@ -23,6 +23,7 @@ fn main() {
             value_bits: 32,
             max_weight: 1_000,
             clip: 1.0,
+            clip_norm: Some(100.0),
             tensors,
         })
         .unwrap();

@@ -1,10 +1,14 @@
 //! Turns a round's sum into the members' weighted mean.
+//!
+//! Any sum of the right length has a mean. Each result is projected onto the set in which every
+//! honest mean lies, which bounds the effect of a hostile upload even if it cancels the weight.
 
 use half::f16;
+use onesum_crypto::MAX_CLIENTS;
 
 use crate::float::clamp_magnitude;
 use crate::integer::{Digits, divide_rounding};
-use crate::schema::Encoding;
+use crate::schema::{Encoding, Segment};
 use crate::{DataType, DecodeError, Schema, Tensor, Values};
 
 /// The weighted mean of a round's updates.
@@ -12,58 +16,71 @@ use crate::{DataType, DecodeError, Schema, Tensor, Values};
 pub struct WeightedMean {
     /// The tensors, with the schema's order, types and shapes.
     pub tensors: Vec<Tensor<'static>>,
-    /// The exact sum of the members' weights.
+    /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
     pub total_weight: u64,
 }
 
 impl Schema {
-    /// Divides `sum` by the total weight that it contains, so no member count is needed.
-    /// Integer means are exact, rounded to the nearest integer with ties to even.
+    /// Like [`Self::decode_round`], for a sum whose member count is unknown.
     pub fn decode(&self, sum: &[i64]) -> Result<WeightedMean, DecodeError> {
+        self.decode_round(sum, MAX_CLIENTS)
+    }
+
+    /// Divides `sum` by the total weight that it contains, up to the most that `member_count`
+    /// members can have. Integer means are exact, rounded to the nearest integer with ties to even.
+    pub fn decode_round(
+        &self,
+        sum: &[i64],
+        member_count: u32,
+    ) -> Result<WeightedMean, DecodeError> {
         if sum.len() != self.dimension() {
             return Err(DecodeError::WrongLength {
                 expected: self.dimension(),
                 actual: sum.len(),
             });
         }
-        let total_weight = self
-            .weight_digits
-            .combine(&sum[..self.weight_digits.count])
-            .and_then(|weight| u64::try_from(weight).ok())
-            .filter(|&weight| weight > 0)
-            .ok_or(DecodeError::InvalidWeight)?;
+        let max_total = f64::from(member_count) * f64::from(self.parameters().max_weight);
+        let weight = self.weight_encoding.decode_total(sum).clamp(0.0, max_total);
+        let total_weight = weight.round() as u64;
+        let float_divisor = match total_weight {
+            0 => f64::INFINITY,
+            _ => weight.max(self.compute_min_weight(sum)),
+        };
 
-        let mut tensors = Vec::with_capacity(self.segments.len());
-        for (spec, segment) in self.parameters().tensors.iter().zip(&self.segments) {
+        let specs = self.parameters().tensors.iter();
+        let tensors = specs.zip(&self.segments).map(|(spec, segment)| {
             let sums = &sum[segment.range.clone()];
-            let values = match (segment.encoding, spec.dtype) {
-                (Encoding::Float { clip }, dtype) => Ok(decode_floats(
-                    sums,
-                    dtype,
-                    self.compute_step(clip) / total_weight as f64,
-                    clip,
-                )),
-                (Encoding::Integer { digits, .. }, DataType::Int32) => {
-                    decode_integers::<i32>(sums, digits, total_weight).map(Values::from)
+            let values = match segment.encoding {
+                Encoding::Float { clip, step } => {
+                    decode_floats(sums, spec.dtype, step / float_divisor, clip)
                 }
-                (Encoding::Integer { digits, .. }, _) => {
-                    decode_integers::<i64>(sums, digits, total_weight).map(Values::from)
-                }
+                Encoding::Integer {
+                    max_magnitude,
+                    digits,
+                } => decode_integers(sums, spec.dtype, digits, total_weight, max_magnitude),
             };
-            let values = values.map_err(|index| DecodeError::Overflow {
-                name: spec.name.clone(),
-                index,
-            })?;
-            tensors.push(Tensor::new(&spec.name, &spec.shape[..], values));
-        }
+            Tensor::new(&spec.name, &spec.shape[..], values)
+        });
         Ok(WeightedMean {
-            tensors,
+            tensors: tensors.collect(),
             total_weight,
         })
     }
+
+    /// Returns the smallest total weight at which the mean of `sum` is within `clip_norm`.
+    fn compute_min_weight(&self, sum: &[i64]) -> f64 {
+        let Some(budget) = (self.budget.as_ref()).filter(|budget| budget.clip_norm.is_some())
+        else {
+            return 0.0;
+        };
+        let is_float = |segment: &&Segment| matches!(segment.encoding, Encoding::Float { .. });
+        let sums =
+            (self.segments.iter().filter(is_float)).flat_map(|segment| &sum[segment.range.clone()]);
+        let squared_norm: f64 = sums.map(|&sum| sum as f64 * sum as f64).sum();
+        squared_norm.sqrt() / budget.unit_radius as f64
+    }
 }
 
-/// The true mean is within the clip, so clamping only removes rounding error, and keeps it finite.
 fn decode_floats(sums: &[i64], dtype: DataType, scale: f64, clip: f64) -> Values<'static> {
     let means = sums
         .iter()
@@ -75,20 +92,29 @@ fn decode_floats(sums: &[i64], dtype: DataType, scale: f64, clip: f64) -> Values
     }
 }
 
-/// Fails with the index of the first mean that `T` cannot hold.
-fn decode_integers<T: TryFrom<i128>>(
+fn decode_integers(
     sums: &[i64],
+    dtype: DataType,
     digits: Digits,
     total_weight: u64,
-) -> Result<Vec<T>, usize> {
-    let decode_mean = |(index, digit_sums)| {
-        let mean = digits
-            .combine(digit_sums)
-            .map(|total| divide_rounding(total, total_weight));
-        mean.and_then(|mean| T::try_from(mean).ok()).ok_or(index)
-    };
-    sums.chunks_exact(digits.count)
-        .enumerate()
-        .map(decode_mean)
-        .collect()
+    max_magnitude: u64,
+) -> Values<'static> {
+    let limit = i128::from(max_magnitude);
+    let means = sums
+        .chunks_exact(digits.count)
+        .map(|digit_sums| match total_weight {
+            0 => 0,
+            _ => divide_rounding(digits.combine(digit_sums), total_weight).clamp(-limit, limit),
+        });
+    // `max_magnitude` is at most that of the type's minimum, which is 1 above its maximum.
+    match dtype {
+        DataType::Int32 => {
+            let means = means.map(|mean| i32::try_from(mean).unwrap_or(i32::MAX));
+            means.collect::<Vec<_>>().into()
+        }
+        _ => {
+            let means = means.map(|mean| i64::try_from(mean).unwrap_or(i64::MAX));
+            means.collect::<Vec<_>>().into()
+        }
+    }
 }

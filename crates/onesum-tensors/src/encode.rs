@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zeroize::Zeroizing;
 
-use crate::float::{NotFinite, Quantizer};
+use crate::float::{NotFinite, Quantizer, sum_clipped_squares};
 use crate::integer::Digits;
 use crate::schema::Encoding;
 use crate::{EncodeError, Model, Schema, Tensor, Values};
@@ -19,7 +19,8 @@ const ROUNDING_CONTEXT: &str = "onesum v1 rounding seed";
 /// An update that is ready to submit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedUpdate {
-    /// [`Schema::dimension`] values, each within the schema's `value_bits`.
+    /// [`Schema::dimension`] values, within the task's `value_bits` and, from format version 2
+    /// on, its `norm_bound`.
     pub values: EncodedValues,
     /// Each tensor that had values beyond its clip, with their number, in the schema's order.
     pub clipped_counts: Vec<(String, usize)>,
@@ -43,6 +44,7 @@ pub struct EncodedValues {
     values: Vec<i32>,
     model_digest: ModelDigest,
     exact_ranges: Vec<Range<usize>>,
+    is_clipped: bool,
 }
 
 impl EncodedValues {
@@ -90,6 +92,10 @@ impl Update for EncodedValues {
     fn exact_ranges(&self) -> &[Range<usize>] {
         &self.exact_ranges
     }
+
+    fn is_clipped(&self) -> bool {
+        self.is_clipped
+    }
 }
 
 impl Update for EncodedUpdate {
@@ -103,6 +109,10 @@ impl Update for EncodedUpdate {
 
     fn exact_ranges(&self) -> &[Range<usize>] {
         self.values.exact_ranges()
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.values.is_clipped()
     }
 }
 
@@ -129,17 +139,17 @@ impl Schema {
         let rounding_key =
             Zeroizing::new(blake3::derive_key(ROUNDING_CONTEXT, &*device_key.to_seed()));
         let (mut values, mut clipped_counts) = (vec![0; self.dimension()], Vec::new());
-        self.weight_digits
-            .split(weight.into(), &mut values[..self.weight_digits.count]);
+        self.weight_encoding.encode_weight(weight, &mut values);
+        let norm_scale = self.compute_norm_scale(&tensors);
 
         for (tensor, segment) in tensors.into_iter().zip(&self.segments) {
             let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
-                Encoding::Float { clip } => {
+                Encoding::Float { clip, step } => {
                     let quantizer = Quantizer {
                         clip,
-                        scale: f64::from(weight) / self.compute_step(clip),
-                        max_level: self.max_level(),
+                        scale: norm_scale * f64::from(weight) / step,
+                        max_level: f64::from(i32::MAX >> (i32::BITS - self.task_value_bits())),
                         rng: &mut seed_rounding(tensor, segment.range.start, &rounding_key),
                     };
                     let clipped_count = encode_floats(&tensor.values, quantizer, output).map_err(
@@ -168,9 +178,29 @@ impl Schema {
                 values,
                 model_digest: model.compute_digest()?,
                 exact_ranges: self.list_exact_ranges(),
+                is_clipped: norm_scale < 1.0,
             },
             clipped_counts,
         })
+    }
+
+    /// Returns the factor, at most 1, that brings the clipped floats within `clip_norm`.
+    fn compute_norm_scale(&self, tensors: &[&Tensor<'_>]) -> f64 {
+        let Some(clip_norm) = self.budget.as_ref().and_then(|budget| budget.clip_norm) else {
+            return 1.0;
+        };
+        let mut floats: Vec<_> = (tensors.iter().zip(&self.segments))
+            .filter_map(|(tensor, segment)| match segment.encoding {
+                Encoding::Float { clip, .. } => Some((segment.range.start, tensor, clip)),
+                Encoding::Integer { .. } => None,
+            })
+            .collect();
+        // In the order of the update, so that the schema's order cannot change a rounding error.
+        floats.sort_by_key(|&(start, ..)| start);
+        let squared_norm: f64 = (floats.into_iter())
+            .map(|(_, tensor, clip)| compute_squared_norm(&tensor.values, clip))
+            .sum();
+        (clip_norm / squared_norm.sqrt()).min(1.0)
     }
 
     /// Returns the coordinates of the weight and of each integer tensor, in ascending order.
@@ -178,7 +208,7 @@ impl Schema {
         let integer_ranges = (self.segments.iter())
             .filter(|segment| matches!(segment.encoding, Encoding::Integer { .. }))
             .map(|segment| segment.range.clone());
-        let mut ranges: Vec<_> = iter::once(0..self.weight_digits.count)
+        let mut ranges: Vec<_> = iter::once(0..self.weight_encoding.value_count())
             .chain(integer_ranges)
             .collect();
         ranges.sort_by_key(|range| (range.start, range.end));
@@ -240,6 +270,17 @@ fn seed_rounding(tensor: &Tensor<'_>, start_index: usize, key: &[u8; 32]) -> Xos
         .update(tensor.values.as_bytes())
         .update(&(start_index as u64).to_le_bytes());
     Xoshiro256PlusPlus::from_seed(hasher.finalize().into())
+}
+
+fn compute_squared_norm(values: &Values<'_>, clip: f64) -> f64 {
+    match values {
+        Values::Float16(values) => sum_clipped_squares(values, clip),
+        Values::Float32(values) => sum_clipped_squares(values, clip),
+        Values::Float64(values) => sum_clipped_squares(values, clip),
+        Values::Int32(_) | Values::Int64(_) => {
+            unreachable!("the type was checked against the schema")
+        }
+    }
 }
 
 fn encode_floats(

@@ -13,19 +13,31 @@ pub enum SchemaError {
     Json(String),
     #[error("the schema has format version {0}, which this release cannot read; upgrade onesum")]
     UnsupportedVersion(u32),
+    #[error(
+        "the schema has format version 1, in which one device can rescale the mean; set \"version\" to 2 for a new task or a clip_norm"
+    )]
+    ObsoleteVersion,
+    #[error(
+        "norm_bound is {0}, but a schema determines its task's norm_bound; omit it, and set the schema's clip_norm in the units of its floats"
+    )]
+    ConflictingNormBound(u64),
     #[error("the schema has no tensors")]
     NoTensors,
-    #[error("max_weight is 0; expected at least 1")]
-    ZeroMaxWeight,
+    #[error("max_weight is {max_weight}; expected 1 to {maximum}")]
+    MaxWeightOutOfRange { max_weight: u32, maximum: u32 },
     #[error("the schema lists tensor {0:?} twice")]
     DuplicateName(String),
-    #[error("the clip of {owner} is {clip:e}; expected {minimum:e} to {maximum:e}")]
+    #[error("{field} is {clip:e}; expected {minimum:e} to {maximum:e}")]
     ClipOutOfRange {
-        owner: String,
+        field: String,
         clip: f64,
         minimum: f64,
         maximum: f64,
     },
+    #[error(
+        "the clip of tensor {name:?} is {clip:e}, less than one rounding step at this clip_norm; reduce clip_norm or raise the clip"
+    )]
+    ClipBelowStep { name: String, clip: f64 },
     #[error("tensor {name:?} has type {dtype}, to which {field} does not apply")]
     InapplicableField {
         name: String,
@@ -39,7 +51,7 @@ pub enum SchemaError {
 }
 
 /// Why a schema must not be used with a task.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum TaskMismatch {
     #[error("the task has no schema; expected {0}, so create it with `onesum init --schema FILE`")]
@@ -54,6 +66,19 @@ pub enum TaskMismatch {
         task_value: usize,
         schema_value: usize,
     },
+    #[error(
+        "the task was created with format version 1 of this schema; load the task's schema file with from_json, or create a new task"
+    )]
+    Version1,
+    #[error(
+        "the task has norm_bound {}, but its schema needs {expected}; create it with `onesum init --schema FILE`",
+        actual.map_or("none".into(), |bound| bound.to_string())
+    )]
+    NormBound { actual: Option<u64>, expected: u64 },
+    #[error(
+        "the task's norm_bound of {norm_bound} counts rounding steps, and would erase updates: it is {clip_fraction:.1e} of the clip; create a new task from a schema with clip_norm"
+    )]
+    ErasingNormBound { norm_bound: u64, clip_fraction: f64 },
 }
 
 /// Why tensors cannot be encoded.
@@ -96,16 +121,10 @@ pub enum EncodeError {
     },
 }
 
-/// Why a sum has no weighted mean.
+/// Why an array is not a sum of the schema's task. No verified sum of that task is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum DecodeError {
     #[error("the sum has {actual} values, but the schema's dimension is {expected}")]
     WrongLength { expected: usize, actual: usize },
-    #[error("the members' total weight is not a positive 64-bit integer, so the sum has no mean")]
-    InvalidWeight,
-    #[error(
-        "the mean of tensor {name:?} overflows its type at flat index {index}; some member did not encode with this schema"
-    )]
-    Overflow { name: String, index: usize },
 }

@@ -17,7 +17,7 @@ const DITHER_SCALE: f64 = 1.0 / 4_294_967_296.0;
 /// Maps `-clip..=clip` to integers of at most `max_level` in magnitude.
 pub(crate) struct Quantizer<'a> {
     pub(crate) clip: f64,
-    /// Integer steps per unit, with the weight applied.
+    /// Integer steps per unit, with the weight and the norm clipping applied.
     pub(crate) scale: f64,
     pub(crate) max_level: f64,
     pub(crate) rng: &'a mut Xoshiro256PlusPlus,
@@ -94,6 +94,19 @@ impl Quantizer<'_> {
         }
         outlier_count
     }
+}
+
+/// Returns the squared norm of `input` after clipping. A NaN counts as `clip`.
+pub(crate) fn sum_clipped_squares<T: Copy + Into<f64>>(input: &[T], clip: f64) -> f64 {
+    // Independent sums vectorize, and their fixed order gives every machine the same result.
+    let mut sums = [0.0; 8];
+    for chunk in input.chunks(sums.len()) {
+        for (sum, &value) in sums.iter_mut().zip(chunk) {
+            let clipped = clamp_magnitude(value.into(), clip);
+            *sum += clipped * clipped;
+        }
+    }
+    sums.iter().sum()
 }
 
 /// Unlike `f64::clamp`, this has no assertion and never returns NaN.

@@ -9,6 +9,7 @@
 //!     value_bits: 32,
 //!     max_weight: 1_000,
 //!     clip: 4.0,
+//!     clip_norm: Some(5.0),
 //!     tensors: vec![TensorSpec::new("bias", DataType::Float64, [2])],
 //! })?;
 //! let device_key = SigningKey::generate();
@@ -24,6 +25,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod budget;
 mod decode;
 mod encode;
 mod error;
@@ -31,7 +33,9 @@ mod float;
 mod integer;
 mod model;
 mod schema;
+mod task;
 mod tensor;
+mod weight;
 
 pub use decode::WeightedMean;
 pub use encode::{EncodedUpdate, EncodedValues};

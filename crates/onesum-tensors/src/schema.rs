@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use half::f16;
 use onesum_crypto::{Layout, MAX_DIMENSION};
-use onesum_protocol::{Digest, MIN_MEMBER_COUNT, Task};
+use onesum_protocol::{Digest, MIN_MEMBER_COUNT};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::{MAX_VALUE, NormBudget};
 use crate::integer::Digits;
-use crate::{DataType, SchemaError, TaskMismatch};
-
-const DIGEST_CONTEXT: &str = "onesum v1 tensor schema";
-const VERSION: u32 = 1;
+use crate::weight::WeightEncoding;
+use crate::{DataType, SchemaError};
 
 /// Limits on a clip that keep every scale factor a normal `f64`.
 const MIN_CLIP: f64 = 1e-30;
@@ -20,14 +19,29 @@ const MAX_CLIP: f64 = 1e30;
 /// A schema as its author writes it. [`Schema::new`] validates it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SchemaParameters {
-    /// The task's `value_bits`.
+    /// The precision of a float within its clip, at `max_weight`, including the sign.
     pub value_bits: u32,
     /// The largest weight of one update. The rounding step is proportional to it.
     pub max_weight: u32,
     /// Floats are clipped to `-clip..=clip`, unless their tensor has its own clip.
     pub clip: f64,
+    /// An update whose floats, together and before weighting, have a larger Euclidean norm is
+    /// scaled down to this one. With `None`, only the clips bound an update.
+    pub clip_norm: Option<f64>,
     /// The tensors, in the order that decoding returns them.
     pub tensors: Vec<TensorSpec>,
+}
+
+impl SchemaParameters {
+    /// The largest magnitude of a signed integer of `value_bits` bits.
+    pub(crate) fn max_level(&self) -> f64 {
+        f64::from(i32::MAX >> (i32::BITS - self.value_bits))
+    }
+
+    /// Returns `magnitude` at `max_weight`.
+    pub(crate) fn weigh_magnitude(&self, magnitude: u64) -> u128 {
+        u128::from(magnitude) * u128::from(self.max_weight)
+    }
 }
 
 /// One tensor of a schema.
@@ -66,7 +80,9 @@ impl TensorSpec {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Schema {
     parameters: SchemaParameters,
-    pub(crate) weight_digits: Digits,
+    /// Version 1 has none.
+    pub(crate) budget: Option<NormBudget>,
+    pub(crate) weight_encoding: WeightEncoding,
     /// In the order of `parameters.tensors`.
     pub(crate) segments: Vec<Segment>,
     dimension: usize,
@@ -83,8 +99,29 @@ pub(crate) struct Segment {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Encoding {
-    Float { clip: f64 },
-    Integer { max_magnitude: u64, digits: Digits },
+    /// `step` is the weighted float that one integer step stands for.
+    Float {
+        clip: f64,
+        step: f64,
+    },
+    Integer {
+        max_magnitude: u64,
+        digits: Digits,
+    },
+}
+
+/// The largest magnitude of one tensor's elements.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Limit {
+    Clip(f64),
+    Magnitude(u64),
+}
+
+/// The format version of a schema. Existing tasks keep version 1, which their digest pins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Version {
+    V1 = 1,
+    V2 = 2,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,27 +131,23 @@ struct SchemaFile {
     value_bits: u32,
     max_weight: u32,
     clip: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clip_norm: Option<f64>,
     tensors: Vec<TensorSpec>,
 }
 
 impl Schema {
     /// Validates `parameters`.
     pub fn new(parameters: SchemaParameters) -> Result<Self, SchemaError> {
-        let SchemaParameters {
-            value_bits,
-            max_weight,
-            ref tensors,
-            clip,
-        } = parameters;
-        Layout::new(1, value_bits, MIN_MEMBER_COUNT, None)?;
-        check_clip(clip, MAX_CLIP, || "the schema".into())?;
-        if max_weight == 0 {
-            return Err(SchemaError::ZeroMaxWeight);
-        }
-        if tensors.is_empty() {
-            return Err(SchemaError::NoTensors);
-        }
-        let mut sorted: Vec<_> = tensors.iter().enumerate().collect();
+        Self::with_version(parameters, Version::V2)
+    }
+
+    pub(crate) fn with_version(
+        parameters: SchemaParameters,
+        version: Version,
+    ) -> Result<Self, SchemaError> {
+        check_parameters(&parameters, version)?;
+        let mut sorted: Vec<_> = parameters.tensors.iter().enumerate().collect();
         sorted.sort_by_key(|(_, spec)| &spec.name);
         if let Some(pair) = sorted
             .windows(2)
@@ -122,30 +155,54 @@ impl Schema {
         {
             return Err(SchemaError::DuplicateName(pair[0].1.name.clone()));
         }
+        let mut limits = Vec::with_capacity(sorted.len());
+        for (_, spec) in &sorted {
+            let limit = choose_limit(spec, &parameters)?;
+            limits.push((spec.name.as_str(), count_elements(spec)?, limit));
+        }
+        let budget = (version == Version::V2)
+            .then(|| NormBudget::new(&parameters, &limits))
+            .transpose()?;
 
-        let weight_digits = Digits::new(max_weight.into(), value_bits);
-        let mut dimension = weight_digits.count;
+        let weight_encoding = match &budget {
+            Some(budget) => budget.build_weight_encoding(),
+            None => WeightEncoding::Digits(Digits::new(
+                parameters.max_weight.into(),
+                parameters.value_bits - 1,
+            )),
+        };
+        let mut dimension = weight_encoding.value_count();
         let (mut segments, mut canonical_tensors) = (Vec::new(), Vec::new());
-        for (index, spec) in sorted {
-            let segment = Segment::new(spec, choose_encoding(spec, &parameters)?, dimension)?;
+        for ((index, spec), (name, element_count, limit)) in sorted.into_iter().zip(limits) {
+            let encoding = choose_encoding(limit, &parameters, budget.as_ref());
+            let segment = Segment::new(name, element_count, encoding, dimension)?;
             dimension = segment.range.end;
-            let bound = match segment.encoding {
-                Encoding::Float { clip } => clip.to_bits(),
-                Encoding::Integer { max_magnitude, .. } => max_magnitude,
+            let bound = match limit {
+                Limit::Clip(clip) => clip.to_bits(),
+                Limit::Magnitude(max_magnitude) => max_magnitude,
             };
             let shape: Vec<u64> = spec.shape.iter().map(|&length| length as u64).collect();
-            canonical_tensors.push((&spec.name, spec.dtype.to_string(), shape, bound));
+            canonical_tensors.push((name, spec.dtype.to_string(), shape, bound));
             segments.push((index, segment));
         }
         segments.sort_by_key(|&(index, _)| index);
+        let fields = (
+            parameters.value_bits,
+            parameters.max_weight,
+            canonical_tensors,
+        );
         Ok(Self {
-            digest: Digest::hash_in_context(
-                DIGEST_CONTEXT,
-                &(value_bits, max_weight, canonical_tensors),
-            ),
+            digest: match version {
+                Version::V1 => Digest::hash_in_context("onesum v1 tensor schema", &fields),
+                Version::V2 => Digest::hash_in_context(
+                    "onesum v2 tensor schema",
+                    &(fields, parameters.clip_norm.map(f64::to_bits)),
+                ),
+            },
             segments: segments.into_iter().map(|(_, segment)| segment).collect(),
             parameters,
-            weight_digits,
+            budget,
+            weight_encoding,
             dimension,
         })
     }
@@ -160,22 +217,27 @@ impl Schema {
         let text = text.trim_start_matches('\u{feff}');
         let reject = |error: serde_json::Error| SchemaError::Json(error.to_string());
         let Header { version } = serde_json::from_str(text).map_err(reject)?;
-        if version != VERSION {
-            return Err(SchemaError::UnsupportedVersion(version));
-        }
+        let version = match version {
+            1 => Version::V1,
+            2 => Version::V2,
+            _ => return Err(SchemaError::UnsupportedVersion(version)),
+        };
         let SchemaFile {
             value_bits,
             max_weight,
             clip,
+            clip_norm,
             tensors,
             ..
         } = serde_json::from_str(text).map_err(reject)?;
-        Self::new(SchemaParameters {
+        let parameters = SchemaParameters {
             value_bits,
             max_weight,
             clip,
+            clip_norm,
             tensors,
-        })
+        };
+        Self::with_version(parameters, version)
     }
 
     /// Formats the text of a schema file.
@@ -184,13 +246,15 @@ impl Schema {
             value_bits,
             max_weight,
             clip,
+            clip_norm,
             tensors,
         } = self.parameters.clone();
         let file = SchemaFile {
-            version: VERSION,
+            version: self.budget.as_ref().map_or(Version::V1, |_| Version::V2) as u32,
             value_bits,
             max_weight,
             clip,
+            clip_norm,
             tensors,
         };
         serde_json::to_string_pretty(&file).expect("every field has a JSON representation") + "\n"
@@ -210,57 +274,15 @@ impl Schema {
     pub fn digest(&self) -> Digest {
         self.digest
     }
-
-    /// Checks that `task` was created for this schema. Call it before submitting or decoding: the
-    /// server cannot tell that a masked update belongs to another model.
-    pub fn check_task(&self, task: &Task) -> Result<(), TaskMismatch> {
-        let expected = task
-            .parameters()
-            .schema_digest
-            .ok_or(TaskMismatch::NoSchema(self.digest))?;
-        if expected != self.digest {
-            return Err(TaskMismatch::Digest {
-                expected,
-                actual: self.digest,
-            });
-        }
-        let layout = task.layout();
-        for (field, task_value, schema_value) in [
-            ("dimension", layout.dimension(), self.dimension),
-            (
-                "value_bits",
-                layout.value_bits() as usize,
-                self.parameters.value_bits as usize,
-            ),
-        ] {
-            if task_value != schema_value {
-                return Err(TaskMismatch::Parameter {
-                    field,
-                    task_value,
-                    schema_value,
-                });
-            }
-        }
-        Ok(())
-    }
-
-    /// The largest magnitude of a value in an update.
-    pub(crate) fn max_level(&self) -> f64 {
-        f64::from(i32::MAX >> (i32::BITS - self.parameters.value_bits))
-    }
-
-    /// The weighted float that one integer step stands for.
-    pub(crate) fn compute_step(&self, clip: f64) -> f64 {
-        clip * f64::from(self.parameters.max_weight) / self.max_level()
-    }
 }
 
 impl Segment {
-    fn new(spec: &TensorSpec, encoding: Encoding, start: usize) -> Result<Self, SchemaError> {
-        let element_count = spec
-            .shape
-            .iter()
-            .fold(1_usize, |count, &length| count.saturating_mul(length));
+    fn new(
+        name: &str,
+        element_count: usize,
+        encoding: Encoding,
+        start: usize,
+    ) -> Result<Self, SchemaError> {
         let values_per_element = match encoding {
             Encoding::Float { .. } => 1,
             Encoding::Integer { digits, .. } => digits.count,
@@ -269,7 +291,7 @@ impl Segment {
             .saturating_mul(values_per_element)
             .saturating_add(start);
         if end > MAX_DIMENSION {
-            return Err(SchemaError::TooLarge(spec.name.clone()));
+            return Err(SchemaError::TooLarge(name.into()));
         }
         Ok(Self {
             range: start..end,
@@ -279,10 +301,70 @@ impl Segment {
     }
 }
 
+/// Checks what does not concern a single tensor.
+fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(), SchemaError> {
+    Layout::new(1, parameters.value_bits, MIN_MEMBER_COUNT, None)?;
+    check_clip(parameters.clip, MAX_CLIP, || {
+        "the clip of the schema".into()
+    })?;
+    if let Some(clip_norm) = parameters.clip_norm {
+        if version == Version::V1 {
+            return Err(SchemaError::ObsoleteVersion);
+        }
+        check_clip(clip_norm, MAX_CLIP, || "clip_norm".into())?;
+    }
+    let maximum = match version {
+        Version::V1 => u32::MAX,
+        Version::V2 => MAX_VALUE,
+    };
+    let max_weight = parameters.max_weight;
+    if !(1..=maximum).contains(&max_weight) {
+        return Err(SchemaError::MaxWeightOutOfRange {
+            max_weight,
+            maximum,
+        });
+    }
+    if parameters.tensors.is_empty() {
+        return Err(SchemaError::NoTensors);
+    }
+    Ok(())
+}
+
+fn count_elements(spec: &TensorSpec) -> Result<usize, SchemaError> {
+    let count = (spec.shape.iter()).fold(1_usize, |count, &length| count.saturating_mul(length));
+    if count > MAX_DIMENSION {
+        return Err(SchemaError::TooLarge(spec.name.clone()));
+    }
+    Ok(count)
+}
+
 fn choose_encoding(
-    spec: &TensorSpec,
+    limit: Limit,
     parameters: &SchemaParameters,
-) -> Result<Encoding, SchemaError> {
+    budget: Option<&NormBudget>,
+) -> Encoding {
+    match limit {
+        Limit::Clip(clip) => Encoding::Float {
+            clip,
+            step: match budget {
+                Some(budget) => budget.compute_step(clip),
+                None => clip * f64::from(parameters.max_weight) / parameters.max_level(),
+            },
+        },
+        Limit::Magnitude(max_magnitude) => {
+            let max_product = parameters.weigh_magnitude(max_magnitude);
+            Encoding::Integer {
+                max_magnitude,
+                digits: match budget {
+                    Some(budget) => Digits::new_scaled(max_product, budget.digit_bits),
+                    None => Digits::new(max_product, parameters.value_bits - 1),
+                },
+            }
+        }
+    }
+}
+
+fn choose_limit(spec: &TensorSpec, parameters: &SchemaParameters) -> Result<Limit, SchemaError> {
     let reject = |field| {
         Err(SchemaError::InapplicableField {
             name: spec.name.clone(),
@@ -295,19 +377,17 @@ fn choose_encoding(
             return reject("max_magnitude");
         }
         let clip = spec.clip.unwrap_or(parameters.clip);
-        check_clip(clip, max_clip, || format!("tensor {:?}", spec.name))?;
-        Ok(Encoding::Float { clip })
+        check_clip(clip, max_clip, || {
+            format!("the clip of tensor {:?}", spec.name)
+        })?;
+        Ok(Limit::Clip(clip))
     };
     let choose_integer = |type_magnitude: u64| {
         if spec.clip.is_some() {
             return reject("clip");
         }
         let max_magnitude = spec.max_magnitude.unwrap_or(u64::MAX).min(type_magnitude);
-        let max_product = u128::from(max_magnitude) * u128::from(parameters.max_weight);
-        Ok(Encoding::Integer {
-            max_magnitude,
-            digits: Digits::new(max_product, parameters.value_bits),
-        })
+        Ok(Limit::Magnitude(max_magnitude))
     };
     match spec.dtype {
         DataType::Float16 => choose_float(f16::MAX.into()),
@@ -320,11 +400,11 @@ fn choose_encoding(
 fn check_clip(
     clip: f64,
     maximum: f64,
-    describe_owner: impl FnOnce() -> String,
+    describe_field: impl FnOnce() -> String,
 ) -> Result<(), SchemaError> {
     if !(MIN_CLIP..=maximum).contains(&clip) {
         return Err(SchemaError::ClipOutOfRange {
-            owner: describe_owner(),
+            field: describe_field(),
             clip,
             minimum: MIN_CLIP,
             maximum,

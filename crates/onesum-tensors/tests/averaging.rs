@@ -1,6 +1,6 @@
 //! Sums of encoded updates decode to the weighted mean of the original tensors.
 
-use onesum_crypto::Layout;
+use onesum_crypto::{ClippedUpdate, Layout};
 use onesum_protocol::{Digest, SigningKey};
 use onesum_tensors::DataType::{Float16, Float32, Float64, Int32, Int64};
 use onesum_tensors::{
@@ -14,25 +14,42 @@ fn build_schema(value_bits: u32, max_weight: u32, clip: f64, tensors: &[TensorSp
         value_bits,
         max_weight,
         clip,
+        clip_norm: None,
         tensors: tensors.to_vec(),
     })
     .unwrap()
+}
+
+/// Version 1 rounds to exactly `value_bits`, however few, which makes the rounding visible.
+fn build_version_1_schema(
+    value_bits: u32,
+    max_weight: u32,
+    clip: f64,
+    tensors: &[TensorSpec],
+) -> Schema {
+    let text = (build_schema(value_bits, 1, clip, tensors).to_json())
+        .replace(r#""version": 2"#, r#""version": 1"#)
+        .replace(
+            r#""max_weight": 1"#,
+            &format!(r#""max_weight": {max_weight}"#),
+        );
+    Schema::from_json(&text).unwrap()
 }
 
 fn derive_key(device_index: usize) -> SigningKey {
     SigningKey::from_seed(&Digest::hash_bytes(&device_index.to_le_bytes()).0)
 }
 
-/// Adds updates as a round does, after the range check that the client applies.
+/// Adds updates as a round does, after the checks of the range and the norm.
 fn add_updates<'a>(
     schema: &Schema,
     members: impl IntoIterator<Item = (Vec<Tensor<'a>>, u32)>,
 ) -> Vec<i64> {
     let layout = Layout::new(
         schema.dimension(),
-        schema.parameters().value_bits,
+        schema.task_value_bits(),
         65_535,
-        None,
+        schema.select_norm_bound(None).ok(),
     )
     .unwrap();
     let mut sum = vec![0; schema.dimension()];
@@ -40,7 +57,10 @@ fn add_updates<'a>(
         let update = schema
             .encode(&tensors, weight, &derive_key(index), Model::None)
             .unwrap();
-        layout.check_update(&update.values).unwrap();
+        assert_eq!(
+            ClippedUpdate::check(&layout, &update.values, &[]),
+            Ok(false)
+        );
         sum.iter_mut()
             .zip(update.values)
             .for_each(|(total, value)| *total += i64::from(value));
@@ -248,14 +268,27 @@ fn extreme_values_and_weights_never_wrap_at_any_width() {
         Tensor::new("n", [2], vec![i64::MIN, i64::MAX]),
     ];
     for value_bits in 2..=32 {
-        for max_weight in [1, 60_000, u32::MAX] {
-            let schema = build_schema(value_bits, max_weight, 3.0, &specs);
+        let version_1 = [1, 60_000, u32::MAX]
+            .map(|max_weight| build_version_1_schema(value_bits, max_weight, 3.0, &specs));
+        let version_2 = [1, 60_000, u32::MAX >> 1]
+            .map(|max_weight| build_schema(value_bits, max_weight, 3.0, &specs));
+        for schema in version_1.into_iter().chain(version_2) {
+            let max_weight = schema.parameters().max_weight;
             let mut sum = add_updates(&schema, [(tensors.clone(), max_weight)]);
             sum.iter_mut().for_each(|value| *value *= 500_000);
             let mean = schema.decode(&sum).unwrap();
             assert_eq!(
-                (&mean.tensors, mean.total_weight),
-                (&tensors, 500_000 * u64::from(max_weight))
+                (&mean.tensors[1], mean.total_weight),
+                (&tensors[1], 500_000 * u64::from(max_weight))
+            );
+            let Values::Float32(floats) = &mean.tensors[0].values else {
+                panic!("{mean:?}");
+            };
+            // All members have one rounding error, which is less than a step.
+            let step = 3.0 / (2_f32.powi(value_bits as i32 - 1) - 1.0).max(700.0);
+            assert!(
+                floats[0] >= 3.0 - step && floats[1] <= step - 3.0,
+                "{floats:?}"
             );
         }
     }
@@ -264,7 +297,7 @@ fn extreme_values_and_weights_never_wrap_at_any_width() {
 #[test]
 fn the_largest_level_survives_every_dither() {
     // Without the final clamp, about one value in eight million would round up to 2^31 and wrap.
-    let schema = build_schema(32, 1, 0.3, &[TensorSpec::new("w", Float32, [1 << 22])]);
+    let schema = build_version_1_schema(32, 1, 0.3, &[TensorSpec::new("w", Float32, [1 << 22])]);
     let tensors = [Tensor::new("w", [1 << 22], vec![1.0_f32; 1 << 22])];
     for index in 0..8 {
         let update = schema
@@ -308,7 +341,7 @@ fn a_weight_or_an_integer_beyond_its_bound_is_refused() {
         max_magnitude: Some(1_000),
         ..TensorSpec::new("n", Int32, [2])
     };
-    let schema = build_schema(32, 60_000, 1.0, &[spec]);
+    let schema = build_version_1_schema(32, 60_000, 1.0, &[spec]);
     assert_eq!(schema.dimension(), 3);
     let encode = |values: Vec<i32>, weight| {
         schema.encode(
@@ -339,7 +372,7 @@ fn a_weight_or_an_integer_beyond_its_bound_is_refused() {
 #[test]
 fn rounding_is_unbiased_below_one_step() {
     const MEMBER_COUNT: usize = 40_000;
-    let schema = build_schema(4, 1, 7.0, &[TensorSpec::new("w", Float64, [4])]);
+    let schema = build_version_1_schema(4, 1, 7.0, &[TensorSpec::new("w", Float64, [4])]);
     let values = [0.01_f64, -0.3, 2.5, 0.0];
     let members = (0..MEMBER_COUNT).map(|_| (vec![Tensor::new("w", [4], &values[..])], 1));
     let means = decode_first_floats(&schema, &add_updates(&schema, members));
@@ -355,7 +388,7 @@ fn rounding_is_unbiased_below_one_step() {
 
 #[test]
 fn equal_tensors_give_equal_updates_on_one_device_only() {
-    let schema = build_schema(8, 1, 1.0, &[TensorSpec::new("w", Float16, [200])]);
+    let schema = build_version_1_schema(8, 1, 1.0, &[TensorSpec::new("w", Float16, [200])]);
     let tensors = [Tensor::new("w", [200], vec![f16::from_f32(0.5); 200])];
     assert_eq!(
         schema.encode(&tensors, 1, &derive_key(0), Model::None),
@@ -371,7 +404,8 @@ fn equal_tensors_give_equal_updates_on_one_device_only() {
 fn rounding_errors_identify_a_members_tensor_only_with_its_private_key() {
     const MEMBER_COUNT: usize = 100;
     const ELEMENT_COUNT: usize = 5_000;
-    let schema = build_schema(4, 1, 7.0, &[TensorSpec::new("w", Float64, [ELEMENT_COUNT])]);
+    let schema =
+        build_version_1_schema(4, 1, 7.0, &[TensorSpec::new("w", Float64, [ELEMENT_COUNT])]);
     let levels = [0.5, -0.5];
     let build_tensors = |level: f64| {
         vec![Tensor::new(
@@ -407,7 +441,7 @@ fn rounding_errors_identify_a_members_tensor_only_with_its_private_key() {
 
 #[test]
 fn rounding_errors_do_not_drift_over_hundreds_of_rounds() {
-    let schema = build_schema(8, 1, 1.0, &[TensorSpec::new("w", Float64, [1])]);
+    let schema = build_version_1_schema(8, 1, 1.0, &[TensorSpec::new("w", Float64, [1])]);
     let mut drift = 0.0;
     for round in 0..900 {
         let value = 0.002 + f64::from(round) * 1e-9;
@@ -419,8 +453,8 @@ fn rounding_errors_do_not_drift_over_hundreds_of_rounds() {
 }
 
 #[test]
-fn a_sum_that_no_valid_updates_give_is_refused() {
-    let schema = build_schema(32, 1, 1.0, &[TensorSpec::new("n", Int32, [])]);
+fn an_array_of_another_length_is_refused() {
+    let schema = build_schema(16, 1, 1.0, &[TensorSpec::new("w", Float32, [2])]);
     assert_eq!(
         schema.decode(&[1]),
         Err(DecodeError::WrongLength {
@@ -428,13 +462,72 @@ fn a_sum_that_no_valid_updates_give_is_refused() {
             actual: 1
         })
     );
-    assert_eq!(schema.decode(&[0, 0, 0]), Err(DecodeError::InvalidWeight));
-    assert_eq!(schema.decode(&[-1, 0, 0]), Err(DecodeError::InvalidWeight));
-    assert_eq!(
-        schema.decode(&[1, 0, i64::MAX]),
-        Err(DecodeError::Overflow {
-            name: "n".into(),
-            index: 0
-        })
+}
+
+#[test]
+fn every_sum_decodes_to_values_within_the_limits() {
+    let specs = [
+        TensorSpec::new("a", Float64, [2]),
+        TensorSpec::new("b", Int32, []),
+        TensorSpec::new("c", Int64, []),
+    ];
+    let mut rng = StdRng::seed_from_u64(3);
+    for build in [build_schema, build_version_1_schema] {
+        for value_bits in [2, 16, 32] {
+            let schema = build(value_bits, 60_000, 0.5, &specs);
+            for _ in 0..2_000 {
+                let mut draw_value = || {
+                    let values = [i64::MIN, i64::MAX, 0, rng.random()];
+                    values[rng.random_range(0..4)] >> (rng.random_range(0..3) * 30)
+                };
+                let sum: Vec<_> = (0..schema.dimension()).map(|_| draw_value()).collect();
+                let mean = schema.decode_round(&sum, 1_000).unwrap();
+                assert!(mean.total_weight <= 1_000 * 60_000);
+                let floats = decode_first_floats(&schema, &sum);
+                assert!(floats.iter().all(|value| value.abs() <= 0.5), "{floats:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_round_without_weight_has_a_mean_of_zero() {
+    let specs = [
+        TensorSpec::new("a", Float64, []),
+        TensorSpec::new("b", Int32, []),
+    ];
+    let schema = build_version_1_schema(32, 1, 1.0, &specs);
+    for weight in [0, -1, i64::MIN] {
+        let mean = schema.decode(&[weight, 5, 5, 5]).unwrap();
+        assert_eq!(mean.total_weight, 0);
+        assert_eq!(mean.tensors[0].values, vec![0.0_f64].into());
+        assert_eq!(mean.tensors[1].values, vec![0_i32].into());
+    }
+}
+
+#[test]
+fn weights_far_below_max_weight_give_the_right_mean() {
+    const ELEMENT_COUNT: usize = 1_000;
+    let schema = build_schema(
+        32,
+        60_000,
+        1.0,
+        &[TensorSpec::new("w", Float64, [ELEMENT_COUNT])],
     );
+    let build_member = |index: u32| {
+        let (value, weight) = [(0.01, 1), (-0.02, 3)][index as usize % 2];
+        (
+            vec![Tensor::new(
+                "w",
+                [ELEMENT_COUNT],
+                vec![value; ELEMENT_COUNT],
+            )],
+            weight,
+        )
+    };
+    let sum = add_updates(&schema, (0..1_000).map(build_member));
+    assert_eq!(schema.decode(&sum).unwrap().total_weight, 2_000);
+    for mean in decode_first_floats(&schema, &sum) {
+        assert!((mean + 0.0125).abs() < 1e-6, "{mean}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{Digest, TaskParameters};
-use onesum_tensors::{DataType, Schema, SchemaParameters, TaskMismatch, TensorSpec};
+use onesum_tensors::{DataType, Schema, SchemaError, SchemaParameters, TaskMismatch, TensorSpec};
 
 const SCHEMA_JSON: &str = r#"{
   "version": 1, "value_bits": 32, "max_weight": 1000, "clip": 0.5,
@@ -28,7 +28,19 @@ fn the_digest_covers_the_documented_bytes() {
         "onesum v1 tensor schema",
         &bytes.concat(),
     ));
-    assert_eq!(Schema::from_json(SCHEMA_JSON).unwrap().digest(), expected);
+    let schema = Schema::from_json(SCHEMA_JSON).unwrap();
+    assert_eq!(schema.digest(), expected);
+    assert_eq!(Schema::from_json(&schema.to_json()), Ok(schema));
+
+    for (fields, suffix) in [
+        ("2", &b"\0"[..]),
+        (r#"2, "clip_norm": 0.5"#, b"\x01\0\0\0\0\0\0\xe0\x3f"),
+    ] {
+        let schema = edit_schema(r#""version": 1"#, &format!(r#""version": {fields}"#)).unwrap();
+        let bytes = [&bytes.concat(), suffix].concat();
+        let expected = Digest(blake3::derive_key("onesum v2 tensor schema", &bytes));
+        assert_eq!(schema.digest(), expected);
+    }
 }
 
 #[test]
@@ -40,6 +52,7 @@ fn the_file_form_round_trips_with_any_line_ending() {
             value_bits: 16,
             max_weight: 3,
             clip,
+            clip_norm: (index % 2 == 0).then_some(clip / 3.0),
             tensors,
         })
         .unwrap();
@@ -90,12 +103,72 @@ fn another_model_version_is_refused_even_at_the_same_dimension() {
 }
 
 #[test]
+fn a_norm_bound_that_would_erase_updates_is_refused() {
+    let old = Schema::from_json(SCHEMA_JSON).unwrap();
+    let new = Schema::new(old.parameters().clone()).unwrap();
+    let build_task = |schema: &Schema, norm_bound| {
+        let fixture = Fixture::with_parameters(|task| {
+            (task.dimension, task.norm_bound) = (schema.dimension() as u32, norm_bound);
+            task.schema_digest = Some(schema.digest());
+        });
+        fixture.trust.task
+    };
+    assert_eq!(
+        new.select_norm_bound(Some(5)),
+        Err(SchemaError::ConflictingNormBound(5))
+    );
+    assert_eq!(
+        old.select_norm_bound(None),
+        Err(SchemaError::ObsoleteVersion)
+    );
+
+    let expected = new.select_norm_bound(None).unwrap();
+    assert_eq!(new.check_task(&build_task(&new, Some(expected))), Ok(()));
+    for actual in [None, Some(5), Some(expected + 1)] {
+        assert_eq!(
+            new.check_task(&build_task(&new, actual)),
+            Err(TaskMismatch::NormBound { actual, expected })
+        );
+    }
+    assert_eq!(old.check_task(&build_task(&old, Some(25_000))), Ok(()));
+    let task = build_task(&old, Some(5));
+    let message = old.check_task(&task).unwrap_err().to_string();
+    assert!(message.contains("would erase updates"), "{message}");
+    assert_eq!(old.check_encoding(&task), Ok(()));
+    assert_eq!(new.check_task(&task), Err(TaskMismatch::Version1));
+}
+
+#[test]
+fn a_clip_norm_that_makes_a_step_exceed_a_clip_is_refused() {
+    let text = r#"{"version": 2, "value_bits": 32, "max_weight": 1, "clip": 1e6, "clip_norm": 1e6,
+        "tensors": [{"name": "large", "dtype": "float32", "shape": [4]},
+                    {"name": "small", "dtype": "float32", "shape": [4], "clip": 1e-6}]}"#;
+    let message = Schema::from_json(text).unwrap_err().to_string();
+    assert!(message.contains("tensor \"small\" is 1e-6"), "{message}");
+}
+
+#[test]
 fn an_invalid_schema_is_refused_with_its_cause() {
     for (from, to, expected) in [
         (
             "\"version\": 1",
-            "\"version\": 2, \"new\": 0",
-            "format version 2",
+            "\"version\": 3, \"new\": 0",
+            "format version 3",
+        ),
+        (
+            "\"version\": 1",
+            "\"version\": 1, \"clip_norm\": 1",
+            "set \"version\" to 2",
+        ),
+        (
+            "\"version\": 1",
+            "\"version\": 2, \"clip_norm\": 0",
+            "clip_norm is 0e0",
+        ),
+        (
+            "1, \"value_bits\": 32, \"max_weight\": 1000",
+            "2, \"value_bits\": 32, \"max_weight\": 2147483648",
+            "max_weight is 2147483648; expected 1 to 2147483647",
         ),
         ("\"clip\"", "\"clipping\"", "unknown field `clipping`"),
         ("float32", "bool", "unknown variant `bool`"),
@@ -126,12 +199,15 @@ fn an_invalid_schema_is_refused_with_its_cause() {
 
 #[test]
 fn a_mutated_schema_is_refused_or_round_trips() {
-    let accepted_count = generate_mutants(SCHEMA_JSON.as_bytes(), 50_000)
-        .filter_map(|bytes| Schema::from_json(&String::from_utf8_lossy(&bytes)).ok())
-        .inspect(|schema| {
-            let copy = Schema::from_json(&schema.to_json()).unwrap();
-            assert_eq!(copy.digest(), schema.digest());
-        })
-        .count();
-    assert!((1..25_000).contains(&accepted_count), "{accepted_count}");
+    let version_2 = SCHEMA_JSON.replace("\"version\": 1", "\"version\": 2, \"clip_norm\": 0.7");
+    for text in [SCHEMA_JSON, &version_2] {
+        let accepted_count = generate_mutants(text.as_bytes(), 50_000)
+            .filter_map(|bytes| Schema::from_json(&String::from_utf8_lossy(&bytes)).ok())
+            .inspect(|schema| {
+                let copy = Schema::from_json(&schema.to_json()).unwrap();
+                assert_eq!(copy.digest(), schema.digest());
+            })
+            .count();
+        assert!((1..25_000).contains(&accepted_count), "{accepted_count}");
+    }
 }

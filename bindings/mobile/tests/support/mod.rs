@@ -23,12 +23,13 @@ pub const TENSOR_NAME: &str = "weights";
 /// The round of [`Publication`]. It has a predecessor.
 pub const ROUND: RoundNumber = RoundNumber(2);
 
-/// Builds a schema whose updates have one value more than `element_count`.
+/// Builds a schema whose updates have one value more than `element_count`, up to 65,000.
 pub fn build_schema(element_count: usize) -> Schema {
     let parameters = SchemaParameters {
-        value_bits: 32,
+        value_bits: 24,
         max_weight: 100,
         clip: 1.0,
+        clip_norm: None,
         tensors: vec![TensorSpec::new(
             TENSOR_NAME,
             DataType::Float32,
@@ -48,6 +49,7 @@ pub fn generate_tensor(element_count: usize, seed: u32) -> Vec<f32> {
 pub fn create_fixture(schema: &Schema) -> Fixture {
     Fixture::with_parameters(|parameters| {
         parameters.dimension = schema.dimension() as u32;
+        parameters.norm_bound = schema.select_norm_bound(None).ok();
         parameters.schema_digest = Some(schema.digest());
     })
 }

@@ -33,7 +33,8 @@ impl Scenario {
             mock,
             round: None,
         };
-        for (round, &model) in (1..).zip(models) {
+        let rounds = (1..).zip(models);
+        for (round, &model) in rounds.filter(|&(_, &model)| model != ModelDigest::NONE) {
             scenario.assign_model(round, model).await.unwrap();
         }
         scenario
@@ -64,9 +65,10 @@ impl Scenario {
 
     fn encode_update(&self, model: ModelDigest) -> EncodedUpdate {
         let schema = Schema::new(SchemaParameters {
-            value_bits: 32,
+            value_bits: 16,
             max_weight: 1,
             clip: 1.0,
+            clip_norm: None,
             tensors: vec![TensorSpec::new("bias", DataType::Float64, [2])],
         });
         let tensors = [Tensor::new("bias", [2], vec![0.1, 0.7])];

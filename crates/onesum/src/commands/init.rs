@@ -8,6 +8,7 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use onesum_client::read_text_file;
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
+use onesum_crypto::Layout;
 use onesum_tensors::Schema;
 
 use crate::output::{format_up_command, print_line};
@@ -40,7 +41,7 @@ pub struct Arguments {
     /// Fraction of enrolled devices that each round selects
     #[arg(long, value_name = "RATE", default_value_t = DEFAULTS.selection_rate)]
     selection_rate: f64,
-    /// Model schema that devices must match; it sets the dimension and the value bits
+    /// Model schema that devices must match; it sets the dimension, the value bits and the norm bound
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dimension", "value_bits"])]
     schema: Option<PathBuf>,
     #[command(flatten)]
@@ -78,7 +79,7 @@ pub struct PolicyArguments {
     /// Fewest members whose sum is released, 1000 to the task's max_clients [default: 1000]
     #[arg(long, value_name = "N")]
     pub min_member_count: Option<u32>,
-    /// Euclidean norm to which devices clip their updates [default: none]
+    /// Euclidean norm to which devices clip their integer updates; a schema has clip_norm instead [default: none]
     #[arg(long, value_name = "N")]
     pub norm_bound: Option<u64>,
 }
@@ -126,7 +127,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(path) = &arguments.schema {
         let schema = read_schema(path)?;
         options.dimension = schema.dimension().try_into()?;
-        options.value_bits = schema.parameters().value_bits;
+        options.value_bits = schema.task_value_bits();
+        let norm_bound = schema.select_norm_bound(options.norm_bound);
+        options.norm_bound = Some(norm_bound.with_context(|| describe_schema_error(path))?);
         options.schema_digest = Some(schema.digest());
     }
     let mut hosts = BTreeMap::<_, Vec<_>>::new();
@@ -140,6 +143,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         show_path(layout::TRUST_FILE),
         show_path(layout::AUTHORITY_DIRECTORY)
     ))?;
+    let upload_size = Layout::new(
+        options.dimension as usize,
+        options.value_bits,
+        options.max_clients,
+        options.norm_bound,
+    )?
+    .upload_size();
+    print_line(format_args!("Each upload is {upload_size} bytes."))?;
     if options.hosts.is_some() {
         print_line(
             "Copy each host's directory to that host, and delete it here before enrolling devices.",
@@ -159,5 +170,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn read_schema(path: &Path) -> anyhow::Result<Schema> {
     Schema::from_json(&read_text_file(path, MAX_SCHEMA_BYTES)?)
-        .with_context(|| format!("cannot use {}", path.display()))
+        .with_context(|| describe_schema_error(path))
+}
+
+fn describe_schema_error(path: &Path) -> String {
+    format!("cannot use {}", path.display())
 }

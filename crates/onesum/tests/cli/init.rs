@@ -76,15 +76,28 @@ fn options_reach_the_trust_file_and_the_configs() {
 }
 
 #[test]
-fn a_schema_sets_the_dimension_the_value_bits_and_the_digest() {
-    let text = r#"{"version": 1, "value_bits": 24, "max_weight": 10, "clip": 0.5,
+fn a_schema_sets_the_dimension_the_norm_bound_and_the_digest() {
+    let text = r#"{"version": 2, "value_bits": 24, "max_weight": 10, "clip": 0.5,
                    "tensors": [{"name": "weight", "dtype": "float32", "shape": [3, 4]}]}"#;
     let workspace = Workspace::new();
     workspace.write_file("model.json", text);
-    workspace.expect_success("init task --schema model.json");
-    let schema = onesum_tensors::Schema::from_json(text).unwrap();
-    schema.check_task(&workspace.read_trust().task).unwrap();
+    let output = workspace.expect_success("init task --schema model.json");
+    let (schema, task) = (
+        onesum_tensors::Schema::from_json(text).unwrap(),
+        workspace.read_trust().task,
+    );
+    schema.check_task(&task).unwrap();
+    assert!(task.layout().norm_bound().is_some());
+    let expected = format!("Each upload is {} bytes.", task.layout().upload_size());
+    assert!(output.contains(&expected), "{output}");
 
+    let command = "init other --schema model.json --norm-bound 5";
+    workspace.expect_failure(command, 1, "set the schema's clip_norm");
+    workspace.write_file(
+        "model.json",
+        text.replace(r#""version": 2"#, r#""version": 1"#),
+    );
+    workspace.expect_failure("init other --schema model.json", 1, "format version 1");
     workspace.write_file("model.json", text.replace("float32", "complex64"));
     workspace.expect_failure("init other --schema model.json", 1, "complex64");
 }

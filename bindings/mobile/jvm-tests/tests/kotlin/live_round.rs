@@ -167,6 +167,7 @@ fn kill_during_preparation(phone: &mut Phone) {
 fn create_cluster(directory: &Path, schema: &Schema) -> Cluster {
     let options = InitOptions {
         dimension: schema.dimension() as u32,
+        norm_bound: schema.select_norm_bound(None).ok(),
         schema_digest: Some(schema.digest()),
         round_seconds: ROUND_SECONDS,
         tls: true,

@@ -1,0 +1,126 @@
+//! Divides a task's norm bound between the weight, the floats and the integers of an update.
+//!
+//! The upload's proof bounds only the Euclidean norm. So the weight and the floats are both scaled
+//! to one `radius`, and the bound limits what an upload can do to either. `docs/quantization.md`
+//! derives the constants.
+
+use crate::SchemaError;
+use crate::integer::Digits;
+use crate::schema::{Limit, SchemaParameters};
+use crate::weight::WeightEncoding;
+
+/// The largest magnitude of a value in an update.
+pub(crate) const MAX_VALUE: u32 = i32::MAX.unsigned_abs();
+
+/// The weight takes `(radius / MAX_VALUE)^2` values. This limits them to 1,024.
+const MAX_RADIUS_RATIO: f64 = 32.0;
+
+/// A radius of at least this, and of `RADIUS_PER_ROOT * sqrt(float_count)`, lets rounding add less
+/// than `radius^2 / 32` to the squared norm, except with probability 2^-72.
+const MIN_RADIUS: f64 = 1024.0;
+const RADIUS_PER_ROOT: f64 = 4.0;
+
+/// The digits of all integers have a norm of at most the radius divided by this.
+const INTEGER_DIVISOR: f64 = 4.0;
+
+/// The norm bound in hundredths of the radius: above `sqrt(2 + 1/32 + 1/16)`.
+const BOUND_HUNDREDTHS: u64 = 145;
+
+/// The scales of a version 2 schema.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct NormBudget {
+    /// The encoded norm of a weight of 1, and the largest of the floats at that weight.
+    pub(crate) unit_radius: u64,
+    /// The same at `max_weight`.
+    radius: u64,
+    /// The schema's `clip_norm`, or the norm that the clips permit if that is smaller.
+    pub(crate) clip_norm: Option<f64>,
+    float_count: f64,
+    /// The width of an integer's digit, without its sign.
+    pub(crate) digit_bits: u32,
+}
+
+impl NormBudget {
+    /// `tensors` has the name, the element count and the limit of each tensor.
+    pub(crate) fn new(
+        parameters: &SchemaParameters,
+        tensors: &[(&str, usize, Limit)],
+    ) -> Result<Self, SchemaError> {
+        let floats = tensors
+            .iter()
+            .filter_map(|&(name, count, limit)| match limit {
+                Limit::Clip(clip) if count > 0 => Some((name, count as f64, clip)),
+                _ => None,
+            });
+        let float_count: f64 = floats.clone().map(|(_, count, _)| count).sum();
+        let squares = floats.clone().map(|(_, count, clip)| count * clip * clip);
+        let clip_norm = (parameters.clip_norm)
+            .filter(|_| float_count > 0.0)
+            .map(|clip_norm| clip_norm.min(squares.sum::<f64>().sqrt()));
+        // The largest norm of the floats, in units of one tensor's clip.
+        let compute_ratio = |clip| compute_max_norm(clip_norm, float_count, clip) / clip;
+        let ratios = floats.clone().map(|(_, _, clip)| compute_ratio(clip));
+        let compute_digit_norm = |digit_bits: u32| {
+            let counts = tensors.iter().map(|&(_, count, limit)| match limit {
+                Limit::Clip(_) => 0.0,
+                Limit::Magnitude(magnitude) => {
+                    let digits = Digits::new(parameters.weigh_magnitude(magnitude), digit_bits);
+                    count as f64 * digits.count as f64
+                }
+            });
+            f64::from(1_u32 << digit_bits) * counts.sum::<f64>().sqrt()
+        };
+
+        let requested_radius = (parameters.max_level() * ratios.clone().fold(0.0, f64::max))
+            .max(INTEGER_DIVISOR * compute_digit_norm(parameters.value_bits - 1))
+            .max(RADIUS_PER_ROOT * float_count.sqrt())
+            .max(MIN_RADIUS);
+        // Beyond this, a float at its clip would not fit a value.
+        let max_radius = f64::from(MAX_VALUE) * ratios.fold(MAX_RADIUS_RATIO, f64::min).max(1.0);
+        let max_weight = f64::from(parameters.max_weight);
+        let unit_radius = (requested_radius / max_weight)
+            .ceil()
+            .min((max_radius / max_weight).floor());
+        let radius = unit_radius * max_weight;
+        if let Some((name, _, clip)) = { floats }.find(|&(.., clip)| compute_ratio(clip) > radius) {
+            return Err(SchemaError::ClipBelowStep {
+                name: name.into(),
+                clip,
+            });
+        }
+        let is_within_budget = |&bits: &u32| INTEGER_DIVISOR * compute_digit_norm(bits) <= radius;
+        Ok(Self {
+            unit_radius: unit_radius as u64,
+            radius: radius as u64,
+            clip_norm,
+            float_count,
+            // Only a schema that is too large has no such width.
+            digit_bits: (1..i32::BITS).rfind(is_within_budget).unwrap_or(1),
+        })
+    }
+
+    /// Returns the task's `norm_bound`. No task's exceeds the norm of `dimension` largest values.
+    pub(crate) fn compute_norm_bound(&self, dimension: usize) -> u64 {
+        let max_norm = (dimension as u128 * u128::from(MAX_VALUE).pow(2)).isqrt() as u64 + 1;
+        (self.radius * BOUND_HUNDREDTHS).div_ceil(100).min(max_norm)
+    }
+
+    /// Spreads the weight over the fewest values that can have a norm of `radius`.
+    pub(crate) fn build_weight_encoding(&self) -> WeightEncoding {
+        let root = self.radius.div_ceil(MAX_VALUE.into());
+        WeightEncoding::Spread {
+            count: root.pow(2) as usize,
+            scale: self.unit_radius * root,
+        }
+    }
+
+    /// Returns the weighted float that one integer step stands for, in a tensor with `clip`.
+    pub(crate) fn compute_step(&self, clip: f64) -> f64 {
+        compute_max_norm(self.clip_norm, self.float_count, clip) / self.unit_radius as f64
+    }
+}
+
+/// Without a `clip_norm`, each tensor is measured in units of its own `clip`.
+fn compute_max_norm(clip_norm: Option<f64>, float_count: f64, clip: f64) -> f64 {
+    clip_norm.unwrap_or(clip * float_count.max(1.0).sqrt())
+}

@@ -1,0 +1,95 @@
+//! The task parameters that follow from a schema, and the checks of a task against them.
+
+use onesum_protocol::Task;
+
+use crate::schema::Version;
+use crate::{Schema, SchemaError, TaskMismatch};
+
+/// A version 1 task's `norm_bound` erases updates if it is below this many steps (or below the clip,
+/// with narrow values), or below [`MIN_CLIP_FRACTION`] of the clip.
+const MIN_STEP_COUNT: f64 = 64.0;
+const MIN_CLIP_FRACTION: f64 = 1e-6;
+
+impl Schema {
+    /// The task's `value_bits`. The upload's size follows from the norm bound, not from this.
+    pub fn task_value_bits(&self) -> u32 {
+        match self.budget {
+            Some(_) => i32::BITS,
+            None => self.parameters().value_bits,
+        }
+    }
+
+    /// Returns the `norm_bound` of a new task. `requested` is one that the user named, if any.
+    pub fn select_norm_bound(&self, requested: Option<u64>) -> Result<u64, SchemaError> {
+        let norm_bound = self
+            .compute_norm_bound()
+            .ok_or(SchemaError::ObsoleteVersion)?;
+        match requested {
+            Some(requested) if requested != norm_bound => {
+                Err(SchemaError::ConflictingNormBound(requested))
+            }
+            _ => Ok(norm_bound),
+        }
+    }
+
+    /// Checks that `task` was created for this schema, with a norm bound that keeps its updates.
+    /// Call it before submitting: the server cannot tell that a masked update belongs to another
+    /// model.
+    pub fn check_task(&self, task: &Task) -> Result<(), TaskMismatch> {
+        self.check_encoding(task)?;
+        let actual = task.layout().norm_bound();
+        match (self.compute_norm_bound(), actual) {
+            (Some(expected), _) if actual != Some(expected) => {
+                Err(TaskMismatch::NormBound { actual, expected })
+            }
+            (None, Some(norm_bound)) => {
+                let max_level = self.parameters().max_level();
+                let minimum = (max_level.min(MIN_STEP_COUNT)).max(max_level * MIN_CLIP_FRACTION);
+                if (norm_bound as f64) < minimum {
+                    return Err(TaskMismatch::ErasingNormBound {
+                        norm_bound,
+                        clip_fraction: norm_bound as f64 / max_level,
+                    });
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The part of [`Self::check_task`] that decoding a sum of `task` needs.
+    pub fn check_encoding(&self, task: &Task) -> Result<(), TaskMismatch> {
+        let actual = self.digest();
+        let expected = (task.parameters().schema_digest).ok_or(TaskMismatch::NoSchema(actual))?;
+        if expected != actual {
+            let version_1 = Self::with_version(self.parameters().clone(), Version::V1);
+            return Err(match version_1 {
+                Ok(schema) if schema.digest() == expected => TaskMismatch::Version1,
+                _ => TaskMismatch::Digest { expected, actual },
+            });
+        }
+        let layout = task.layout();
+        for (field, task_value, schema_value) in [
+            ("dimension", layout.dimension(), self.dimension()),
+            (
+                "value_bits",
+                layout.value_bits() as usize,
+                self.task_value_bits() as usize,
+            ),
+        ] {
+            if task_value != schema_value {
+                return Err(TaskMismatch::Parameter {
+                    field,
+                    task_value,
+                    schema_value,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Version 1 determines no bound.
+    fn compute_norm_bound(&self) -> Option<u64> {
+        (self.budget.as_ref()).map(|budget| budget.compute_norm_bound(self.dimension()))
+    }
+}

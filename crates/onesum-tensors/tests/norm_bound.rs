@@ -1,0 +1,182 @@
+//! Honest updates fit the schema's norm bound, and no accepted upload exceeds its share of the mean.
+
+use onesum_crypto::{ClippedUpdate, Layout, MAX_CLIENTS};
+use onesum_protocol::SigningKey;
+use onesum_tensors::DataType::{Float64, Int32};
+use onesum_tensors::{Model, Schema, SchemaParameters, Tensor, TensorSpec, Values};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const CLIP: f64 = 0.5;
+const MAX_MAGNITUDE: i32 = 5;
+const HONEST_COUNT: u32 = 1_000;
+
+fn build_schema(
+    value_bits: u32,
+    max_weight: u32,
+    clip_norm: Option<f64>,
+    float_count: usize,
+) -> Schema {
+    let integers = TensorSpec {
+        max_magnitude: Some(MAX_MAGNITUDE as u64),
+        ..TensorSpec::new("integers", Int32, [1])
+    };
+    Schema::new(SchemaParameters {
+        value_bits,
+        max_weight,
+        clip: CLIP,
+        clip_norm,
+        tensors: vec![TensorSpec::new("floats", Float64, [float_count]), integers],
+    })
+    .unwrap()
+}
+
+/// Returns schemas with their float counts.
+fn list_schemas() -> Vec<(Schema, usize)> {
+    let mut schemas = Vec::new();
+    for value_bits in [2, 8, 16, 32] {
+        for max_weight in [1, 600, 60_000, u32::MAX >> 1] {
+            for clip_norm in [None, Some(1e-3), Some(0.7), Some(1e9)] {
+                for float_count in [1, 50, 3_000] {
+                    let schema = build_schema(value_bits, max_weight, clip_norm, float_count);
+                    schemas.push((schema, float_count));
+                }
+            }
+        }
+    }
+    schemas
+}
+
+fn encode_update(schema: &Schema, floats: &[f64], integer: i32, weight: u32) -> Vec<i32> {
+    let tensors = [
+        Tensor::new("floats", [floats.len()], floats),
+        Tensor::new("integers", [1], vec![integer]),
+    ];
+    let update = schema.encode(
+        &tensors,
+        weight,
+        &SigningKey::from_seed(&[1; 32]),
+        Model::None,
+    );
+    update.unwrap().values.into_vec()
+}
+
+fn decode_sum(schema: &Schema, sum: &[i64]) -> (Vec<f64>, i32) {
+    let mean = schema.decode_round(sum, HONEST_COUNT + 1).unwrap();
+    match (&mean.tensors[0].values, &mean.tensors[1].values) {
+        (Values::Float64(floats), Values::Int32(integers)) => (floats.to_vec(), integers[0]),
+        _ => panic!("{mean:?}"),
+    }
+}
+
+fn compute_norm(values: impl IntoIterator<Item = f64>) -> f64 {
+    let squares = values.into_iter().map(|value| value * value);
+    squares.sum::<f64>().sqrt()
+}
+
+#[test]
+fn the_largest_honest_update_is_within_the_norm_bound() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let sparse = (build_schema(2, 1, Some(1e-3), 1 << 20), 1 << 20);
+    for (schema, float_count) in list_schemas().into_iter().chain([sparse]) {
+        let norm_bound = schema.select_norm_bound(None).ok();
+        let layout = Layout::new(schema.dimension(), 32, MAX_CLIENTS, norm_bound).unwrap();
+        let floats: Vec<_> = (0..float_count)
+            .map(|_| rng.random_range(-9.0..9.0))
+            .collect();
+        let update = encode_update(
+            &schema,
+            &floats,
+            -MAX_MAGNITUDE,
+            schema.parameters().max_weight,
+        );
+        assert_eq!(
+            ClippedUpdate::check(&layout, &update, &[]),
+            Ok(false),
+            "{schema:?}"
+        );
+    }
+}
+
+#[test]
+fn an_accepted_upload_moves_the_mean_by_at_most_its_share() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for (schema, float_count) in list_schemas() {
+        let SchemaParameters {
+            max_weight,
+            clip_norm,
+            ..
+        } = *schema.parameters();
+        let max_norm = (CLIP * (float_count as f64).sqrt()).min(clip_norm.unwrap_or(f64::MAX));
+        let accepted_norm = 2.9 * schema.select_norm_bound(None).unwrap() as f64;
+        let weight_direction = encode_update(&schema, &vec![0.0; float_count], 0, max_weight);
+        for weight in [
+            max_weight,
+            max_weight.div_ceil(100),
+            max_weight.div_ceil(1_000),
+        ] {
+            let floats = vec![[0.01, CLIP][rng.random_range(0..2)]; float_count];
+            let honest = encode_update(&schema, &floats, 3, weight);
+            let honest_sum: Vec<_> = (honest.iter())
+                .map(|&value| i64::from(value) * i64::from(HONEST_COUNT))
+                .collect();
+            let (honest_mean, _) = decode_sum(&schema, &honest_sum);
+            let share = f64::from(max_weight) / (f64::from(weight) * f64::from(HONEST_COUNT));
+            let max_shift = 6.0 * max_norm * share;
+
+            let mut directions = vec![weight_direction.clone(), vec![0; schema.dimension()]];
+            directions[1][schema.dimension() - 1] = 1;
+            directions.push(encode_update(
+                &schema,
+                &vec![-CLIP; float_count],
+                0,
+                max_weight,
+            ));
+            directions.push((0..schema.dimension()).map(|_| rng.random()).collect());
+            for (direction, sign) in directions.iter().flat_map(|d| [(d, 1.0), (d, -1.0)]) {
+                let scale =
+                    sign * accepted_norm / compute_norm(direction.iter().map(|&v| v.into()));
+                let sum: Vec<_> = (honest_sum.iter().zip(direction))
+                    .map(|(total, &value)| total + (f64::from(value) * scale) as i64)
+                    .collect();
+                let (mean, integer) = decode_sum(&schema, &sum);
+                let shift = compute_norm(mean.iter().zip(&honest_mean).map(|(a, b)| a - b));
+                assert!(shift <= max_shift, "{shift} > {max_shift} in {schema:?}");
+                assert!(integer.abs() <= MAX_MAGNITUDE);
+                if weight == max_weight && max_weight <= 60_000 {
+                    assert!((integer - 3).abs() <= 1, "{integer} in {schema:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_weight_of_an_accepted_upload_counts_as_about_four_members_at_most() {
+    let schema = build_schema(32, 600, None, 4);
+    let accepted_norm = 2.9 * schema.select_norm_bound(None).unwrap() as f64;
+    let weight_direction = encode_update(&schema, &[0.0; 4], 0, 600);
+    let scale = accepted_norm / compute_norm(weight_direction.iter().map(|&value| value.into()));
+    let honest = encode_update(&schema, &[0.01; 4], 0, 600);
+    for sign in [1.0, -1.0] {
+        let sum: Vec<_> = (honest.iter().zip(&weight_direction))
+            .map(|(&a, &b)| 1_000 * i64::from(a) + (sign * scale * f64::from(b)) as i64)
+            .collect();
+        let (mean, _) = decode_sum(&schema, &sum);
+        assert!((mean[0] / 0.01 - 1.0).abs() < 0.0043, "{mean:?}");
+    }
+}
+
+#[test]
+fn clip_norm_scales_all_floats_alike_and_repeats_on_one_device() {
+    let schema = build_schema(16, 10, Some(0.25), 2);
+    let update = encode_update(&schema, &[0.3, -0.4], 2, 7);
+    assert_eq!(update, encode_update(&schema, &[0.3, -0.4], 2, 7));
+    let sum: Vec<_> = update.into_iter().map(i64::from).collect();
+    let (mean, integer) = decode_sum(&schema, &sum);
+    assert!(
+        compute_norm([mean[0] - 0.15, mean[1] + 0.2]) < 1e-5,
+        "{mean:?}"
+    );
+    assert_eq!(integer, 2);
+}
