@@ -1,11 +1,12 @@
 //! Helpers that the test suites share. Each panics where a test should fail.
 
+mod fixtures;
 mod mounts;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use fixtures::extract_fixture;
 pub use mounts::MountNamespace;
 
 /// Generous, because it only turns a hang into a failure.
@@ -46,19 +47,6 @@ pub fn find_program(name: &str) -> PathBuf {
         .unwrap_or_else(|| {
             panic!("{name} is not on PATH or in .tools/bin; the Makefile installs it")
         })
-}
-
-/// Extracts `fixtures/NAME.tar.xz`, such as `v1/local`, into the existing `directory`.
-pub fn extract_fixture(name: &str, directory: &Path) {
-    let archive = format!(
-        "{}/../../fixtures/{name}.tar.xz",
-        env!("CARGO_MANIFEST_DIR")
-    );
-    let status = Command::new("tar")
-        .args(["--extract", "--no-same-owner", "--file", &archive])
-        .current_dir(directory)
-        .status();
-    assert!(status.unwrap().success(), "cannot extract {archive}");
 }
 
 async fn poll_with_timeout<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> Option<T> {
