@@ -2,7 +2,9 @@
 
 use onesum_client::{ClientError, DeviceError, FileError as RustFileError, RequestError};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{SubmissionError, VerificationError as RustVerificationError};
+use onesum_protocol::{
+    AssignmentError, SubmissionError, VerificationError as RustVerificationError,
+};
 use onesum_tensors::{DecodeError, EncodeError, TaskMismatch};
 use pyo3::exceptions::PyValueError;
 use pyo3::{PyErr, PyResult, import_exception};
@@ -17,6 +19,7 @@ import_exception!(onesum.errors, FileError);
 import_exception!(onesum.errors, InvalidUpdateError);
 import_exception!(onesum.errors, InvalidUploadError);
 import_exception!(onesum.errors, ModelConflictError);
+import_exception!(onesum.errors, ModelPendingError);
 import_exception!(onesum.errors, NotSelectedError);
 import_exception!(onesum.errors, OnesumError);
 import_exception!(onesum.errors, OutcomePendingError);
@@ -60,15 +63,21 @@ impl IntoPyErr for ClientError {
     fn into_py_err(self) -> PyErr {
         let message = self.to_string();
         match self {
-            Self::NoUrls | Self::InvalidUrl(_) => PyValueError::new_err(message),
+            Self::NoUrls
+            | Self::InvalidUrl(_)
+            | Self::Assignment(AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest) => {
+                PyValueError::new_err(message)
+            }
             Self::ForeignCredential | Self::Assignment(_) => CredentialError::new_err(message),
             Self::Submission(SubmissionError::NotSelected(_)) => {
                 convert_refusal(message, ErrorCode::NotSelected)
             }
             Self::WrongModel { .. } => convert_refusal(message, ErrorCode::WrongModel),
-            Self::Update(_) | Self::Submission(_) | Self::InconsistentModel { .. } => {
-                InvalidUpdateError::new_err(message)
-            }
+            Self::ModelPending(_) => convert_refusal(message, ErrorCode::ModelPending),
+            Self::Update(_)
+            | Self::Submission(_)
+            | Self::ModelRequired
+            | Self::InconsistentModel { .. } => InvalidUpdateError::new_err(message),
             Self::UpdateReused { round, receipt } => {
                 let receipt = receipt.map(|receipt| Receipt::from(*receipt));
                 UpdateReusedError::new_err((message, round.0, receipt))
@@ -168,6 +177,7 @@ fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
         ErrorCode::ResultExpired => ResultExpiredError::new_err(arguments),
         ErrorCode::WrongModel => WrongModelError::new_err(arguments),
         ErrorCode::InvalidUpload => InvalidUploadError::new_err(arguments),
+        ErrorCode::ModelPending => ModelPendingError::new_err(arguments),
         ErrorCode::ModelConflict => ModelConflictError::new_err(arguments),
         _ => RefusedError::new_err(arguments),
     }

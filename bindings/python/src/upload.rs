@@ -36,6 +36,12 @@ impl OpenRound {
         self.0.round.is_selected(device.get_device_id())
     }
 
+    /// Whether the round is paused until the trainer assigns its model. It accepts none until then.
+    #[getter]
+    fn is_awaiting_model(&self) -> bool {
+        self.0.is_awaiting_model()
+    }
+
     /// Whether the round admits updates that were trained on `model`. Ask before training.
     fn accepts_model(&self, model: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
         Ok(self.0.bind_model(resolve_model(model)?).is_ok())

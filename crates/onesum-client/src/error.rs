@@ -44,6 +44,14 @@ pub enum ClientError {
         announced: ModelDigest,
         own: ModelDigest,
     },
+    #[error(
+        "the task has models, but this update names none; nothing was sent, so submit it with the model that it was trained on"
+    )]
+    ModelRequired,
+    #[error(
+        "the trainer has not yet assigned a model to round {0}; nothing was sent, so retry later with the same update"
+    )]
+    ModelPending(RoundNumber),
     /// The update was encoded for, or first submitted under, the model `bound`.
     #[error(
         "this update was encoded or first submitted with {}, so it cannot be submitted with {}",
@@ -120,11 +128,12 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// The API's error code, if aggregators answered with one or announced another model.
+    /// The API's error code, if aggregators answered with one or did not announce the update's model.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused(problem) => Some(problem.code),
             Self::WrongModel { .. } => Some(ErrorCode::WrongModel),
+            Self::ModelPending(_) => Some(ErrorCode::ModelPending),
             Self::RoundInGap(_) => Some(ErrorCode::RoundInGap),
             Self::Reply(error) => error.code(),
             Self::RequestsFailed(failures) => {

@@ -32,6 +32,8 @@ pub struct OpenRound {
     pub duration: Duration,
     /// The time to the deadline when the reply was sent. It is unsigned too.
     pub remaining: Duration,
+    /// Whether the trust file says that the task has models.
+    has_models: bool,
     certificates: Arc<Certificates>,
 }
 
@@ -115,6 +117,7 @@ impl OpenRound {
                 descriptor: announcement.certificate,
                 last_outcome,
             }),
+            has_models: trust.has_models == Some(true),
             announced_model: current.model_digest,
             duration: Duration::from_millis(current.duration_ms).min(MAX_ROUND_DURATION),
             remaining: Duration::from_millis(current.remaining_ms).min(MAX_ROUND_DURATION),
@@ -131,9 +134,20 @@ impl OpenRound {
         self.certificates.admit_round(known, &self.round)
     }
 
+    /// Whether the round is paused until the trainer assigns its model.
+    pub fn is_awaiting_model(&self) -> bool {
+        self.has_models && self.announced_model == ModelDigest::NONE
+    }
+
     /// Returns the round for an update that was trained on `own`, the digest that this device
     /// computed. Fails if the round would refuse it, so ask before preparing the update.
     pub fn bind_model(&self, own: ModelDigest) -> Result<BoundRound, ClientError> {
+        if self.has_models && own == ModelDigest::NONE {
+            return Err(ClientError::ModelRequired);
+        }
+        if self.is_awaiting_model() {
+            return Err(ClientError::ModelPending(self.round.number()));
+        }
         if own != self.announced_model {
             return Err(ClientError::WrongModel {
                 round: self.round.number(),

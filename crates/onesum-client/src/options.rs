@@ -44,7 +44,7 @@ pub struct SubmitOptions {
     /// this set, repeating a saved submission returns its receipt at any later time.
     pub round: Option<RoundNumber>,
     /// The digest that this device computed from the model that it trained on, never a server's.
-    /// Encoded tensors carry their own. Default: [`ModelDigest::NONE`].
+    /// Encoded tensors carry their own. Default: [`ModelDigest::NONE`], which a task with models refuses.
     pub model: ModelDigest,
     /// The assumed uplink speed, for deciding whether a round has enough time left.
     /// Default: 1,250,000 (10 Mbit/s).

@@ -22,6 +22,9 @@ use crate::{
 /// how late the device notices an early close.
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
 
+/// The mean time between the first requests of a device whose round awaits its model.
+const MIN_MODEL_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 /// Bounds one sleep, since the remaining time is one aggregator's unsigned claim.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -223,7 +226,7 @@ impl Client {
     }
 
     /// Waits for a round that selects the device and has time for the upload. Fails if that round
-    /// announces another model than `model_digest`.
+    /// announces another model than `model_digest`, or still awaits one after `retry_timeout`.
     async fn choose_round(
         &self,
         device_id: DeviceId,
@@ -231,7 +234,11 @@ impl Client {
         options: &SubmitOptions,
     ) -> Result<BoundRound, ClientError> {
         let uplink = options.uplink_bytes_per_second;
+        if self.get_latest_trust().has_models == Some(true) && model_digest == ModelDigest::NONE {
+            return Err(ClientError::ModelRequired);
+        }
         let mut must_pace = options.pace;
+        let mut model_wait = Duration::ZERO;
         loop {
             let open = self.fetch_open_round().await?;
             let (round, is_selected) = (open.round.number(), open.round.is_selected(device_id));
@@ -252,6 +259,14 @@ impl Client {
                 draw_poll_delay(&open, options)
             } else if !is_selected {
                 return Err(SubmissionError::NotSelected(round).into());
+            } else if open.is_awaiting_model()
+                && model_wait < self.aggregators.options.retry_timeout
+            {
+                // The intervals grow, since a device with the model is usually just ahead of the trainer.
+                let interval = (model_wait / 2).clamp(MIN_MODEL_POLL_INTERVAL, POLL_INTERVAL);
+                let delay = interval.mul_f64(0.5 + rand::random::<f64>());
+                model_wait += delay;
+                delay
             } else {
                 let bound_round = open.bind_model(model_digest)?;
                 if !std::mem::take(&mut must_pace) {

@@ -8,10 +8,11 @@ use onesum_protocol::{
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
 impl Client {
-    /// Makes `round` admit only updates that were trained on `model_digest`. It is safe to repeat.
+    /// Makes `round` admit only updates that were trained on `model_digest`, and lets its clock run. It
+    /// is safe to repeat.
     ///
     /// `round` is the open round or one of the next 64. The code of the error is `model_conflict` if
-    /// it has another model or a member, and `round_closed` if it has closed. After
+    /// it has another model, and `round_closed` if it has closed. After
     /// [`ClientError::RoundInGap`], assign the model to the gap's `next_round`.
     pub async fn assign_model(
         &self,

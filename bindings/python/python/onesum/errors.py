@@ -89,7 +89,11 @@ class InvalidUploadError(RefusedError):
 
 
 class ModelConflictError(RefusedError):
-    """The round already has another model or a member, so it cannot be assigned this model."""
+    """The round already has another model, so it cannot be assigned this one."""
+
+
+class ModelPendingError(RefusedError):
+    """The trainer has not yet assigned the round's model. Retry later with the same update."""
 
 
 class OutcomePendingError(RefusedError):

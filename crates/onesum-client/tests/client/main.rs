@@ -1,5 +1,6 @@
 //! The client against a mock service. Most tests run in tokio's virtual time.
 
+mod awaited_model;
 mod bundle;
 mod clipping;
 mod device_file;

@@ -76,20 +76,6 @@ impl Service {
         (0..count).map(|_| enroller.enroll_device()).collect()
     }
 
-    /// An aggregator learns of another's assignment through its watch of the ledger.
-    fn wait_for_model(&self, model: ModelDigest) {
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        for url in &self.urls {
-            wait_until("the aggregator announces the model", || {
-                runtime.block_on(async {
-                    let client =
-                        Client::new(self.workspace.read_trust(), vec![url.clone()]).unwrap();
-                    client.fetch_open_round().await.unwrap().announced_model == model
-                })
-            });
-        }
-    }
-
     /// Closes `round`, and returns its summary and its sum.
     fn publish_round(&self, round: u64) -> (Value, Vec<i64>) {
         self.workspace
@@ -316,16 +302,18 @@ fn a_round_admits_and_certifies_only_its_assigned_model() {
         assert_eq!(assignment, json!({"round": 1, "model_digest": model}));
     }
     service.expect_failure(&format_assignment("other.bin", "trainer"), 1, "model");
-    service.wait_for_model(model);
 
     let (submit, unused_device) = (
         service.build_submit_command(5, "receipt"),
         workspace.read_text("device.json"),
     );
-    for options in ["", "--model other.bin"] {
-        let expected = format!("round 1 expects model {model}");
-        service.expect_failure(&format!("{submit} {options}"), 1, &expected);
-    }
+    service.expect_failure(
+        &submit,
+        1,
+        "the task has models, but this update names none",
+    );
+    let expected = format!("round 1 expects model {model}");
+    service.expect_failure(&format!("{submit} --model other.bin"), 1, &expected);
     assert_eq!(workspace.read_text("device.json"), unused_device);
     assert_eq!(
         service.run_for_json(&format!("{submit} --model model.bin"))["clipped"],
