@@ -94,6 +94,9 @@ def parse_trust(content: bytes) -> Trust:
     if "tls_authority" in table:
         is_string = isinstance(table.take_value("tls_authority"), str)
         require(is_string, _CHECK, "tls_authority must be a string")
+    if "has_models" in table:
+        is_boolean = isinstance(table.take_value("has_models"), bool)
+        require(is_boolean, _CHECK, "has_models must be a boolean")
     table.require_empty()
     are_distinct = len(set(trust.owner_keys)) == len(trust.owner_keys)
     require(are_distinct, _CHECK, "owner_keys must be distinct")
