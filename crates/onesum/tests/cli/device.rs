@@ -9,7 +9,7 @@ use onesum_cluster::{Enroller, Role};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{Device, Digest, Document, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
-use onesum_testing::{extract_fixture, wait_until};
+use onesum_testing::extract_fixture;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use url::Url;
