@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_enclave::message::{Reply, Request, Watermark};
+use onesum_enclave::message::{Call, Reply, Request, Watermark};
 use onesum_enclave::{DurableState, Replica, Secret};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
@@ -30,6 +30,7 @@ async fn record_round() -> Vec<Exchange> {
     let links: [_; REPLICA_COUNT] =
         std::array::from_fn(|index| Arc::new(RecordingLink::new(&fixture, index)));
     let quorum = Quorum::with_links(fixture.trust.clone(), links.clone().map(|link| link as _));
+    quorum.generate_ratchet().await.unwrap();
     let announcement = quorum.fetch_announcement(number).await.unwrap();
     let descriptor = announcement.certificate.statement;
     let round = Round::from_trusted_descriptor(fixture.trust.task.clone(), descriptor);
@@ -48,11 +49,11 @@ async fn record_round() -> Vec<Exchange> {
     };
     let watermark = Signed::sign(watermark, &fixture.receipt_key);
     quorum.swap_watermark(0, None, watermark).await.unwrap();
-    let (release, key) = quorum
+    let (release, _) = quorum
         .release_key(&round, &members, Digest([3; 32]))
         .await
         .unwrap();
-    let outcome = build_outcome(&release, &key, Digest::default());
+    let outcome = build_outcome(&release, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     // Only now does a status hold the acceptors of both decisions.
     quorum.probe_replicas().await;
@@ -86,7 +87,7 @@ impl RecordingLink {
             voting_key,
             boot_secret,
             Digest::default(),
-            Some(DurableState::create_genesis(Secret::from_bytes([0xff; 32]))),
+            DurableState::default(),
         );
         Self {
             replica: replica.into(),
@@ -98,7 +99,7 @@ impl RecordingLink {
 #[async_trait]
 impl ReplicaLink for RecordingLink {
     async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-        let request = Request::from_bytes(&request).unwrap();
+        let request = Call::from_bytes(&request).unwrap().request;
         let mut replica = self.replica.lock().unwrap();
         let exchange = Exchange {
             replica: replica.clone(),

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onesum_protocol::api::encode_base64;
@@ -11,7 +11,7 @@ use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Document, Round, Round
 use onesum_quorum::Quorum;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::error::Result;
 use crate::jitter::Jitter;
@@ -35,6 +35,8 @@ pub(crate) struct Announcements {
     ledger: Arc<dyn Ledger>,
     quorum: Quorum,
     rounds: RwLock<BTreeMap<RoundNumber, Arc<AnnouncedRound>>>,
+    /// When this node learned that the epoch has announced a round, and so has had a ratchet.
+    first_announced_at: OnceLock<Instant>,
 }
 
 impl Announcements {
@@ -44,11 +46,17 @@ impl Announcements {
             ledger,
             quorum,
             rounds: RwLock::default(),
+            first_announced_at: OnceLock::new(),
         }
     }
 
     pub fn get(&self, round: RoundNumber) -> Option<Arc<AnnouncedRound>> {
         self.rounds.read().get(&round).cloned()
+    }
+
+    /// Whether this node knew before `instant` that the epoch has announced a round.
+    pub fn has_announced_before(&self, instant: Instant) -> bool {
+        (self.first_announced_at.get()).is_some_and(|announced_at| *announced_at < instant)
     }
 
     /// Returns the announcement of `round` from memory, the ledger or the enclave.
@@ -61,6 +69,37 @@ impl Announcements {
             Some(announced) => Ok(announced),
             None => self.fetch_announcement(head, round).await,
         }
+    }
+
+    /// Has the replicas generate the epoch's ratchet, unless the ledger shows that it has had one.
+    /// Replicas that all lost their disks would otherwise give an announced round a second key.
+    async fn generate_ratchet(&self, head: &Head) -> Result<()> {
+        if self.first_announced_at.get().is_some() || self.has_announced_round(head).await? {
+            self.first_announced_at.get_or_init(Instant::now);
+            return Ok(());
+        }
+        if let Some(certificate) = head.last_certificate() {
+            self.quorum.observe_outcome(certificate);
+        }
+        Ok(self.quorum.generate_ratchet().await?)
+    }
+
+    async fn has_announced_round(&self, head: &Head) -> Result<bool> {
+        let task = &self.trust.task;
+        let first_round = task.parameters().first_round;
+        if head.pending_round() > first_round {
+            return Ok(true);
+        }
+        for offset in 0..DESCRIPTOR_LOOKAHEAD {
+            let key = keys::build_announcement_key(first_round.advance_by(offset));
+            if let Some(record) = self.ledger.get(&key).await? {
+                let announcement: Announcement = Versioned::decode(&record)?.value;
+                if announcement.certificate.statement.task_digest == task.digest() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Asks the enclave, and puts its answer in the ledger.
@@ -105,6 +144,9 @@ impl Announcements {
         announcement: &Announcement,
     ) -> Result<Arc<AnnouncedRound>> {
         let round = announcement.verify(&self.trust)?;
+        if round.task().digest() == self.trust.task.digest() {
+            self.first_announced_at.get_or_init(Instant::now);
+        }
         let announced = Arc::new(AnnouncedRound {
             round,
             encoded: encode_base64(announcement),
@@ -178,6 +220,7 @@ impl Announcer {
             {
                 continue;
             }
+            announcements.generate_ratchet(&head).await?;
             if let Some(certificate) = head.last_certificate() {
                 // Replicas describe a round only within the lookahead of the last outcome they hold.
                 announcements.quorum.relay_outcome(certificate).await?;

@@ -46,6 +46,10 @@ pub(crate) enum Unready {
     )]
     QuorumLost(usize),
     #[error(
+        "the enclave replicas have yet to generate their ratchet, which needs all of them up once"
+    )]
+    AwaitingRatchet,
+    #[error(
         "the task is halted: a device holds a certificate that the enclave replicas lack, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,

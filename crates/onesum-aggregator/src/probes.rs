@@ -132,9 +132,9 @@ impl ReplicaReport {
         self.states.iter().flatten().count()
     }
 
-    pub fn count_empty_replicas(&self) -> usize {
-        let is_empty = |state: &&Result<_, _>| matches!(state, Err(ReplicaError::Empty));
-        self.states.iter().filter(is_empty).count()
+    pub fn count_replicas_with(&self, error: &ReplicaError) -> usize {
+        let has_error = |state: &&Result<_, _>| state.as_ref().err() == Some(error);
+        self.states.iter().filter(has_error).count()
     }
 
     pub fn list_statuses(&self) -> Vec<ReplicaStatus> {
@@ -146,7 +146,7 @@ impl ReplicaReport {
             },
             Err(error) => ReplicaStatus {
                 error: Some(match error {
-                    ReplicaError::Empty => error.to_string(),
+                    ReplicaError::Empty | ReplicaError::AwaitsGeneration => error.to_string(),
                     _ => REDACTED_ERROR.into(),
                 }),
                 ..ReplicaStatus::default()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::QUORUM_SIZE;
+use onesum_quorum::ReplicaError;
 
 use crate::announcements::Announcements;
 use crate::commit::{CommitProgress, RECEIPT_REPLICA_COUNT};
@@ -41,8 +42,17 @@ impl Readiness {
             return Err(Unready::RolledBack);
         }
         let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
-        if replicas.count_empty_replicas() >= QUORUM_SIZE {
-            return Err(Unready::QuorumLost(replicas.count_empty_replicas()));
+        let mut empty_count = replicas.count_replicas_with(&ReplicaError::Empty);
+        let mut waiting_count = replicas.count_replicas_with(&ReplicaError::AwaitsGeneration);
+        // A replica cannot tell a lost disk from a new one, but the ledger can.
+        if self.announcements.has_announced_before(replicas.started_at) {
+            empty_count += std::mem::take(&mut waiting_count);
+        }
+        if empty_count >= QUORUM_SIZE {
+            return Err(Unready::QuorumLost(empty_count));
+        }
+        if waiting_count > 0 && replicas.count_working_replicas() == 0 {
+            return Err(Unready::AwaitingRatchet);
         }
         if replicas.count_working_replicas() < RECEIPT_REPLICA_COUNT {
             return Err(Unready::ReplicasUnreachable);

@@ -6,18 +6,19 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, Descriptor, DeviceId, Digest, Document, EnclaveIdentity, Entry, Hashable,
-    MemberSet, ModelDigest, Outcome, QUORUM_SIZE, Release, ReleasedKey, RoundNumber, Signed, Task,
-    ValidationQuery, ValidationReply, Vote,
+    Certificate, Descriptor, DeviceId, Digest, Document, EnclaveIdentity, Entry, EpochChain,
+    Hashable, MemberSet, ModelDigest, Outcome, QUORUM_SIZE, Release, ReleasedKey, RoundNumber,
+    Signed, Task, ValidationQuery, ValidationReply, Vote,
 };
 
 pub use crate::acceptor::{Acceptor, AllowedVote};
 pub use crate::decision::{
     Ack, Ballot, BallotNumber, Confirmation, Lock, Proof, ProofError, Proposal, Subject, Value,
 };
+pub use crate::generation::{Contribution, ContributionContent, Participant};
 pub use crate::incarnation::{Incarnation, IncarnationVector, Registration, Registry};
 
-/// The launcher's endpoint: a POST of an encoded [`Request`] returns an encoded [`Reply`].
+/// The launcher's endpoint: a POST of an encoded [`Call`] returns an encoded [`Reply`].
 pub const CALL_PATH: &str = "/v1/call";
 
 /// The response header in which the launcher reports the enclave's peak resident bytes.
@@ -26,14 +27,32 @@ pub const PEAK_MEMORY_HEADER: &str = "onesum-peak-memory";
 /// The most entries in one request. It bounds how long one request delays the next.
 pub const MAX_APPEND_COUNT: usize = 256;
 
-/// The longest encoded [`Request`]: a full [`Request::AppendEntries`] fits.
+/// The longest encoded [`Call`]: a full [`Request::AppendEntries`] fits.
 pub const MAX_REQUEST_BYTES: usize = 72 << 10;
 
 /// The longest encoded [`Reply`]: a [`Reply::Key`] fits.
 pub const MAX_REPLY_BYTES: usize = 132 << 10;
 
+/// The longest [`LedgerMark::content`].
+pub const MAX_LEDGER_MARK_BYTES: usize = 4096;
+
 /// The fewest peers from which a replica catches up. They include a member of every quorum.
 pub const MIN_PEER_COUNT: usize = QUORUM_SIZE - 1;
+
+/// A request, with the epoch in which it is meant. A replica in another epoch refuses it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Call {
+    /// The digest of the epoch's task. [`Request::EnterEpoch`] ignores it.
+    pub task_digest: Digest,
+    /// The request.
+    pub request: Request,
+}
+
+impl Document for Call {
+    const NAME: &'static str = "enclave call";
+    const MAGIC: [u8; 4] = *b"1SRQ";
+    const VERSION: u8 = 3;
+}
 
 /// A request to one replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,12 +123,40 @@ pub enum Request {
     },
     /// Asks for a [`Reply::Validation`], in a round whose descriptor the replica would give.
     ValidateUpload(ValidationQuery),
+    /// Moves to the chain's last epoch if that is later, and erases the state of the present one.
+    EnterEpoch(EpochChain),
+    /// Asks for a [`Reply::Contribution`] to the generation of the ratchet.
+    OfferContribution {
+        /// The recipient's attested identity.
+        identity: Signed<EnclaveIdentity>,
+        /// The recipient's [`StatusReply::participant`].
+        recipient: Signed<Participant>,
+    },
+    /// Advances the generation of the ratchet. Returns [`Reply::Done`].
+    AcceptContributions {
+        /// The other participants' contributions, each with its replica index, ascending.
+        contributions: Vec<(u8, Signed<Contribution>)>,
+        /// The last version 1 outcome. Only a migrated task needs it, and only in epoch 0.
+        previous_outcome: Option<Certificate<Outcome>>,
+    },
+    /// Stores `new` if the ledger mark is exactly `expected`. Returns [`Reply::LedgerMark`].
+    SwapLedgerMark {
+        /// The statement that the caller last saw at this replica.
+        expected: Option<LedgerMark>,
+        /// A mark with at most [`MAX_LEDGER_MARK_BYTES`] of content.
+        new: Signed<LedgerMark>,
+    },
 }
 
-impl Document for Request {
-    const NAME: &'static str = "enclave request";
-    const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 2;
+impl Request {
+    /// Encodes the request as a [`Call`] in the epoch of `task`.
+    pub fn encode_call(&self, task: &Task) -> Vec<u8> {
+        let call = Call {
+            task_digest: task.digest(),
+            request: self.clone(),
+        };
+        call.to_bytes()
+    }
 }
 
 /// A proposed value, with the certificates that allow a vote for it.
@@ -123,8 +170,7 @@ pub struct VoteRequest {
     pub value: Value,
     /// The latest known lock, which must have this value. It replaces an earlier one.
     pub lock: Option<Lock>,
-    /// For an outcome without a lock, the round's release decision. Only lost storage in a
-    /// version 1 round needs none.
+    /// For an outcome without a lock, the round's release decision.
     pub release: Option<Confirmation>,
 }
 
@@ -189,12 +235,16 @@ pub enum Reply {
     Watermark(Option<Signed<Watermark>>),
     /// The replica's share of the checks of one upload.
     Validation(ValidationReply),
+    /// The replica's part in the generation of the ratchet, for one recipient.
+    Contribution(Signed<Contribution>),
+    /// The ledger mark, whether or not the request changed it.
+    LedgerMark(Option<Signed<LedgerMark>>),
 }
 
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// The answer to [`Request::GetStatus`].
@@ -208,6 +258,8 @@ pub struct StatusReply {
     pub role: Role,
     /// `None` if the replica is empty.
     pub status: Option<Signed<Status>>,
+    /// `None` unless the replica is empty and can take part in generating the ratchet.
+    pub participant: Option<Signed<Participant>>,
 }
 
 /// What one start of a replica may do. It only moves down this list.
@@ -232,6 +284,10 @@ pub struct Status {
     pub replica_index: u8,
     /// The request's challenge.
     pub challenge: Digest,
+    /// Distinguishes the ratchets of two deployments that were started from one copy.
+    pub ratchet_id: Digest,
+    /// The task's `first_round`.
+    pub first_round: RoundNumber,
     /// The latest outcome that the replica adopted.
     pub last_outcome: Option<Certificate<Outcome>>,
     /// The replica's state in the next round's decisions.
@@ -240,14 +296,16 @@ pub struct Status {
     pub registry: Registry,
     /// The watermarks of unfinished rounds, by ascending round.
     pub watermarks: Vec<Signed<Watermark>>,
+    /// The ledger mark, once one has been stored.
+    pub ledger_mark: Option<Signed<LedgerMark>>,
     /// How often this state's ratchet was encrypted to a recipient, including by this status.
     pub ratchet_export_count: u64,
     /// The next round's ratchet link, if the request named a recipient.
-    pub encrypted_ratchet: Option<EncryptedRatchet>,
+    pub encrypted_ratchet: Option<EncryptedSecret>,
 }
 
 impl Hashable for Status {
-    const CONTEXT: &'static str = "onesum v2 replica status";
+    const CONTEXT: &'static str = "onesum v3 replica status";
 }
 
 impl Status {
@@ -263,6 +321,8 @@ impl Status {
             .ok()?;
         let is_valid = status.task_digest == task.digest()
             && status.challenge == challenge
+            && status.first_round == task.parameters().first_round
+            && status.next_round() >= status.first_round
             && (status.last_outcome.iter()).all(|outcome| outcome.verify(task).is_ok())
             && (status.acceptors.iter())
                 .all(|(subject, acceptor)| acceptor.is_valid(task, status.next_round(), *subject));
@@ -276,8 +336,7 @@ impl Status {
 
     /// The first round whose outcome the replica does not hold.
     pub fn next_round(&self) -> RoundNumber {
-        (self.last_outcome.as_ref())
-            .map_or(RoundNumber::FIRST, |last| last.statement.round().next())
+        (self.last_outcome.as_ref()).map_or(self.first_round, |last| last.statement.round().next())
     }
 }
 
@@ -300,12 +359,29 @@ impl Hashable for Watermark {
     const CONTEXT: &'static str = "onesum v1 replica watermark";
 }
 
-/// A ratchet link, encrypted with HPKE to one start of one replica.
+/// What aggregators record about their ledger outside it. No outcome erases it, but an epoch does.
+///
+/// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EncryptedRatchet {
+pub struct LedgerMark {
+    /// The task.
+    pub task_digest: Digest,
+    /// Orders the marks, for a replica that catches up.
+    pub sequence: u64,
+    /// Opaque to replicas.
+    pub content: Vec<u8>,
+}
+
+impl Hashable for LedgerMark {
+    const CONTEXT: &'static str = "onesum v2 replica ledger mark";
+}
+
+/// A secret, encrypted with HPKE to one start of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EncryptedSecret {
     /// The ephemeral X25519 key.
     pub encapsulation: [u8; 32],
-    /// The link and its authentication tag.
+    /// The secret and its authentication tag.
     pub ciphertext: [u8; 48],
 }
 
@@ -341,9 +417,7 @@ pub enum Refusal {
     InvalidCertificate(String),
     #[error("the release does not have the descriptor and sums of its members")]
     ReleaseMismatch,
-    #[error(
-        "the outcome does not have the round's version and descriptor, and the previous outcome's digest"
-    )]
+    #[error("the outcome does not have the round's descriptor and the previous outcome's digest")]
     BrokenChain,
     #[error("the outcome's verdict does not agree with its member count and the round's release")]
     UnjustifiedVerdict,
@@ -351,7 +425,7 @@ pub enum Refusal {
     UntrustedRecipient(String),
     #[error("catch-up needs valid statuses from two other replicas, for this start's boot nonce")]
     InvalidStatus,
-    #[error("the two statuses do not carry the same ratchet, encrypted to this replica")]
+    #[error("the replicas do not hold the same ratchet, or it is not encrypted to this replica")]
     RatchetMismatch,
     #[error("the registration is not signed by its replica for this task")]
     InvalidRegistration,
@@ -366,8 +440,22 @@ pub enum Refusal {
     Superseded,
     #[error("the round's earlier entries signed the model {0}")]
     OtherModel(ModelDigest),
-    #[error("rounds before {first_round} use protocol version 1, which validates no upload")]
-    Version1Round { first_round: RoundNumber },
+    #[error("the replica is in epoch {} of its task, which is not the caller's", .0.0.len())]
+    OtherEpoch(EpochChain),
+    #[error("the epoch chain is refused: {0}")]
+    InvalidEpoch(String),
+    #[error("the epoch has had a ratchet, so the replica generates no other")]
+    AlreadyGenerated,
+    #[error("the replica is the epoch's absent_replica, and joins by catch-up")]
+    AbsentFromGeneration,
+    #[error("the message is not signed by another participant, for this epoch and this start")]
+    InvalidContribution,
+    #[error("the generation of the ratchet needs a contribution of every participant")]
+    IncompleteGeneration,
+    #[error(
+        "the ratchet cannot be generated without the outcome that precedes round {first_round}"
+    )]
+    NeedPreviousOutcome { first_round: RoundNumber },
 }
 
 impl Refusal {
@@ -377,6 +465,10 @@ impl Refusal {
             min_member_count: task.parameters().min_member_count,
             max_clients: task.parameters().max_clients,
         }
+    }
+
+    pub(crate) fn from_small_order_key() -> Self {
+        Self::UntrustedRecipient("its key has small order".into())
     }
 
     pub(crate) fn from_invalid_certificate(reason: impl ToString) -> Self {

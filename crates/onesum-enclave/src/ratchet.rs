@@ -3,13 +3,19 @@
 //! A link gives its own round's secrets and all later ones, and nothing about earlier rounds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Descriptor, Round, RoundNumber, RoundSecretKey, Task};
+use onesum_protocol::{Descriptor, Digest, Round, RoundNumber, RoundSecretKey, Task};
 
 use crate::Secret;
 
 const STEP_CONTEXT: &str = "onesum v1 ratchet step";
 const ROUND_KEY_CONTEXT: &str = "onesum v1 round key";
 const SELECTION_SEED_CONTEXT: &str = "onesum v1 selection seed";
+const ID_CONTEXT: &str = "onesum v3 ratchet id";
+
+/// Derives the public name of the ratchet that starts with `first_link`.
+pub(crate) fn derive_ratchet_id(first_link: &Secret) -> Digest {
+    Digest(*first_link.derive_secret(ID_CONTEXT, &[]).as_bytes())
+}
 
 /// The link of one round.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +36,6 @@ impl Ratchet {
     /// Derives the descriptor and private key of `round`, which must not be erased.
     pub fn derive_round(&self, task: &Task, round: RoundNumber) -> (Round, RoundSecretKey) {
         assert!(round >= self.round, "the link of round {round} is erased");
-        let task = task.for_round(round);
         let mut link = self.clone();
         link.advance_to(round);
         let derive_seed = |context| link.secret.derive_secret(context, &task.digest().0);

@@ -1,18 +1,16 @@
-//! Encrypts the ratchet to an empty replica, with HPKE (RFC 9180).
+//! Encrypts a secret to one start of another replica, with HPKE (RFC 9180).
 //!
 //! The recipient's key exists for one start only, so a recorded transfer is useless afterwards,
 //! even to someone who later steals the recipient's root secret. The sender is authenticated by
-//! its signature on the status that carries the ciphertext.
+//! its signature on the message that carries the ciphertext.
 
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
-use onesum_protocol::RoundNumber;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use zeroize::Zeroizing;
 
 use crate::Secret;
-use crate::message::EncryptedRatchet;
-use crate::ratchet::Ratchet;
+use crate::message::EncryptedSecret;
 
 type Kem = hpke::kem::X25519HkdfSha256;
 type Kdf = hpke::kdf::HkdfSha256;
@@ -21,62 +19,85 @@ type Aead = hpke::aead::ChaCha20Poly1305;
 const INFO: &[u8] = b"onesum v1 ratchet transfer";
 const TRANSFER_KEY_CONTEXT: &str = "onesum v1 transfer key";
 const EPHEMERAL_KEY_CONTEXT: &str = "onesum v1 transfer ephemeral key";
+const PART_CONTEXT: &str = "onesum v3 transfer part";
 
-/// Derives the public key for the identity of the start that drew `boot_secret`.
-pub(crate) fn derive_transfer_key(boot_secret: &Secret) -> [u8; 32] {
-    derive_key_pair(boot_secret).1.to_bytes().into()
+/// Derives the public key whose ciphertexts `recipient_seed` decrypts.
+pub(crate) fn derive_public_key(recipient_seed: &Secret) -> [u8; 32] {
+    derive_key_pair(recipient_seed).1.to_bytes().into()
 }
 
-/// Returns `None` if `transfer_key` has small order.
-pub(crate) fn encrypt_ratchet(
-    ratchet: &Ratchet,
-    transfer_key: &[u8; 32],
-    boot_secret: &Secret,
-) -> Option<EncryptedRatchet> {
-    // Derived, so that the state machine is deterministic. Within one start a round has one link,
-    // so an ephemeral key repeats only with the same plaintext and recipient.
-    let round = ratchet.round.0.to_le_bytes();
-    let seed_input = [transfer_key.as_slice(), &round].concat();
-    let seed = boot_secret.derive_secret(EPHEMERAL_KEY_CONTEXT, &seed_input);
+/// Returns `None` if `public_key` has small order.
+pub(crate) fn encrypt_secret(
+    secret: &Secret,
+    associated_data: &[u8],
+    public_key: &[u8; 32],
+    sender_seed: &Secret,
+) -> Option<EncryptedSecret> {
+    // Derived, so that the state machine is deterministic. It repeats only with all its inputs.
+    let inputs = Zeroizing::new([public_key, secret.as_bytes(), associated_data].concat());
+    let seed = sender_seed.derive_secret(EPHEMERAL_KEY_CONTEXT, &inputs);
     let (encapsulation, ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, Kem>(
         &OpModeS::Base,
-        &Deserializable::from_bytes(transfer_key).ok()?,
+        &Deserializable::from_bytes(public_key).ok()?,
         INFO,
-        ratchet.secret.as_bytes(),
-        &round,
+        secret.as_bytes(),
+        associated_data,
         &mut StdRng::from_seed(*seed.as_bytes()),
     )
     .ok()?;
-    Some(EncryptedRatchet {
+    Some(EncryptedSecret {
         encapsulation: encapsulation.to_bytes().into(),
         ciphertext: ciphertext.try_into().ok()?,
     })
 }
 
-/// Returns `None` unless `encrypted` is a link of `round` for the start that drew `boot_secret`.
-pub(crate) fn decrypt_ratchet(
-    encrypted: &EncryptedRatchet,
-    round: RoundNumber,
-    boot_secret: &Secret,
-) -> Option<Ratchet> {
+/// Returns `None` unless `encrypted` is for `recipient_seed`, with `associated_data`.
+pub(crate) fn decrypt_secret(
+    encrypted: &EncryptedSecret,
+    associated_data: &[u8],
+    recipient_seed: &Secret,
+) -> Option<Secret> {
     let plaintext = hpke::single_shot_open::<Aead, Kdf, Kem>(
         &OpModeR::Base,
-        &derive_key_pair(boot_secret).0,
+        &derive_key_pair(recipient_seed).0,
         &Deserializable::from_bytes(&encrypted.encapsulation).ok()?,
         INFO,
         &encrypted.ciphertext,
-        &round.0.to_le_bytes(),
+        associated_data,
     );
-    let secret = borsh::from_slice(&Zeroizing::new(plaintext.ok()?)).ok()?;
-    Some(Ratchet { round, secret })
+    borsh::from_slice(&Zeroizing::new(plaintext.ok()?)).ok()
+}
+
+/// Splits `secret` into one part for each of `public_keys`, so that decryption needs both.
+pub(crate) fn encrypt_parts(
+    secret: &Secret,
+    public_keys: [&[u8; 32]; 2],
+    sender_seed: &Secret,
+) -> Option<[EncryptedSecret; 2]> {
+    let inputs = Zeroizing::new([*public_keys[0], *public_keys[1], *secret.as_bytes()]);
+    let mask = sender_seed.derive_secret(PART_CONTEXT, inputs.as_flattened());
+    Some([
+        encrypt_secret(&mask, &[], public_keys[0], sender_seed)?,
+        encrypt_secret(&(secret ^ &mask), &[], public_keys[1], sender_seed)?,
+    ])
+}
+
+/// Reverses [`encrypt_parts`].
+pub(crate) fn decrypt_parts(
+    parts: &[EncryptedSecret; 2],
+    recipient_seeds: [&Secret; 2],
+) -> Option<Secret> {
+    let [mask, masked] =
+        [0, 1].map(|index| decrypt_secret(&parts[index], &[], recipient_seeds[index]));
+    Some(&masked? ^ &mask?)
 }
 
 fn derive_key_pair(
-    boot_secret: &Secret,
+    recipient_seed: &Secret,
 ) -> (
     <Kem as hpke::Kem>::PrivateKey,
     <Kem as hpke::Kem>::PublicKey,
 ) {
-    let seed = boot_secret.derive_secret(TRANSFER_KEY_CONTEXT, &[]);
+    let seed = recipient_seed.derive_secret(TRANSFER_KEY_CONTEXT, &[]);
     Kem::derive_keypair(seed.as_bytes())
 }

@@ -3,8 +3,8 @@
 mod common;
 
 use common::*;
+use onesum_enclave::Replica;
 use onesum_enclave::message::{Refusal, Reply, Request, Value};
-use onesum_enclave::{DurableState, Replica, Secret};
 use onesum_protocol::{AbortReason, Digest, EnclaveIdentity, RoundNumber, Signed};
 
 #[test]
@@ -93,7 +93,11 @@ fn empty_or_old_replica_reaches_the_newer_of_two_peers() {
                 reply => panic!("expected a descriptor, got {reply:?}"),
             };
             assert_eq!(
-                replica.durable_state().unwrap().next_round(),
+                inspect_replica(&replica)
+                    .status
+                    .unwrap()
+                    .statement
+                    .next_round(),
                 RoundNumber(3)
             );
             assert_eq!(describe_round(replica), describe_round(newer.clone()));
@@ -105,7 +109,7 @@ fn empty_or_old_replica_reaches_the_newer_of_two_peers() {
 fn false_or_misaddressed_ratchet_is_refused() {
     let replica = start_replica(0, 1, None);
     let honest = fetch_peer_status(&replica, &start_from_genesis(1)).unwrap();
-    let false_state = DurableState::create_genesis(Secret::from_bytes([8; 32]));
+    let false_state = generate_state(&FIXTURE, 101);
     let peer = start_from_genesis(2);
     let boot_nonce = inspect_replica(&replica).boot_nonce;
     let earlier_identity = inspect_replica(&start_replica(0, 0, None)).identity;

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use common::*;
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
 use onesum_enclave::message::{
-    Acceptor, MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Subject, Value,
-    Watermark,
+    Acceptor, Call, MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Subject,
+    Value, Watermark,
 };
-use onesum_enclave::{Provision, Secret, StartReport};
+use onesum_enclave::{Provision, Secret, StartReport, StoredState};
 use onesum_protocol::{AbortReason, Digest, Document, RoundChallenge, Signed};
 use onesum_quorum::testing::build_query;
 use rand::rngs::StdRng;
@@ -34,7 +34,7 @@ fn a_map_decodes_only_with_strictly_ascending_keys() {
 #[test]
 fn longest_messages_fit_their_bounds() {
     let append = build_append(ROUND, 0, &get_members(ROUND).entries()[..MAX_APPEND_COUNT]);
-    assert!(append.to_bytes().len() <= MAX_REQUEST_BYTES);
+    assert!(append.encode_call(&FIXTURE.trust.task).len() <= MAX_REQUEST_BYTES);
     let key = FED_REPLICA
         .clone()
         .handle_request(&build_key_request(*RELEASE));
@@ -57,13 +57,13 @@ fn decoders_accept_only_canonical_encodings() {
     let provision = Provision::new(
         &FIXTURE.trust,
         Secret::from_bytes([1; 32]),
-        Some(vec![1; 9]),
+        StoredState::Current(vec![1; 9]),
         Digest::default(),
     );
     let identity = inspect_replica(&FED_REPLICA).identity;
     let sandbox_report = borsh::from_slice(&[1, 0]).unwrap();
     fuzz_decoder(&replies.collect::<Vec<_>>());
-    fuzz_decoder(&requests);
+    fuzz_decoder(&list_calls());
     fuzz_decoder(&[
         HostFrame::Provision(provision),
         HostFrame::Identity(identity),
@@ -81,8 +81,7 @@ fn decoders_accept_only_canonical_encodings() {
 
 #[test]
 fn mutated_request_sequences_keep_the_invariants() {
-    let requests = list_requests();
-    let corpus: Vec<_> = requests.iter().map(Document::to_bytes).collect();
+    let corpus: Vec<_> = list_calls().iter().map(Document::to_bytes).collect();
     let mut vote_count = 0;
     for seed in 0..400 {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -93,7 +92,7 @@ fn mutated_request_sequences_keep_the_invariants() {
                 true => corpus.choose(&mut rng).unwrap().clone(),
                 false => mutate_bytes(&corpus, &mut rng),
             };
-            let Ok(request) = Request::from_bytes(&bytes) else {
+            let Ok(Call { request, .. }) = Call::from_bytes(&bytes) else {
                 continue;
             };
             let fingerprint = compute_fingerprint(&replica);
@@ -124,6 +123,15 @@ fn mutated_request_sequences_keep_the_invariants() {
         vote_count += votes.len();
     }
     assert!(vote_count > 200, "only {vote_count} votes were reached");
+}
+
+fn list_calls() -> Vec<Call> {
+    let task_digest = FIXTURE.trust.task.digest();
+    let to_call = |request| Call {
+        task_digest,
+        request,
+    };
+    list_requests().into_iter().map(to_call).collect()
 }
 
 /// One or more valid requests of every kind, for [`FED_REPLICA`].
@@ -209,7 +217,7 @@ fn fuzz_decoder<T: Document>(documents: &[T]) {
 fn mutate_bytes(corpus: &[Vec<u8>], rng: &mut StdRng) -> Vec<u8> {
     let mut bytes = corpus.choose(rng).unwrap().clone();
     // Tags and lengths are mostly near the start.
-    let limit = *[24, usize::MAX].choose(rng).unwrap();
+    let limit = *[56, usize::MAX].choose(rng).unwrap();
     let index = rng.random_range(..bytes.len().min(limit));
     match rng.random_range(0..5) {
         0 => bytes[index] ^= 1 << rng.random_range(0..8),

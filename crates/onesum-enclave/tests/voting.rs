@@ -343,7 +343,7 @@ fn published_vote_needs_every_value_that_the_release_fixed() {
     for edit in edits {
         let mut claimed = *RELEASE;
         edit(&mut claimed);
-        let forged = build_outcome(&claimed, &ReleasedKey(Vec::new()), Digest::default());
+        let forged = build_outcome(&claimed, Digest::default());
         let refusal = expect_refusal(&FED_REPLICA, &build_outcome_request(forged, Some(*RELEASE)));
         assert_eq!(refusal, Refusal::UnjustifiedVerdict);
     }

@@ -70,12 +70,12 @@ async fn measure_two_rounds(member_count: u32) {
     let mut previous_digest = Digest::default();
     for (round, members) in rounds.iter().zip(&lists) {
         let start = Instant::now();
-        let (release, key) = quorum
+        let (release, _) = quorum
             .release_key(round, members, Digest::default())
             .await
             .unwrap();
         let release_time = start.elapsed();
-        let outcome = build_outcome(&release, &key, previous_digest);
+        let outcome = build_outcome(&release, previous_digest);
         let certificate = quorum.decide_outcome(&outcome).await.unwrap();
         let outcome_time = start.elapsed() - release_time;
         println!(

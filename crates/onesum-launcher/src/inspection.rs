@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use onesum_enclave::Sealer;
-use onesum_protocol::{RoundNumber, Task, TaskParameters};
+use onesum_protocol::{RoundNumber, Task};
 
 use crate::StateFile;
 use crate::platform::PlatformSecretFile;
@@ -15,12 +15,6 @@ pub fn read_next_round(
     platform_secret: &Path,
     state_directory: &Path,
 ) -> Option<RoundNumber> {
-    // A version 1 state opens only under a task whose `first_round` is above its own round.
-    let task = Task::new(TaskParameters {
-        first_round: RoundNumber(u64::MAX),
-        ..task.parameters().clone()
-    })
-    .ok()?;
     let secret_file = PlatformSecretFile::lock(platform_secret).ok()?;
     let sealed_state = StateFile::new(state_directory)
         .load_state()
@@ -28,8 +22,8 @@ pub fn read_next_round(
         .into_current()?;
     // The platform secret stays on the locked stack. The state is zeroized before the call returns.
     let next_round = secret_file.use_secret(|secret| {
-        let sealer = Sealer::new(&secret.derive_root_secret(), &task);
-        Some(sealer.unseal_state(&sealed_state).ok()?.next_round())
+        let sealer = Sealer::new(&secret.derive_root_secret(), task);
+        sealer.read_version_1_round(&sealed_state).ok()
     });
     next_round.ok()?
 }

@@ -36,6 +36,7 @@ async fn launcher_keeps_no_copy_of_the_platform_secret_or_its_keys() {
     for index in 0..4 {
         cluster.start_replica(index).await;
     }
+    cluster.generate_ratchet().await;
     cluster.wait_until_ready().await;
     assert_eq!(
         &find_copies(&memory, &secrets) - &own_copies,

@@ -42,7 +42,7 @@ async fn largest_task_runs_locked_under_the_default_limit() {
             let result = quorum.fetch_validation_reply(&query, &[1, 2, 3]).await;
             assert_ne!(result.unwrap().1, ValidationReply::InvalidTag);
         }
-        let (release, key) = quorum
+        let (release, _) = quorum
             .release_key(&round, &members, Digest::default())
             .await
             .unwrap();
@@ -59,7 +59,7 @@ async fn largest_task_runs_locked_under_the_default_limit() {
             "{status:?}"
         );
 
-        let outcome = build_outcome(&release, &key, previous_digest);
+        let outcome = build_outcome(&release, previous_digest);
         let certificate = quorum.decide_outcome(&outcome).await;
         quorum.relay_outcome(&certificate.unwrap()).await.unwrap();
         previous_digest = outcome.digest();

@@ -19,7 +19,8 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
     let mut cluster = Cluster::start(2_000).await;
     let state_paths =
         (cluster.configs.each_ref()).map(|config| config.state_directory.join(STATE_FILE_NAME));
-    let genesis = fs::read(&state_paths[0]).unwrap();
+    let genesis = StateFile::new(&cluster.configs[0].state_directory).load_state();
+    let genesis = genesis.unwrap().into_current().unwrap();
     let round = cluster.fetch_round(1).await;
     let entries = build_entries(&cluster.fixture, &round, 0..1_001);
     let (members, other_members) = (share_members(&entries), share_members(&entries[1..]));
@@ -68,7 +69,7 @@ async fn one_set_is_released_across_kills_and_lost_disks() {
         .await
         .unwrap();
     assert_eq!(repeated_key, key);
-    let outcome = build_outcome(&release, &key, Digest::default());
+    let outcome = build_outcome(&release, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
     assert_eq!(

@@ -39,15 +39,6 @@ async fn hard_link_backup_counts_as_empty() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unused_state_can_be_copied_but_not_over_a_used_one() {
-    let mut cluster = Cluster::install(1_000);
-    run_shell(&cluster, "mv 0 unused && cp -a unused 0");
-    assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(1)));
-    run_shell(&cluster, "cp -a unused/. 0");
-    assert_eq!(read_next_round(&mut cluster).await, None);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn renamed_directory_keeps_its_state() {
     let mut cluster = Cluster::start(1_000).await;
     abort_round_and_stop(&mut cluster).await;
@@ -101,7 +92,7 @@ async fn stop_replicas(cluster: &mut Cluster) {
 async fn read_next_round(cluster: &mut Cluster) -> Option<RoundNumber> {
     cluster.start_replica(0).await;
     let client = build_client(Some(&cluster.client_tls)).unwrap();
-    let call = build_call(cluster, &client, &encode_status_request(0));
+    let call = build_call(cluster, &client, &encode_status_request(cluster, 0));
     let Reply::Status(reply) = send_call(call).await else {
         panic!("expected a status");
     };

@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use onesum_enclave::message::{MIN_PEER_COUNT, Refusal, Reply, Request, Role, StatusReply};
+use onesum_enclave::message::{
+    MIN_PEER_COUNT, Participant, Refusal, Reply, Request, Role, StatusReply,
+};
 use onesum_protocol::{Certificate, Digest, Outcome, REPLICA_COUNT, RoundNumber};
 
 use crate::quorum::list_replicas;
@@ -87,6 +89,17 @@ impl Quorum {
     pub(crate) async fn catch_up(&self, replica_index: u8) -> Result<(), ReplicaError> {
         for _ in 0..MAX_EXCHANGE_COUNT {
             let own = self.fetch_status(replica_index, Digest::default()).await?;
+            // It needs no export of the ratchet if a peer has activated its candidate.
+            if (own.participant.iter()).any(|own| own.statement.has_candidate)
+                && self.relay_contributions(replica_index, &own).await.is_ok()
+                && self
+                    .fetch_status(replica_index, Digest::default())
+                    .await?
+                    .status
+                    .is_some()
+            {
+                continue;
+            }
             if self
                 .exchange_statuses(replica_index, &own)
                 .await?
@@ -122,8 +135,10 @@ impl Quorum {
             _ => Ok(()),
         };
         let (mut subsets, mut reply_count) = (vec![Vec::new()], 0);
+        let mut has_had_ratchet = false;
         while let Some(reply) = pending.next().await {
             reply_count += usize::from(reply.is_ok());
+            has_had_ratchet |= (reply.as_ref()).is_ok_and(|peer| self.has_had_ratchet(peer));
             let status = match reply.map(|reply| reply.status) {
                 Ok(Some(status)) => status,
                 Err(error @ ReplicaError::Refused(Refusal::UntrustedRecipient(_))) => {
@@ -149,6 +164,12 @@ impl Quorum {
                 }
             }
         }
+        let has_candidate = (own.participant.iter()).any(|own| own.statement.has_candidate);
+        if result == Err(ReplicaError::Empty)
+            && (has_candidate || !(has_had_ratchet || self.has_had_ratchet(own)))
+        {
+            return Err(ReplicaError::AwaitsGeneration);
+        }
         let is_admitted = (own.status.iter()).any(|own| own.statement.registry.is_admitted);
         let required_count = if is_admitted {
             MIN_PEER_COUNT
@@ -159,5 +180,12 @@ impl Quorum {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         })
+    }
+
+    /// Whether the replica that gave `reply` knows that the epoch has had a ratchet.
+    fn has_had_ratchet(&self, reply: &StatusReply) -> bool {
+        let replica_index = reply.identity.statement.replica_index;
+        reply.participant.is_none()
+            && Participant::list_indexes(self.task()).any(|index| index == replica_index)
     }
 }

@@ -3,7 +3,7 @@
 use onesum_enclave::message::{Confirmation, Reply, Request, Subject, Value};
 use onesum_protocol::{
     AbortReason, Announcement, Certificate, Digest, Outcome, Release, ReleasedKey, Round,
-    RoundNumber, Statement, Verdict, Version,
+    RoundNumber, Statement, Verdict,
 };
 
 use crate::feed::RoundMembers;
@@ -79,19 +79,9 @@ impl Quorum {
         &self,
         outcome: &Outcome,
     ) -> Result<Certificate<Outcome>, QuorumError> {
-        let mut proposer = Proposer::new(self, outcome.round(), Subject::Outcome);
         let result = async {
             let (outcome, release) = self.justify_outcome(*outcome).await?;
-            let result = self.certify_outcome(&mut proposer, &outcome, release).await;
-            match proposer.find_required_value() {
-                // Replicas that voted for it in version 1 need no justification.
-                Some(Value::Outcome(pinned)) if proposer.is_excluded(Value::Outcome(outcome)) => {
-                    let justified = self.justify_outcome(pinned).await;
-                    let release = justified.ok().and_then(|(_, release)| release);
-                    self.certify_outcome(&mut proposer, &pinned, release).await
-                }
-                _ => result,
-            }
+            self.certify_outcome(&outcome, &release).await
         };
         match result.await {
             // Another aggregator was faster, and the replicas' statuses carry its certificate.
@@ -154,11 +144,8 @@ impl Quorum {
             members,
             release: None,
         };
-        let result = proposer.decide_value(value, evidence).await;
-        if proposer.is_excluded(value) {
-            return Err(QuorumError::OtherRelease);
-        }
-        Ok(self.0.last_release.lock().insert(result?).clone())
+        let confirmation = proposer.decide_value(value, evidence).await?;
+        Ok(self.0.last_release.lock().insert(confirmation).clone())
     }
 
     async fn fetch_key(
@@ -181,18 +168,15 @@ impl Quorum {
         Ok(keys.swap_remove(0).1)
     }
 
-    /// Completes an abort from the round's release decision. Also returns that decision, if replicas
-    /// need it to vote for `outcome`.
+    /// Completes an abort from the round's release decision. Also returns that decision, which
+    /// replicas need to vote for `outcome`.
     async fn justify_outcome(
         &self,
         mut outcome: Outcome,
-    ) -> Result<(Outcome, Option<Confirmation>), QuorumError> {
+    ) -> Result<(Outcome, Confirmation), QuorumError> {
         let round = outcome.round();
         let last_release = self.0.last_release.lock().clone();
         let confirmation = match (outcome.verdict.abort_reason(), last_release) {
-            (Some(AbortReason::StorageLost), _) if outcome.version == Version::V1 => {
-                return Ok((outcome, None));
-            }
             (_, Some(confirmation)) if confirmation.proposal.round == round => confirmation,
             (Some(AbortReason::TooFewMembers | AbortReason::StorageLost), _) => {
                 let proposer = Proposer::new(self, round, Subject::Release);
@@ -202,8 +186,7 @@ impl Quorum {
             _ => self.recover_release(round).await?,
         };
         if let Value::Release(release) = confirmation.proposal.value
-            && let (Version::V2, Verdict::Aborted { released, .. }) =
-                (outcome.version, &mut outcome.verdict)
+            && let Verdict::Aborted { released, .. } = &mut outcome.verdict
         {
             *released = release.map(|release| release.members);
             // An aggregator that lost its ledger may know the members, but not their model.
@@ -214,13 +197,13 @@ impl Quorum {
         if !confirmation.proposal.value.permits_outcome(&outcome) {
             return Err(QuorumError::OtherRelease);
         }
-        Ok((outcome, Some(confirmation)))
+        Ok((outcome, confirmation))
     }
 
     /// Confirms again the release decision that another client obtained. It needs no entries.
     async fn recover_release(&self, round: RoundNumber) -> Result<Confirmation, QuorumError> {
         let mut proposer = Proposer::new(self, round, Subject::Release);
-        for (replica_index, status) in self.fetch_quorum_status().await? {
+        for (_, status) in self.fetch_quorum_status().await? {
             let next_round = status.next_round();
             if next_round > round {
                 return Err(QuorumError::RoundFinished { next_round });
@@ -228,24 +211,24 @@ impl Quorum {
             if next_round == round
                 && let Some(report) = status.acceptors.get(&Subject::Release)
             {
-                proposer.record_report(replica_index, report);
+                proposer.record_report(report);
             }
         }
-        let value = (proposer.find_required_value()).ok_or(QuorumError::OtherRelease)?;
+        let value = proposer.locked_value().ok_or(QuorumError::OtherRelease)?;
         self.decide_release(proposer, value, None).await
     }
 
     /// Decides an outcome, and collects the public votes for the decided one.
     async fn certify_outcome(
         &self,
-        proposer: &mut Proposer<'_>,
         outcome: &Outcome,
-        release: Option<Confirmation>,
+        release: &Confirmation,
     ) -> Result<Certificate<Outcome>, QuorumError> {
         let evidence = Evidence {
             members: None,
-            release: release.as_ref(),
+            release: Some(release),
         };
+        let mut proposer = Proposer::new(self, outcome.round(), Subject::Outcome);
         let confirmation = (proposer.decide_value(Value::Outcome(*outcome), evidence)).await?;
         let Value::Outcome(decided) = confirmation.proposal.value else {
             unreachable!("a proposer adopts only locks of its own subject");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use onesum_enclave::message::Refusal;
-use onesum_protocol::RoundNumber;
+use onesum_protocol::{EpochChain, RoundNumber};
 use onesum_transport::TransportError;
 
 use crate::LinkError;
@@ -54,6 +54,10 @@ pub enum ReplicaError {
     Refused(#[from] Refusal),
     #[error("the replica has no state, and fewer than two other replicas with state answered")]
     Empty,
+    #[error("the replica has no state; in a new task it generates one once all replicas are up")]
+    AwaitsGeneration,
+    #[error("the replica is in a later epoch than the ledger, after {} recoveries", .0.0.len())]
+    LaterEpoch(EpochChain),
     #[error("the reply is invalid: {0}")]
     InvalidReply(String),
     #[error("the member list does not contain the requested set")]

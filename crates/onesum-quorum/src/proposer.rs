@@ -3,13 +3,12 @@
 //! A replica that refuses shows its ballot and lock, which the proposer verifies and adopts. It
 //! opens a new ballot only if the latest one is split, so proposers of equal values open none.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_enclave::message::{
     Acceptor, Ballot, Confirmation, Lock, Refusal, Request, Subject, Value, VoteRequest,
 };
-use onesum_protocol::{Digest, QUORUM_SIZE, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{Digest, RoundNumber};
 use tokio::time::sleep;
 
 use crate::error::Failures;
@@ -30,8 +29,6 @@ pub(crate) struct Proposer<'a> {
     subject: Subject,
     /// The latest certified ballot and lock that any replica has shown.
     latest: Acceptor,
-    /// What each replica last reported, by replica index.
-    reports: BTreeMap<u8, Acceptor>,
 }
 
 /// What replicas need to validate a value that has no lock.
@@ -50,7 +47,6 @@ impl<'a> Proposer<'a> {
             round,
             subject,
             latest: Acceptor::default(),
-            reports: BTreeMap::new(),
         }
     }
 
@@ -69,7 +65,7 @@ impl<'a> Proposer<'a> {
             attempt_count += 1;
             let attempted = (self.latest.ballot.clone(), self.latest.lock.clone());
             let has_conflict = self.record_conflicts(&failures);
-            if !has_conflict || self.is_excluded(value) || attempt_count == MAX_ATTEMPT_COUNT {
+            if !has_conflict || attempt_count == MAX_ATTEMPT_COUNT {
                 return Err(failures.into());
             }
             if (&attempted.0, &attempted.1) == (&self.latest.ballot, &self.latest.lock) {
@@ -79,27 +75,17 @@ impl<'a> Proposer<'a> {
     }
 
     /// Adopts the certificates in one replica's `report`. Returns whether they are valid.
-    pub fn record_report(&mut self, replica_index: u8, report: &Acceptor) -> bool {
+    pub fn record_report(&mut self, report: &Acceptor) -> bool {
         let is_valid = report.is_valid(self.quorum.task(), self.round, self.subject);
         if is_valid {
             self.latest.merge(report);
-            self.reports.insert(replica_index, report.clone());
         }
         is_valid
     }
 
-    /// Returns the value that a lock, or the version 1 votes of two replicas, require.
-    pub fn find_required_value(&self) -> Option<Value> {
-        (self.latest.locked_value()).or(Acceptor::find_shared_pin(self.reports.values()))
-    }
-
-    /// Whether version 1 votes for other values leave `value` without a quorum in every ballot.
-    pub fn is_excluded(&self, value: Value) -> bool {
-        let pins = self
-            .reports
-            .values()
-            .filter_map(|report| report.pinned_value);
-        pins.filter(|pin| *pin != value).count() > REPLICA_COUNT - QUORUM_SIZE
+    /// The value of the latest lock that a replica has shown.
+    pub fn locked_value(&self) -> Option<Value> {
+        self.latest.locked_value()
     }
 
     async fn run_ballot(
@@ -144,9 +130,9 @@ impl<'a> Proposer<'a> {
     /// Returns whether any of `failures` is a valid report of a conflict.
     fn record_conflicts(&mut self, failures: &Failures) -> bool {
         let mut has_conflict = false;
-        for (replica_index, error) in &failures.0 {
+        for (_, error) in &failures.0 {
             if let ReplicaError::Refused(Refusal::Conflict(report)) = error {
-                has_conflict |= self.record_report(*replica_index, report);
+                has_conflict |= self.record_report(report);
             }
         }
         has_conflict

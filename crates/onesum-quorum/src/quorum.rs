@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_enclave::message::{Confirmation, Reply, Request};
+use onesum_enclave::message::{Confirmation, Refusal, Reply, Request};
 use onesum_protocol::{Certificate, Document, Outcome, REPLICA_COUNT, Task, Trust};
 use onesum_transport::{ClientTls, build_client};
 use parking_lot::Mutex;
@@ -93,11 +93,29 @@ impl Quorum {
         &self.0.trust.task
     }
 
-    /// Sends one request. A refusal is returned as an error.
-    ///
+    /// Sends one request in this client's epoch, to which it first brings a replica that is in an
+    /// earlier one. A refusal is returned as an error.
+    pub(crate) async fn call_replica(
+        &self,
+        replica_index: u8,
+        request: &Request,
+    ) -> Result<Reply, ReplicaError> {
+        let chain = match self.send_request(replica_index, request).await {
+            Err(ReplicaError::Refused(Refusal::OtherEpoch(chain))) => chain,
+            result => return result,
+        };
+        let advanced = self.0.trust.advance_to(&chain);
+        if advanced.is_ok_and(|trust| trust.task.digest() != self.task().digest()) {
+            return Err(ReplicaError::LaterEpoch(chain));
+        }
+        let entry_request = Request::EnterEpoch(self.task().to_chain());
+        self.send_request(replica_index, &entry_request).await?;
+        self.send_request(replica_index, request).await
+    }
+
     /// Once sent, the request runs to its end even if this future is dropped. So the slowest
     /// replica still receives each decision, and its connection is reused instead of closed.
-    pub(crate) async fn call_replica(
+    async fn send_request(
         &self,
         replica_index: u8,
         request: &Request,
@@ -110,7 +128,10 @@ impl Quorum {
         };
         let slot = timeout(CALL_TIMEOUT, Arc::clone(slots).acquire_owned());
         let slot = slot.await.map_err(timeout_error)?;
-        let (link, frame) = (Arc::clone(&connection.link), request.to_bytes().into());
+        let (link, frame) = (
+            Arc::clone(&connection.link),
+            request.encode_call(self.task()).into(),
+        );
         let call = tokio::spawn(async move {
             let _slot = slot;
             timeout(CALL_TIMEOUT, link.send_request(frame)).await

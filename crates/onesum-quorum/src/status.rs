@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use onesum_enclave::message::{
-    Refusal, Registration, Reply, Request, Role, Status, StatusReply, Subject, Watermark,
+    LedgerMark, Refusal, Registration, Reply, Request, Role, Status, StatusReply, Subject,
+    Watermark,
 };
 use onesum_protocol::{
     Certificate, Digest, EnclaveIdentity, Outcome, RoundNumber, Signed, generate_secret,
 };
 use tokio::time::timeout;
 
-use crate::gather::{gather_quorum, require_replica};
+use crate::gather::{gather_matching, gather_quorum, require_replica};
 use crate::quorum::list_replicas;
 use crate::{LinkError, Quorum, QuorumError, ReplicaError};
 
@@ -27,6 +29,8 @@ pub struct ReplicaState {
     pub holds_release: bool,
     /// Its watermarks of unfinished rounds, whose signatures the caller must verify.
     pub watermarks: Vec<Signed<Watermark>>,
+    /// Its ledger mark, whose signature the caller must verify.
+    pub ledger_mark: Option<Signed<LedgerMark>>,
     /// The enclave process's peak resident memory, if its host reports it.
     pub peak_memory_bytes: Option<u64>,
 }
@@ -51,14 +55,31 @@ impl Quorum {
             if is_superseded {
                 return Err(Refusal::Superseded.into());
             }
-            Ok(ReplicaState {
-                next_round: status.next_round(),
-                holds_release: status.holds_lock(Subject::Release),
-                watermarks: status.watermarks,
-                peak_memory_bytes: *self.0.connections[index].peak_memory_bytes.lock(),
-            })
+            Ok(self.describe_state(status))
         };
         (0..statuses.len()).map(describe_replica).collect()
+    }
+
+    /// Returns the fresh states of the first `required_count` voters that answer, by replica index.
+    pub async fn fetch_replica_states(
+        &self,
+        required_count: usize,
+    ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
+        let fetch_state = |index| {
+            (self.fetch_current_status(index)).map_ok(|status| ((), self.describe_state(status)))
+        };
+        Ok(gather_matching(required_count, fetch_state).await?.1)
+    }
+
+    fn describe_state(&self, status: Status) -> ReplicaState {
+        let connection = &self.0.connections[usize::from(status.replica_index)];
+        ReplicaState {
+            next_round: status.next_round(),
+            holds_release: status.holds_lock(Subject::Release),
+            watermarks: status.watermarks,
+            ledger_mark: status.ledger_mark,
+            peak_memory_bytes: *connection.peak_memory_bytes.lock(),
+        }
     }
 
     /// Fetches the fresh statuses of three voters, each with its replica index.
@@ -99,6 +120,11 @@ impl Quorum {
                 self.remember_outcome(outcome);
             }
             self.log_ratchet_exports(status);
+        }
+        if let Some(participant) = &reply.participant
+            && let Some(outcome) = &participant.statement.previous_outcome
+        {
+            self.observe_outcome(outcome);
         }
         Ok(*reply)
     }

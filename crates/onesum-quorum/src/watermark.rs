@@ -1,6 +1,6 @@
-//! Reads and advances one replica's watermark of a round.
+//! Reads and advances one replica's watermark of a round, or its ledger mark.
 
-use onesum_enclave::message::{Reply, Request, Watermark};
+use onesum_enclave::message::{LedgerMark, Reply, Request, Watermark};
 use onesum_protocol::Signed;
 
 use crate::{Quorum, ReplicaError};
@@ -20,6 +20,20 @@ impl Quorum {
             Reply::Watermark(held) if held.iter().all(|held| held.statement.round == round) => {
                 Ok(held)
             }
+            _ => Err(ReplicaError::from_unexpected_reply()),
+        }
+    }
+
+    /// Like [`Self::swap_watermark`], for the replica's ledger mark.
+    pub async fn swap_ledger_mark(
+        &self,
+        replica_index: u8,
+        expected: Option<LedgerMark>,
+        new: Signed<LedgerMark>,
+    ) -> Result<Option<Signed<LedgerMark>>, ReplicaError> {
+        let request = Request::SwapLedgerMark { expected, new };
+        match self.call_caught_up(replica_index, &request).await? {
+            Reply::LedgerMark(held) => Ok(held),
             _ => Err(ReplicaError::from_unexpected_reply()),
         }
     }

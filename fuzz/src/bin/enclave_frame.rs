@@ -3,8 +3,8 @@
 #![no_main]
 
 use onesum_enclave::host::{EnclaveFrame, HostFrame, read_frame, write_frame};
-use onesum_enclave::message::{Reply, Request};
-use onesum_enclave::{Provision, Secret};
+use onesum_enclave::message::{Call, Reply};
+use onesum_enclave::{Provision, Secret, StoredState};
 use onesum_fuzz::decode_canonical;
 use onesum_fuzz::exchanges::EXCHANGES;
 use onesum_fuzz::vectors::FIXTURES;
@@ -14,10 +14,18 @@ onesum_fuzz::define_target!(list_seeds(), check_input);
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let root_secret = Secret::from_bytes([1; 32]);
-    let provision = Provision::new(&FIXTURES[2].trust, root_secret, None, Digest::default());
+    let provision = Provision::new(
+        &FIXTURES[2].trust,
+        root_secret,
+        StoredState::Missing,
+        Digest::default(),
+    );
     let mut seeds = vec![encode_frame(&HostFrame::Provision(provision))];
     for exchange in EXCHANGES.iter() {
-        let (request, reply) = (exchange.request.to_bytes(), exchange.reply.to_bytes());
+        let (request, reply) = (
+            exchange.request.encode_call(exchange.replica.task()),
+            exchange.reply.to_bytes(),
+        );
         seeds.extend([
             encode_frame(&HostFrame::Request(request.clone())),
             encode_frame(&EnclaveFrame::Reply(reply.clone())),
@@ -29,7 +37,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
 }
 
 fn check_input(input: &[u8]) {
-    decode_canonical::<Request>(input);
+    decode_canonical::<Call>(input);
     decode_canonical::<Reply>(input);
     decode_canonical_frame::<EnclaveFrame>(input);
     if let Some(HostFrame::Provision(provision)) = decode_canonical_frame(input)

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use onesum_enclave::message::{Reply, Request, Role};
+use onesum_enclave::message::{Call, Reply, Request, Role};
 use onesum_protocol::{Digest, Document};
 use onesum_quorum::testing::{DiskSnapshot, TestReplica};
 use onesum_sim::history::{Event, ReplicaExchange};
@@ -114,7 +114,8 @@ impl ReplicaHost {
         disconnected: &CancellationToken,
     ) -> Result<Bytes, ConnectionError> {
         let (network, host) = (&cluster.network, Host::Replica(self.index));
-        let request = Request::from_bytes(frame).expect("a request of the simulation decodes");
+        let Call { request, .. } =
+            Call::from_bytes(frame).expect("a call of the simulation decodes");
         let delays: &[_] = match request {
             Request::DescribeRelease { .. } => &[HostFault::DelayedRelease],
             Request::SignOutcome(_) => &[HostFault::DelayedOutcome],

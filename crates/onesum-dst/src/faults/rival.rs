@@ -50,7 +50,11 @@ async fn open_next_ballot(cluster: &Arc<Cluster>, ballot: &Ballot) -> Option<Bal
 /// Returns the replies that arrive.
 async fn call_replicas(cluster: &Arc<Cluster>, request: &Request) -> Vec<Reply> {
     let call_replica = async |index: usize| {
-        let (source, frame, owner) = (Host::RivalProposer, request.to_bytes(), cluster.clone());
+        let (source, frame, owner) = (
+            Host::RivalProposer,
+            request.encode_call(&cluster.trust.task),
+            cluster.clone(),
+        );
         let effect = async move {
             let disconnected = CancellationToken::new();
             (owner.replicas[index].serve_call(&owner, source, &frame, &disconnected)).await

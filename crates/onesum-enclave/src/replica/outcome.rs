@@ -3,22 +3,24 @@
 //! Validation needs the decided release but not the entries, so a replica can vote straight after
 //! a restart, and after the ledger is lost.
 
-use onesum_protocol::{AbortReason, Certificate, Hashable, Outcome, Statement, Task, Version};
+use onesum_protocol::{AbortReason, Certificate, Hashable, Outcome, Statement, Task};
 
 use super::Replica;
-use crate::DurableState;
-use crate::message::{Confirmation, Refusal, Reply, Subject, Value};
+use crate::message::{Confirmation, Refusal, Reply, Value};
+use crate::state::ActiveState;
 
 impl Replica {
     pub(super) fn validate_outcome(
         &self,
-        state: &DurableState,
+        state: &ActiveState,
         outcome: &Outcome,
         release: Option<&Confirmation>,
     ) -> Result<(), Refusal> {
         let (task, round) = (self.boot.task(), state.next_round());
         let (derived_round, _) = state.ratchet.derive_round(task, round);
-        let previous_digest = (state.last_outcome.as_ref()).map(|last| last.statement.digest());
+        let previous_digest = (state.last_outcome.as_ref())
+            .map(|last| last.statement.digest())
+            .or(task.epoch().map(Hashable::digest));
         if outcome.descriptor != *derived_round.descriptor()
             || !outcome.belongs_to(task)
             || outcome.previous_digest != previous_digest.unwrap_or_default()
@@ -29,11 +31,7 @@ impl Replica {
             .map(|release| self.boot.verify_proof(release))
             .transpose()?;
         let decided = decided.filter(|decided| decided.round == round);
-        if !is_justified(
-            outcome,
-            decided.map(|decided| decided.value),
-            task.for_round(round),
-        ) {
+        if !is_justified(outcome, decided.map(|decided| decided.value), task) {
             return Err(Refusal::UnjustifiedVerdict);
         }
         Ok(())
@@ -45,10 +43,7 @@ impl Replica {
         let Value::Outcome(outcome) = &decided.value else {
             return Err(Refusal::from_invalid_certificate("it confirms no outcome"));
         };
-        let acceptor = (self.require_next_round(decided.round)?).get_acceptor(Subject::Outcome);
-        if (acceptor.pinned_value).is_some_and(|pinned| pinned != decided.value) {
-            return Err(Refusal::Conflict(Box::new(acceptor)));
-        }
+        self.require_next_round(decided.round)?;
         Ok(Reply::Vote(self.boot.sign_vote(outcome)))
     }
 
@@ -70,8 +65,6 @@ fn is_justified(outcome: &Outcome, decided_release: Option<Value>, task: &Task) 
     match outcome.verdict.abort_reason() {
         _ if member_count > parameters.max_clients => false,
         Some(AbortReason::TooFewMembers) if member_count >= parameters.min_member_count => false,
-        // It names no release, and split version 1 votes may leave the release undecidable.
-        Some(AbortReason::StorageLost) if task.version() == Version::V1 => true,
         _ => decided_release.is_some_and(|release| release.permits_outcome(outcome)),
     }
 }

@@ -20,7 +20,7 @@ impl Replica {
         if !Registration::is_authentic(registration, self.boot.task(), peer_index) {
             return Err(Refusal::InvalidRegistration);
         }
-        if let Some(state) = &mut self.state {
+        if let Some(state) = self.state.as_active_mut() {
             state.registry.record_registration(registration);
         }
         self.report_status(registration.statement.boot_nonce, None)

@@ -44,7 +44,7 @@ impl Replica {
         members: MemberSet,
     ) -> Result<&MemberAccumulator, Refusal> {
         self.require_next_round(round)?;
-        let (task, count) = (self.boot.task().for_round(round), members.count);
+        let (task, count) = (self.boot.task(), members.count);
         if !task.is_releasable(count) {
             return Err(Refusal::from_member_count(count, task));
         }

@@ -1,9 +1,10 @@
-//! One durable compare-and-swap register per unfinished round. Aggregators interpret its value.
+//! Durable compare-and-swap registers, one per unfinished round and one for the ledger. Aggregators
+//! interpret their values.
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Signed};
 
 use super::Replica;
-use crate::message::{Refusal, Reply, Watermark};
+use crate::message::{LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Reply, Watermark};
 
 impl Replica {
     pub(super) fn swap_watermark(
@@ -19,5 +20,25 @@ impl Replica {
         let held = state.watermarks.get(&round).cloned();
         self.replace_state(state);
         Ok(Reply::Watermark(held))
+    }
+
+    pub(super) fn swap_ledger_mark(
+        &mut self,
+        expected: Option<&LedgerMark>,
+        new: &Signed<LedgerMark>,
+    ) -> Result<Reply, Refusal> {
+        let length = new.statement.content.len();
+        if length > MAX_LEDGER_MARK_BYTES {
+            return Err(Refusal::Malformed(format!(
+                "the ledger mark has {length} bytes; the limit is {MAX_LEDGER_MARK_BYTES}"
+            )));
+        }
+        let mut state = self.require_caught_up()?.clone();
+        if state.ledger_mark.as_ref().map(|held| &held.statement) == expected {
+            state.ledger_mark = Some(new.clone());
+        }
+        let held = state.ledger_mark.clone();
+        self.replace_state(state);
+        Ok(Reply::LedgerMark(held))
     }
 }

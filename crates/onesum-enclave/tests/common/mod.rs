@@ -14,7 +14,7 @@ use onesum_protocol::{
     AbortReason, Digest, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, Entry, Hashable, MemberList,
     MemberSet, ModelDigest, Outcome, Release, Round, RoundNumber, Signed, Verdict,
 };
-use onesum_quorum::testing::{build_entries, build_outcome, share_members};
+use onesum_quorum::testing::{build_entries, build_outcome, generate_ratchet, share_members};
 
 pub const ROUND: RoundNumber = RoundNumber::FIRST;
 pub const MAX_CLIENTS: u32 = 1_001;
@@ -44,18 +44,21 @@ pub static FED_REPLICA: LazyLock<Replica> = LazyLock::new(|| {
 pub static RELEASE: LazyLock<Release> = LazyLock::new(|| build_release(ROUND, 1_000));
 
 /// The outcome that publishes [`RELEASE`].
-pub static PUBLISHED: LazyLock<Outcome> = LazyLock::new(|| {
-    let reply = FED_REPLICA
-        .clone()
-        .handle_request(&build_key_request(*RELEASE));
-    let Reply::Key(key) = reply else {
-        panic!("expected a key, got {reply:?}");
-    };
-    build_outcome(&RELEASE, &key, Digest::default())
-});
+pub static PUBLISHED: LazyLock<Outcome> =
+    LazyLock::new(|| build_outcome(&RELEASE, Digest::default()));
 
 pub fn create_genesis() -> DurableState {
-    DurableState::create_genesis(Secret::from_bytes([7; 32]))
+    static GENESIS: LazyLock<DurableState> = LazyLock::new(|| generate_state(&FIXTURE, 100));
+    GENESIS.clone()
+}
+
+/// Returns the state that each replica has after a generation. Each `boot_count` gives another ratchet.
+pub fn generate_state(fixture: &Fixture, boot_count: u8) -> DurableState {
+    let mut replicas = [0, 1, 2, 3].map(|index| start_in_task(fixture, index, boot_count, 0, None));
+    generate_ratchet(&fixture.trust.task, |index, request| {
+        replicas[usize::from(index)].handle_request(request)
+    });
+    replicas[0].durable_state().unwrap().clone()
 }
 
 /// Starts a replica. Each `boot_count` gives it another boot secret.
@@ -72,10 +75,10 @@ pub fn start_on_host(
     start_in_task(&FIXTURE, replica_index, boot_count, host, state)
 }
 
-/// Starts replica 0 as a voter in the task of `fixture`, with peers that know nothing.
+/// Starts replica 0 as a voter in the task of `fixture`, with peers that have the same state.
 pub fn start_voter_in_task(fixture: &Fixture, state: DurableState) -> Replica {
-    let mut replica = start_in_task(fixture, 0, 0, 0, Some(state));
-    let mut peers = [1, 2].map(|index| start_in_task(fixture, index, 0, 0, Some(create_genesis())));
+    let mut replica = start_in_task(fixture, 0, 0, 0, Some(state.clone()));
+    let mut peers = [1, 2].map(|index| start_in_task(fixture, index, 0, 0, Some(state.clone())));
     assert_eq!(join_peers(&mut replica, peers.each_mut()), Role::Voter);
     replica
 }
@@ -90,7 +93,7 @@ pub fn start_in_task(
     let boot_secret = Secret::from_bytes([replica_index; 32]).derive_secret("test", &[boot_count]);
     let voting_key = fixture.voting_keys[usize::from(replica_index)].clone();
     let identity = EnclaveIdentity {
-        task_digest: fixture.trust.task.digest(),
+        task_digest: fixture.trust.task.root().digest(),
         replica_index,
         measurement: fixture.trust.measurements[0],
         memory_cap_bytes: ENCLAVE_MEMORY_CAP_BYTES,
@@ -104,7 +107,7 @@ pub fn start_in_task(
         voting_key,
         boot_secret,
         Digest([host; 32]),
-        state,
+        state.unwrap_or_default(),
     )
 }
 

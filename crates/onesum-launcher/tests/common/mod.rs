@@ -73,8 +73,7 @@ impl Cluster {
                 binary: Some(ENCLAVE_BINARY.into()),
                 server: ServerConfig::new(find_free_address(), Some(server_tls.clone())),
             };
-            let (secret, state) = (&config.platform_secret, &config.state_directory);
-            (ceremony.install_replica(&fixture.trust.task, index as u8, secret, state)).unwrap();
+            (ceremony.install_replica(index as u8, &config.platform_secret)).unwrap();
             config
         });
         let cluster = Self {
@@ -97,6 +96,7 @@ impl Cluster {
         for index in 0..REPLICA_COUNT {
             cluster.start_replica(index).await;
         }
+        cluster.generate_ratchet().await;
         cluster
     }
 
@@ -157,6 +157,14 @@ impl Cluster {
         .unwrap()
     }
 
+    pub async fn generate_ratchet(&self) {
+        let quorum = self.connect();
+        wait_until_async("the replicas have a ratchet", async || {
+            quorum.generate_ratchet().await.is_ok()
+        })
+        .await;
+    }
+
     pub async fn fetch_round(&self, number: u64) -> Round {
         let announcement = self.connect().fetch_announcement(RoundNumber(number)).await;
         announcement.unwrap().verify(&self.fixture.trust).unwrap()
@@ -173,12 +181,12 @@ impl Cluster {
     }
 }
 
-pub fn encode_status_request(challenge: u8) -> Vec<u8> {
+pub fn encode_status_request(cluster: &Cluster, challenge: u8) -> Vec<u8> {
     let request = Request::GetStatus {
         challenge: Digest([challenge; 32]),
         recipient: None,
     };
-    request.to_bytes()
+    request.encode_call(&cluster.fixture.trust.task)
 }
 
 pub fn build_call(cluster: &Cluster, client: &Client, body: &[u8]) -> RequestBuilder {

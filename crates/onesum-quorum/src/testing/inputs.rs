@@ -6,14 +6,14 @@ use std::sync::Arc;
 use onesum_crypto::{Commitment, Header};
 use onesum_protocol::testing::{Fixture, derive_seed, prepare_dropout};
 use onesum_protocol::{
-    Digest, Encapsulation, Entry, MemberList, Outcome, Release, ReleasedKey, Round, RoundChallenge,
-    RoundSecretKey, SumBinding, ValidationQuery, Verdict, Version,
+    Digest, Encapsulation, Entry, MemberList, Outcome, Release, Round, RoundChallenge,
+    RoundSecretKey, SumBinding, ValidationQuery, Verdict,
 };
 use parking_lot::RwLock;
 
 use crate::SharedMembers;
 
-/// Builds a valid entry of either version for each of the fixture's `devices`, without a body.
+/// Builds a valid entry for each of the fixture's `devices`, without a body.
 pub fn build_entries(fixture: &Fixture, round: &Round, devices: Range<u64>) -> Vec<Entry> {
     let commitment = Commitment::default().to_bytes();
     let build_entry = |device_index| {
@@ -52,18 +52,10 @@ pub fn share_members(entries: &[Entry]) -> SharedMembers {
 }
 
 /// Builds the outcome that publishes `release`, with zero for the digests of its list and sum.
-pub fn build_outcome(release: &Release, key: &ReleasedKey, previous_digest: Digest) -> Outcome {
-    let binding = match release.version {
-        Version::V1 => SumBinding::V1 {
-            blinding_sum: *key
-                .0
-                .last_chunk()
-                .expect("the key ends with the blinding sum"),
-        },
-        Version::V2 => SumBinding::V2 {
-            key_digest: release.key_digest,
-            masked_sum_digest: release.masked_sum_digest,
-        },
+pub fn build_outcome(release: &Release, previous_digest: Digest) -> Outcome {
+    let binding = SumBinding::V2 {
+        key_digest: release.key_digest,
+        masked_sum_digest: release.masked_sum_digest,
     };
     Outcome {
         version: release.version,

@@ -2,20 +2,21 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_enclave::message::{Reply, Request};
-use onesum_enclave::{DurableState, Enclave, Platform, Provision, Sealer, Secret};
+use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_enclave::{Enclave, Platform, Provision, Secret, StoredState};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
-    Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT, Signed,
-    SigningKey, TaskParameters, Trust, ValidationReply,
+    Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT,
+    RoundNumber, Signed, SigningKey, Task, TaskParameters, Trust, ValidationReply,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::generate_ratchet;
 use crate::{LinkError, LinkReply, Quorum, ReplicaLink};
 
 /// A task with its four running replicas.
@@ -33,8 +34,21 @@ impl TestReplicas {
         Self::with_parameters(|parameters| parameters.dimension = dimension)
     }
 
-    /// Starts a task whose default parameters `edit` changes. Keys repeat across runs.
+    /// Starts a task whose default parameters `edit` changes, and has its replicas generate the
+    /// ratchet, unless it is a migrated task. Keys repeat across runs.
     pub fn with_parameters(edit: impl FnOnce(&mut TaskParameters)) -> Self {
+        let enclave = Self::without_ratchet(edit);
+        let task = &enclave.fixture.trust.task;
+        if task.parameters().first_round == RoundNumber::FIRST {
+            generate_ratchet(task, |index, request| {
+                enclave.replicas[usize::from(index)].handle_request(request)
+            });
+        }
+        enclave
+    }
+
+    /// Like [`Self::with_parameters`], but the replicas are empty, as `onesum init` leaves them.
+    pub fn without_ratchet(edit: impl FnOnce(&mut TaskParameters)) -> Self {
         let root_secrets: [_; REPLICA_COUNT] =
             std::array::from_fn(|index| Secret::from_bytes([index as u8; 32]));
         let voting_keys = root_secrets.each_ref().map(Secret::derive_voting_key);
@@ -43,20 +57,15 @@ impl TestReplicas {
             edit(parameters);
         });
         fixture.voting_keys = voting_keys;
-        let genesis = DurableState::create_genesis(Secret::from_bytes([0xff; 32]));
         let replicas = std::array::from_fn(|index| {
-            let sealer = Sealer::new(&root_secrets[index], &fixture.trust.task);
-            let disk = Disk {
-                sealed_state: Some(sealer.seal_state(&genesis, &Secret::generate())),
-                is_full: false,
-            };
             TestReplica::start(MemoryPlatform {
                 trust: fixture.trust.clone(),
                 replica_index: index as u8,
                 root_secret: root_secrets[index].clone(),
                 platform_key: fixture.platform_keys[index].clone(),
                 host_id: Digest::default(),
-                disk: Arc::new(Mutex::new(disk)),
+                disk: Arc::default(),
+                secret_count: Arc::default(),
             })
         });
         Self { fixture, replicas }
@@ -112,7 +121,14 @@ impl TestReplica {
     /// Restarts the replica with the disk of `snapshot`.
     pub fn roll_back(&self, snapshot: &DiskSnapshot) {
         self.stop();
-        self.platform.disk.lock().sealed_state = snapshot.0.clone();
+        self.platform.disk.lock().replace_state(snapshot.0.clone());
+        self.restart();
+    }
+
+    /// Restarts the replica with its state in another file, as after `cp`.
+    pub fn restart_from_copy(&self) {
+        self.stop();
+        self.platform.disk.lock().is_copy = true;
         self.restart();
     }
 
@@ -148,12 +164,23 @@ impl TestReplica {
             .store(is_corrupted, Ordering::Relaxed);
     }
 
-    /// Sends one request directly, as a hostile aggregator would.
+    /// Sends one request directly, in the replica's epoch, as a hostile aggregator would.
     ///
     /// # Panics
     /// If the replica is stopped.
     pub fn handle_request(&self, request: &Request) -> Reply {
-        let frame = self.handle_frame(&request.to_bytes());
+        let trust = &self.platform.trust;
+        match self.handle_call(&trust.task, request) {
+            Reply::Refused(Refusal::OtherEpoch(chain)) => {
+                let trust = trust.with_epochs(&chain).expect("the replica verified it");
+                self.handle_call(&trust.task, request)
+            }
+            reply => reply,
+        }
+    }
+
+    fn handle_call(&self, task: &Task, request: &Request) -> Reply {
+        let frame = self.handle_frame(&request.encode_call(task));
         Reply::from_bytes(&frame.expect("the replica is running")).expect("the reply decodes")
     }
 
@@ -204,7 +231,22 @@ impl ReplicaLink for TestReplica {
 #[derive(Clone, Default)]
 struct Disk {
     sealed_state: Option<Vec<u8>>,
+    is_copy: bool,
     is_full: bool,
+}
+
+impl Disk {
+    fn replace_state(&mut self, sealed_state: Option<Vec<u8>>) {
+        (self.sealed_state, self.is_copy) = (sealed_state, false);
+    }
+
+    fn load_state(&self) -> StoredState {
+        match self.sealed_state.clone() {
+            None => StoredState::Missing,
+            Some(bytes) if self.is_copy => StoredState::Foreign(bytes),
+            Some(bytes) => StoredState::Current(bytes),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -215,21 +257,23 @@ struct MemoryPlatform {
     platform_key: SigningKey,
     host_id: Digest,
     disk: Arc<Mutex<Disk>>,
+    /// Shared by all instances of the replica, so that they draw distinct secrets.
+    secret_count: Arc<AtomicU64>,
 }
 
 impl Platform for MemoryPlatform {
     fn load_provision(&mut self) -> io::Result<Provision> {
-        let sealed_state = self.disk.lock().sealed_state.clone();
         Ok(Provision::new(
             &self.trust,
             self.root_secret.clone(),
-            sealed_state,
+            self.disk.lock().load_state(),
             self.host_id,
         ))
     }
 
     fn generate_secret(&mut self) -> Secret {
-        Secret::generate()
+        let count = self.secret_count.fetch_add(1, Ordering::Relaxed);
+        (self.root_secret).derive_secret("onesum test platform secret", &count.to_le_bytes())
     }
 
     fn attest_identity(
@@ -253,7 +297,7 @@ impl Platform for MemoryPlatform {
         if disk.is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        disk.sealed_state = Some(sealed_state.to_vec());
+        disk.replace_state(Some(sealed_state.to_vec()));
         Ok(())
     }
 }

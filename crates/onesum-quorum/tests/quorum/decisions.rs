@@ -57,11 +57,11 @@ async fn round_ends_after_the_ledger_is_lost_at_any_step_of_its_outcome() {
     for (vote_count, hold_count) in [(2, 0), (3, 0), (3, 2), (3, 3)] {
         let (enclave, quorum, round) = start_round().await;
         let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        let (release, key) = quorum
+        let (release, _) = quorum
             .release_key(&round, &members, Digest::default())
             .await
             .unwrap();
-        let published = build_outcome(&release, &key, Digest::default());
+        let published = build_outcome(&release, Digest::default());
         let request = VoteRequest {
             release: Some(confirm_release(&enclave, Some(release))),
             ..VoteRequest::new(ROUND, Value::Outcome(published))
@@ -224,11 +224,11 @@ async fn false_statuses_and_conflicts_of_one_replica_force_no_value() {
     for forgery_index in 0..3 {
         let (enclave, quorum, round) = start_round().await;
         let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
-        let (release, key) = quorum
+        let (release, _) = quorum
             .release_key(&round, &members, Digest::default())
             .await
             .unwrap();
-        let published = build_outcome(&release, &key, Digest::default());
+        let published = build_outcome(&release, Digest::default());
         let false_value = Value::Outcome(Outcome {
             verdict: Verdict::Aborted {
                 reason: StorageLost,
@@ -249,7 +249,6 @@ async fn false_statuses_and_conflicts_of_one_replica_force_no_value() {
             ballot: Ballot((forgery_index == 1).then_some(Certificate { statement, votes })),
             allowed_vote: AllowedVote::Only(false_value.digest()),
             lock: (forgery_index == 2).then_some(Lock { proposal, acks }),
-            pinned_value: Some(false_value),
         };
         let mut links = enclave.to_links();
         links[0] = build_link(Arc::clone(&enclave.replicas[0]), move |_, reply| {

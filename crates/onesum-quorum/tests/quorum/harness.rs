@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_enclave::message::{Ack, Reply, Request, VoteRequest};
+use onesum_enclave::message::{Ack, Call, Reply, Request, VoteRequest};
 use onesum_protocol::{
     AbortReason, Certificate, Digest, Document, Entry, MemberSet, ModelDigest, Outcome, Round,
     RoundNumber, Verdict,
@@ -42,11 +42,11 @@ pub async fn finalize_round(
     members: &SharedMembers,
     previous_digest: Digest,
 ) -> Certificate<Outcome> {
-    let (release, key) = quorum
+    let (release, _) = quorum
         .release_key(round, members, Digest::default())
         .await
         .unwrap();
-    let outcome = build_outcome(&release, &key, previous_digest);
+    let outcome = build_outcome(&release, previous_digest);
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     quorum.relay_outcome(&certificate).await.unwrap();
     certificate
@@ -86,7 +86,7 @@ pub fn build_link(
     #[async_trait]
     impl<F: Fn(&Request, &mut Reply) + Send + Sync + 'static> ReplicaLink for Link<F> {
         async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-            let request = Request::from_bytes(&request).unwrap();
+            let request = Call::from_bytes(&request).unwrap().request;
             let mut reply = self.0.handle_request(&request);
             self.1(&request, &mut reply);
             Ok(LinkReply {

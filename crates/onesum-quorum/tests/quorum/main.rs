@@ -6,6 +6,5 @@ mod decisions;
 mod harness;
 mod replacements;
 mod rounds;
-mod upgrade;
 mod validation;
 mod watermarks;

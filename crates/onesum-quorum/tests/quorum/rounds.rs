@@ -241,7 +241,7 @@ async fn corrupted_replies_of_one_replica_are_outvoted() {
         .release_key(&round, &members, Digest::default())
         .await
         .unwrap();
-    let outcome = build_outcome(&release, &key, Digest::default());
+    let outcome = build_outcome(&release, Digest::default());
     let certificate = quorum.decide_outcome(&outcome).await.unwrap();
     assert_eq!(certificate.verify(round.task()), Ok(&outcome));
     assert_eq!(key, expected);

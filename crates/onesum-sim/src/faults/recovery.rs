@@ -59,7 +59,7 @@ impl Injector {
         self.wait_until(&format!("the catch-up of {}", replica.name), async || {
             let reply = timeout(
                 REQUEST_TIMEOUT,
-                link.send_request(request.to_bytes().into()),
+                link.send_request(request.encode_call(&self.fleet.trust.task).into()),
             )
             .await;
             let reply = Reply::from_bytes(&reply.ok()?.ok()?.frame).ok()?;

@@ -75,10 +75,10 @@ pub struct ReplicaExchange {
     /// When the reply arrived.
     pub end: Timestamp,
     /// What was asked.
-    #[serde(with = "base64_document")]
+    #[serde(with = "base64_borsh")]
     pub request: message::Request,
     /// What came back.
-    #[serde(with = "base64_document")]
+    #[serde(with = "base64_borsh")]
     pub reply: message::Reply,
 }
 
@@ -155,21 +155,22 @@ mod base64_bytes {
     }
 }
 
-mod base64_document {
-    use onesum_protocol::Document;
-    use serde::de::Error;
-    use serde::{Deserializer, Serializer};
+mod base64_borsh {
+    use borsh::{BorshDeserialize, BorshSerialize};
+    use serde::{Deserializer, Serializer, de, ser};
 
     use super::base64_bytes;
 
     pub fn serialize<S: Serializer>(
-        document: &impl Document,
+        value: &impl BorshSerialize,
         output: S,
     ) -> Result<S::Ok, S::Error> {
-        base64_bytes::serialize(&document.to_bytes(), output)
+        base64_bytes::serialize(&borsh::to_vec(value).map_err(ser::Error::custom)?, output)
     }
 
-    pub fn deserialize<'a, D: Deserializer<'a>, T: Document>(input: D) -> Result<T, D::Error> {
-        T::from_bytes(&base64_bytes::deserialize(input)?).map_err(Error::custom)
+    pub fn deserialize<'a, D: Deserializer<'a>, T: BorshDeserialize>(
+        input: D,
+    ) -> Result<T, D::Error> {
+        borsh::from_slice(&base64_bytes::deserialize(input)?).map_err(de::Error::custom)
     }
 }

@@ -425,7 +425,8 @@ impl HostileObserver {
     }
 
     async fn call(&self, index: usize, request: &Request) -> Option<Reply> {
-        let sending = self.links[index].send_request(request.to_bytes().into());
+        let sending =
+            self.links[index].send_request(request.encode_call(&self.fleet.trust.task).into());
         Reply::from_bytes(&timeout(CALL_TIMEOUT, sending).await.ok()?.ok()?.frame).ok()
     }
 

@@ -1,0 +1,83 @@
+//! The plaintexts that releases 0.1.0 and 0.2.0 sealed.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
+use onesum_protocol::v1::Unversioned;
+use onesum_protocol::{Certificate, Digest, Outcome, Release, RoundNumber, Signed};
+
+use crate::generation::Generation;
+use crate::message::{Acceptor, Registry, Subject, Value, Watermark};
+use crate::ratchet::Ratchet;
+use crate::state::ActiveState;
+use crate::{DurableState, MigrationError};
+
+/// Format version 1.
+#[derive(BorshDeserialize)]
+pub(super) struct StateV1 {
+    ratchet: Ratchet,
+    last_outcome: Option<Unversioned<Certificate<Outcome>>>,
+    _voted_release: Option<Unversioned<Release>>,
+    _releases: Vec<Unversioned<Certificate<Release>>>,
+    _voted_outcome: Option<Unversioned<Outcome>>,
+}
+
+impl StateV1 {
+    pub fn next_round(&self) -> RoundNumber {
+        self.ratchet.round
+    }
+
+    /// Keeps only the outcome that precedes `first_round`. The ratchet is in every backup of the
+    /// state, so the replicas generate another.
+    pub fn upgrade_state(self, first_round: RoundNumber) -> Result<DurableState, MigrationError> {
+        let next_round = self.next_round();
+        if next_round > first_round {
+            return Err(MigrationError::FirstRoundTooEarly {
+                first_round,
+                next_round,
+            });
+        }
+        let previous_outcome = self.last_outcome.filter(|_| next_round == first_round);
+        Ok(DurableState::Generating(Box::new(Generation {
+            previous_outcome: previous_outcome.map(|outcome| outcome.0),
+            ..Generation::default()
+        })))
+    }
+}
+
+/// Format version 2, after the task binding.
+#[derive(BorshDeserialize)]
+pub(super) struct StateV2 {
+    ratchet: Ratchet,
+    last_outcome: Option<Certificate<Outcome>>,
+    /// The value is a vote in a version 1 round.
+    acceptors: BTreeMap<Subject, (Acceptor, Option<Value>)>,
+    registry: Registry,
+    watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
+    ratchet_export_count: u64,
+}
+
+impl StateV2 {
+    /// Keeps everything. The ratchet came from `onesum init`, and has the id zero at every replica.
+    pub fn upgrade_state(self, first_round: RoundNumber) -> Result<DurableState, MigrationError> {
+        let next_round = self.ratchet.round;
+        if next_round < first_round {
+            return Err(MigrationError::UnfinishedVersion1Round {
+                first_round,
+                next_round,
+            });
+        }
+        Ok(DurableState::Active(Box::new(ActiveState {
+            ratchet: self.ratchet,
+            ratchet_id: Digest::default(),
+            last_outcome: self.last_outcome,
+            acceptors: (self.acceptors.into_iter())
+                .map(|(subject, (acceptor, _))| (subject, acceptor))
+                .collect(),
+            registry: self.registry,
+            watermarks: self.watermarks,
+            ledger_mark: None,
+            ratchet_export_count: self.ratchet_export_count,
+        })))
+    }
+}
