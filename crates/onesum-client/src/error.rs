@@ -166,8 +166,14 @@ pub enum RequestError {
     Timeout(Duration),
     #[error("{0}")]
     Problem(Problem),
-    #[error("HTTP status {0} without a onesum error body; check the URL and any proxy")]
+    #[error(
+        "HTTP status {0} without a onesum error body; check the URL, and that any proxy forwards /v2/tasks/, which one for protocol version 1 does not"
+    )]
     UnexpectedStatus(u16),
+    #[error(
+        "the server still runs protocol version 1, which this client cannot use; keep the old client until the operator has run `onesum migrate`, or use the URL of the trust file's task"
+    )]
+    UnmigratedServer,
     #[error("the reply exceeds its limit of {0} bytes")]
     TooLarge(usize),
     #[error("the reply is not the expected JSON ({0}); check the URL")]

@@ -9,6 +9,9 @@ use crate::RequestError;
 /// Bounds how much of a server's text reaches a terminal or a log.
 const MAX_DETAIL_CHARS: usize = 500;
 
+/// How release 0.1.0 answers every path of protocol version 2.
+const VERSION_1_ROUTE_DETAIL: &str = "no such route; the API is under /v1";
+
 /// Returns the body of a successful reply, or the error that an unsuccessful one describes.
 pub fn check_status(status: u16, body: &[u8]) -> Result<&[u8], RequestError> {
     match status {
@@ -21,6 +24,9 @@ pub(crate) fn parse_error(status: u16, body: &[u8]) -> RequestError {
     let Ok(problem) = serde_json::from_slice::<Problem>(body) else {
         return RequestError::UnexpectedStatus(status);
     };
+    if problem.detail == VERSION_1_ROUTE_DETAIL {
+        return RequestError::UnmigratedServer;
+    }
     let printable = problem.detail.chars().filter(|c| !c.is_control());
     RequestError::Problem(Problem {
         detail: printable.take(MAX_DETAIL_CHARS).collect(),
@@ -45,4 +51,17 @@ pub(crate) fn parse_receipt(
         return Err(RequestError::MisaddressedReceipt);
     }
     Ok(receipt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_1_server_is_named_as_the_cause() {
+        let body = r#"{"status":404,"code":"not_found","detail":"no such route; the API is under /v1","retry":false}"#;
+        let error = parse_error(404, body.as_bytes());
+        assert!(error.to_string().contains("`onesum migrate`"), "{error}");
+        assert!(!error.is_retryable());
+    }
 }
