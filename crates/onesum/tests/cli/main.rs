@@ -7,6 +7,7 @@ mod hosts;
 mod init;
 mod load_balancer;
 mod node;
+mod release;
 #[path = "../support/mod.rs"]
 mod support;
 mod up;
