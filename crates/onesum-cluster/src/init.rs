@@ -16,7 +16,9 @@ use onesum_protocol::{
 };
 use onesum_transport::pki::Authority;
 
-use crate::deployment::{AggregatorSettings, DeploymentSpec, StagingLimits};
+use crate::deployment::{
+    AggregatorSettings, DeploymentSpec, StagingLimits, find_authority_directory,
+};
 use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, measure_spill_share};
 use crate::node_files::NodeWriter;
@@ -96,6 +98,31 @@ impl InitOptions {
         enclave_binary: None,
         enrolment_key: None,
     };
+
+    /// Returns the task's parameters, round settings and enrolment key of the deployment in
+    /// `directory`, which any release may have created. Nodes, ports and memory have their defaults.
+    pub fn read_from_deployment(directory: &Path) -> Result<Self, ClusterError> {
+        let authority = find_authority_directory(directory)?;
+        let spec: DeploymentSpec = files::read_toml(&authority.join(layout::DEPLOYMENT_FILE))?;
+        let trust = files::read_trust(directory)?;
+        let task = trust.task.parameters();
+        Ok(Self {
+            dimension: task.dimension,
+            value_bits: task.value_bits,
+            max_clients: task.max_clients,
+            min_member_count: task.min_member_count,
+            norm_bound: task.norm_bound,
+            selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
+            schema_digest: task.schema_digest,
+            has_models: trust.has_models,
+            round_seconds: spec.aggregator.round_seconds,
+            commit_interval_ms: spec.aggregator.commit_interval_ms,
+            retained_rounds: spec.aggregator.retained_rounds,
+            tls: spec.aggregator.tls,
+            enrolment_key: Some(authority.join(layout::ENROLMENT_KEY_FILE)),
+            ..Self::DEFAULT
+        })
+    }
 }
 
 impl Default for InitOptions {
@@ -230,7 +257,7 @@ impl Plan {
         files::write_file(
             &directory.join(layout::TRUST_FILE),
             self.trust.to_toml(),
-            Mode::Public,
+            Mode::Secret,
         )?;
 
         let mut writer = NodeWriter {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use onesum_client::read_text_file;
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
@@ -21,26 +21,29 @@ pub struct Arguments {
     /// Where to create the deployment; must be empty or absent
     #[arg(value_name = "DIR")]
     directory: PathBuf,
-    /// Values in each update
-    #[arg(long, value_name = "N", default_value_t = DEFAULTS.dimension)]
-    dimension: u32,
-    /// Width of each signed value, 2 to 32
-    #[arg(long, value_name = "N", default_value_t = DEFAULTS.value_bits)]
-    value_bits: u32,
-    /// Most members in one round, 1000 to 500000
-    #[arg(long, value_name = "N", default_value_t = DEFAULTS.max_clients)]
-    max_clients: u32,
+    /// An earlier deployment, whose devices stay enrolled and whose task and round settings replace the defaults
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
+    /// Values in each update [default: 2000000]
+    #[arg(long, value_name = "N")]
+    dimension: Option<u32>,
+    /// Width of each signed value, 2 to 32 [default: 32]
+    #[arg(long, value_name = "N")]
+    value_bits: Option<u32>,
+    /// Most members in one round, 1000 to 500000 [default: 65535]
+    #[arg(long, value_name = "N")]
+    max_clients: Option<u32>,
     #[command(flatten)]
     policy: PolicyArguments,
-    /// Length of a round
-    #[arg(long, value_name = "N", default_value_t = DEFAULTS.round_seconds)]
-    round_seconds: u32,
+    /// Length of a round [default: 180]
+    #[arg(long, value_name = "N")]
+    round_seconds: Option<u32>,
     /// First of each host's consecutive ports
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.base_port)]
     base_port: u16,
-    /// Fraction of enrolled devices that each round selects
-    #[arg(long, value_name = "RATE", default_value_t = DEFAULTS.selection_rate)]
-    selection_rate: f64,
+    /// Fraction of enrolled devices that each round selects [default: 1]
+    #[arg(long, value_name = "RATE")]
+    selection_rate: Option<f64>,
     /// Model schema that devices must match; it sets the dimension, the value bits and the norm bound
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dimension", "value_bits"])]
     schema: Option<PathBuf>,
@@ -104,31 +107,39 @@ impl ModelArguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let convert_mib = |mib: u32| u64::from(mib) << 20;
+    let base = match &arguments.from {
+        Some(directory) => InitOptions::read_from_deployment(directory)?,
+        None => DEFAULTS,
+    };
+    ensure!(
+        base.schema_digest.is_none() || arguments.schema.is_some(),
+        "the earlier task has a schema, of which it stores only the digest; pass --schema"
+    );
     let mut options = InitOptions {
-        dimension: arguments.dimension,
-        value_bits: arguments.value_bits,
-        max_clients: arguments.max_clients,
-        min_member_count: (arguments.policy.min_member_count).unwrap_or(DEFAULTS.min_member_count),
-        norm_bound: arguments.policy.norm_bound,
-        selection_rate: arguments.selection_rate,
-        has_models: arguments.models.get_choice(),
-        enrolment_key: arguments.enrolment_key,
-        round_seconds: arguments.round_seconds,
+        dimension: arguments.dimension.unwrap_or(base.dimension),
+        value_bits: arguments.value_bits.unwrap_or(base.value_bits),
+        max_clients: arguments.max_clients.unwrap_or(base.max_clients),
+        min_member_count: (arguments.policy.min_member_count).unwrap_or(base.min_member_count),
+        norm_bound: arguments.policy.norm_bound.or(base.norm_bound),
+        selection_rate: arguments.selection_rate.unwrap_or(base.selection_rate),
+        has_models: arguments.models.get_choice().or(base.has_models),
+        enrolment_key: arguments.enrolment_key.or(base.enrolment_key),
+        round_seconds: arguments.round_seconds.unwrap_or(base.round_seconds),
         base_port: arguments.base_port,
-        tls: arguments.tls,
+        tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,
         backend: arguments.backend,
         hosts: arguments.hosts.as_deref().map(Host::read_all).transpose()?,
         memory_budget_bytes: arguments.memory_budget_mib.map(convert_mib),
         staging_memory_bytes: arguments.staging_memory_mib.map(convert_mib),
         staging_spill_bytes: arguments.staging_spill_mib.map(convert_mib),
-        ..DEFAULTS
+        ..base
     };
     if let Some(path) = &arguments.schema {
         let schema = read_schema(path)?;
         options.dimension = schema.dimension().try_into()?;
         options.value_bits = schema.task_value_bits();
-        let norm_bound = schema.select_norm_bound(options.norm_bound);
+        let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
         options.norm_bound = Some(norm_bound.with_context(|| describe_schema_error(path))?);
         options.schema_digest = Some(schema.digest());
     }

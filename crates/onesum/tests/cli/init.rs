@@ -4,6 +4,7 @@ use std::fs;
 
 use onesum_client::read_key_file;
 use onesum_cluster::{Deployment, layout};
+use onesum_protocol::{TaskParameters, Trust};
 
 use crate::support::{Workspace, get_mode, list_files};
 
@@ -189,4 +190,44 @@ fn closed_standard_output_is_not_a_failure() {
             .unwrap()
             .success()
     );
+}
+
+#[test]
+fn task_from_an_earlier_deployment_keeps_every_setting_that_is_not_given() {
+    let workspace = Workspace::with_deployment(
+        "--value-bits 16 --max-clients 5000 --min-member-count 1200 --norm-bound 30000 \
+         --selection-rate 0.013334 --round-seconds 77 --models --tls",
+    );
+    workspace.expect_success("init next --from task --dimension 200 --base-port 7500");
+    let old = workspace.read_trust();
+    let new = Trust::from_toml(&workspace.read_text("next/trust.toml")).unwrap();
+    assert_ne!(
+        new.task.parameters().voting_keys,
+        old.task.parameters().voting_keys
+    );
+    let expected = TaskParameters {
+        dimension: 200,
+        voting_keys: new.task.parameters().voting_keys,
+        ..old.task.parameters().clone()
+    };
+    assert_eq!(*new.task.parameters(), expected);
+    assert_eq!(
+        (new.has_models, new.tls_authority.is_some()),
+        (Some(true), true)
+    );
+    let config = workspace.read_text("next/aggregator-0/config.toml");
+    assert!(config.contains("round_seconds = 77\n"), "{config}");
+}
+
+#[test]
+fn task_from_a_deployment_with_a_schema_needs_a_schema() {
+    let workspace = Workspace::new();
+    onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));
+    workspace.expect_failure("init next --from task", 1, "pass --schema");
+}
+
+#[test]
+fn trust_file_is_private_because_it_holds_the_url_key() {
+    let workspace = Workspace::with_deployment("");
+    assert_eq!(get_mode(&workspace.resolve("task/trust.toml")), 0o600);
 }
