@@ -138,10 +138,9 @@ impl Client {
             round: round.number(),
         });
         let writer = Arc::clone(&store);
-        let upload = run_blocking(move || {
-            prepare_checked_upload(&*writer, &round, update.as_values(), checked)
-        })
-        .await?;
+        let upload =
+            run_blocking(move || prepare_checked_upload(&*writer, &round, &update, checked))
+                .await?;
         let receipt = self.send_upload(&upload).await?;
         let ticket = upload.ticket;
         run_blocking(move || ticket.accept_receipt(&*store, receipt)).await

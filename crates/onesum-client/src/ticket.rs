@@ -41,7 +41,7 @@ pub fn prepare_upload(
 ) -> Result<PreparedUpload, ClientError> {
     let (task, model_digest) = (round.as_round().task(), round.as_round().model_digest());
     let checked = check_update(task, store.device(), update, model_digest)?;
-    prepare_checked_upload(store, round, update.as_values(), checked)
+    prepare_checked_upload(store, round, update, checked)
 }
 
 /// A masked update that is ready to send. Its ticket and body reveal nothing about the update.
@@ -250,21 +250,17 @@ impl UploadTicket {
 pub(crate) fn prepare_checked_upload(
     store: &dyn DeviceStore,
     upload_round: &impl UploadRound,
-    update: &[i32],
+    update: &(impl Update + ?Sized),
     checked: CheckedUpdate,
 ) -> Result<PreparedUpload, ClientError> {
     let round = &upload_round
         .as_round()
         .clone()
         .with_model(checked.model_digest);
-    let values = checked
-        .bounded_values
-        .as_deref()
-        .map_or(update, Vec::as_slice);
     // A thread-local generator would repeat its output in the children of a process that forks.
     let system_rng = &mut UnwrapErr(SysRng);
     let submission =
-        prepare_hedged_submission(round, store.device(), values, checked.hash, system_rng)?;
+        prepare_hedged_submission(round, store.device(), update, checked.hash, system_rng)?;
     store.update_witness(round.task(), &|known| upload_round.add_to_witness(known))?;
     store.record_attempt(Attempt {
         task_digest: round.task().digest(),
@@ -283,7 +279,7 @@ pub(crate) fn prepare_checked_upload(
 fn prepare_hedged_submission(
     round: &Round,
     device: &Device,
-    update: &[i32],
+    update: &(impl Update + ?Sized),
     update_hash: Digest,
     system_rng: &mut impl CryptoRng,
 ) -> Result<Submission, SubmissionError> {

@@ -2,7 +2,6 @@
 
 use onesum_crypto::ClippedUpdate;
 use onesum_protocol::{Device, Digest, ModelDigest, Task, Update};
-use zeroize::Zeroizing;
 
 use crate::ClientError;
 use crate::device::hash_update;
@@ -12,8 +11,6 @@ pub(crate) struct CheckedUpdate {
     /// The hash of the caller's values, before clipping.
     pub(crate) hash: Digest,
     pub(crate) model_digest: ModelDigest,
-    /// The values to mask, if the task has a norm bound.
-    pub(crate) bounded_values: Option<Zeroizing<Vec<i32>>>,
     pub(crate) is_clipped: bool,
 }
 
@@ -35,11 +32,8 @@ pub(crate) fn check_update(
     {
         return Err(ClientError::ForeignCredential);
     }
-    let hash = hash_update(device, values);
-    let clipped = ClippedUpdate::new(task.layout(), values, update.exact_ranges(), &hash.0)?;
     Ok(CheckedUpdate {
-        hash,
-        bounded_values: (task.layout().norm_bound()).map(|_| clipped.values().to_vec().into()),
+        hash: hash_update(device, values),
         model_digest: bound,
         is_clipped: is_clipped | update.is_clipped(),
     })

@@ -54,7 +54,7 @@ pub enum UpdateError {
     },
     /// The values that clipping must not change exceed the norm bound by themselves.
     #[error(
-        "the weight and the integer tensors alone exceed the task's norm_bound of {norm_bound}; reduce them"
+        "the update's exact values, such as its weight and its integer tensors, exceed the task's norm_bound of {norm_bound}; reduce them, and check the schema against the task"
     )]
     ExactNorm {
         /// The task's bound.

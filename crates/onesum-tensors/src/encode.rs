@@ -203,8 +203,13 @@ impl Schema {
         (clip_norm / squared_norm.sqrt()).min(1.0)
     }
 
-    /// Returns the coordinates of the weight and of each integer tensor, in ascending order.
+    /// Returns the coordinates that the client must not scale, in ascending order. In version 1
+    /// they are those of the weight and of each integer tensor.
     fn list_exact_ranges(&self) -> Vec<Range<usize>> {
+        if self.budget.is_some() {
+            // The update is within the norm bound, so the client need not search for a scale.
+            return iter::once(0..self.dimension()).collect();
+        }
         let integer_ranges = (self.segments.iter())
             .filter(|segment| matches!(segment.encoding, Encoding::Integer { .. }))
             .map(|segment| segment.range.clone());
