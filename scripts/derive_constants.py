@@ -1,4 +1,4 @@
-"""Rederives the constants of onesum-crypto and checks the rounding bounds of both format versions.
+"""Rederives the constants of onesum-crypto and checks the bounds of its hashes.
 
 Needs the `blake3` package. Fails if the source differs; `--write` regenerates generators.bin.
 """
@@ -17,8 +17,6 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/onesum-crypt
 KEY_DEGREE = 16384
 PRIME_COUNT = 10
 HASH_FRACTION_BITS = 128
-FRACTION_BITS = 384
-WORD_BITS = 256
 MULTIPLIER_BITS = 58
 GENERATOR_COUNT = 4097
 MAX_CLIENTS = 500_000
@@ -189,7 +187,6 @@ def main() -> None:
     primes = find_primes()
     check_prime_table(primes)
     check_rounding_error(primes, HASH_FRACTION_BITS, HASH_BITS)
-    check_rounding_error(primes, FRACTION_BITS, WORD_BITS)
     check_hash_bounds(primes)
     check_generators(arguments.write)
 

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from dataclasses import asdict, dataclass
 
 import device
-import mask_v1
 import pytest
 from vectors import OPENING, PROTOCOL, PROTOCOL_V1, TRUST, Case, get_bytes, get_name, migrate_trust
 
@@ -108,29 +107,6 @@ def test_submission() -> None:
     computed = asdict(submission)
     computed["body_blake3"] = hash_bytes(computed.pop("body"))
     assert computed == {field: get_bytes(case, field) for field in computed}
-
-
-def test_submission_v1() -> None:
-    case, descriptor = PROTOCOL_V1["submission"], VERSION_1.context.descriptor
-    entry, task = decode_entry(case), VERSION_1.trust.task.parameters
-    layout = commitment_v1.Layout(task.dimension, task.value_bits, task.max_clients)
-    ephemeral_material, round_key = get_bytes(case, "ephemeral_ikm"), descriptor.round_public_key
-    info = b"onesum v1 member secrets" + descriptor.digest + entry.device_id
-    seed = device.export_secret(ephemeral_material, round_key, info, b"mask seed", 32)
-    blinding_bytes = device.export_secret(ephemeral_material, round_key, info, b"blinding", 64)
-    blinding = int.from_bytes(blinding_bytes, "little") % GROUP_ORDER
-    words = mask_v1.compute_upload(layout, seed, descriptor.digest, case["update"])
-    computed = {
-        "hpke_info": info,
-        "mask_seed": seed,
-        "blinding_bytes": blinding_bytes,
-        "blinding": blinding.to_bytes(32, "little"),
-        "body": mask_v1.encode_words(words),
-    }
-    assert computed == {field: get_bytes(case, field) for field in computed}
-    assert entry.encapsulation == device.derive_key_pair(ephemeral_material)[1]
-    assert entry.commitment == commitment_v1.compute_commitment(layout, case["update"], blinding)
-    assert entry.body_digest == hash_bytes(computed["body"])
 
 
 def test_merkle_trees() -> None:

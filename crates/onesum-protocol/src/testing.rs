@@ -265,7 +265,7 @@ impl Fixture {
             model_digest: round.model_digest(),
         };
         let opened = sum
-            .open_sum(round, &release, &ReleasedKey(key_sum.to_bytes().to_vec()))
+            .open_sum(&release, &ReleasedKey(key_sum.to_bytes().to_vec()))
             .expect("members holds the submissions, and otherwise only cheap entries");
         (
             build_outcome(round, previous_digest, members, opened.verdict),
@@ -315,7 +315,7 @@ pub fn sum_submissions_with(
     sum.add_batch(batch.accepted)
         .expect("the batch fits the round");
     let sum = sum.close(submissions.len() as u32, &commitment_sum);
-    Ok(MaskedSum::V2(sum.expect("every submission was added")))
+    Ok(MaskedSum(sum.expect("every submission was added")))
 }
 
 /// [`crate::prepare_submission`] on a device with `fault`. Its entry is valid, and its body is not.

@@ -1,20 +1,14 @@
-//! Protocol version 1, as far as stored data needs it: to verify its results, and to finalize a
-//! round that was open at the upgrade.
-//!
-//! [`MemberAccumulator`](crate::MemberAccumulator), [`MaskedSum`](crate::MaskedSum) and
-//! [`VerifiedOutcome`](crate::VerifiedOutcome) call this module for a version 1 round.
+//! Protocol version 1, as far as stored data needs it. [`VerifiedOutcome`](crate::VerifiedOutcome)
+//! calls this module to verify the result of a version 1 round.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
-use onesum_crypto::ResultError;
-use onesum_crypto::v1::{Blinding, KeySum, Layout, MaskSeed, unmask_sum, verify_opening};
-use zeroize::Zeroizing;
+use onesum_crypto::v1::{Blinding, Layout, verify_opening};
 
 use crate::{
-    DecodeError, Digest, EncapsulationError, Entry, MIN_MEMBER_COUNT, Release, ReleasedKey, Round,
-    RoundNumber, RoundSecretKey, SumBinding, Task, TaskError, TaskParameters, VerificationError,
-    Version, decode_sum, encode_sum,
+    Digest, MIN_MEMBER_COUNT, Release, RoundNumber, Task, TaskError, TaskParameters,
+    VerificationError, Version, decode_sum,
 };
 
 /// Decodes a [`Release`], an [`Outcome`](crate::Outcome) or a certificate of either that version 1
@@ -39,7 +33,7 @@ pub fn build_task(parameters: &TaskParameters) -> Result<Task, TaskError> {
     Task::with_version(parameters, Version::V1)
 }
 
-/// Returns the layout of the version 1 uploads and checkpoints of `task`.
+/// Returns the layout of the version 1 commitments of `task`.
 pub fn build_layout(task: &Task) -> Layout {
     let layout = task.layout();
     Layout::new(
@@ -66,77 +60,6 @@ pub(crate) fn hash_task(task: &TaskParameters) -> Digest {
 /// Binds a release to its blinding sum without revealing it.
 pub(crate) fn hash_blinding_sum(blinding_sum: &[u8; 32]) -> Digest {
     Digest(blake3::derive_key("onesum v1 blinding sum", blinding_sum))
-}
-
-/// The sums of the members' mask keys and blindings.
-#[derive(Clone, Default)]
-pub(crate) struct SecretSum {
-    key_sum: KeySum,
-    blinding_sum: Blinding,
-}
-
-impl SecretSum {
-    pub fn add_member(
-        &mut self,
-        round: &Round,
-        round_key: &RoundSecretKey,
-        entry: &Entry,
-    ) -> Result<(), EncapsulationError> {
-        let info = [
-            &b"onesum v1 member secrets"[..],
-            &round.descriptor_digest().0,
-            &entry.device_id().0,
-        ];
-        let context = round_key.open_context(&entry.encapsulation, &info.concat())?;
-        let (mut seed, mut blinding) = (Zeroizing::new([0; 32]), Zeroizing::new([0; 64]));
-        context.export(b"mask seed", seed.as_mut())?;
-        context.export(b"blinding", blinding.as_mut())?;
-        self.key_sum.add_seed(&MaskSeed::from_bytes(*seed));
-        self.blinding_sum += &Blinding::from_uniform_bytes(&blinding);
-        Ok(())
-    }
-
-    pub fn compute_digest(&self) -> Digest {
-        hash_blinding_sum(&self.blinding_sum.to_bytes())
-    }
-
-    pub fn to_key(&self) -> ReleasedKey {
-        ReleasedKey([&self.key_sum.to_bytes()[..], &self.blinding_sum.to_bytes()].concat())
-    }
-
-    pub fn from_key(key: &ReleasedKey) -> Option<Self> {
-        let (key_sum, blinding_sum) = key.0.split_last_chunk()?;
-        Some(Self {
-            key_sum: KeySum::from_bytes(key_sum)?,
-            blinding_sum: Blinding::from_bytes(blinding_sum)?,
-        })
-    }
-}
-
-/// Returns the verified result file of `masked_sum`.
-pub(crate) fn open_sum(
-    round: &Round,
-    masked_sum: &[u8],
-    release: &Release,
-    key: &ReleasedKey,
-) -> Result<(Vec<u8>, SumBinding), VerificationError> {
-    let secrets = SecretSum::from_key(key)
-        .filter(|secrets| secrets.compute_digest() == release.key_digest)
-        .ok_or(ResultError::KeyDigest)?;
-    let values = unmask_sum(
-        &build_layout(round.task()),
-        &round.descriptor_digest().0,
-        &secrets.key_sum,
-        release.members.count,
-        masked_sum,
-    )
-    .map_err(|error| DecodeError::Malformed {
-        name: "masked sum",
-        reason: error.to_string(),
-    })?;
-    let (result, blinding_sum) = (encode_sum(&values), secrets.blinding_sum.to_bytes());
-    verify_sum(round.task(), release, &blinding_sum, &result)?;
-    Ok((result, SumBinding::V1 { blinding_sum }))
 }
 
 /// Returns the values of `result`, if they open the commitments of `release`.

@@ -1,10 +1,10 @@
-//! A released key of either version. It has one encoding, and only the right one unmasks a sum.
+//! A released key. It has one encoding, and only the right one unmasks a sum.
 
 #![no_main]
 
 use std::sync::LazyLock;
 
-use onesum_crypto::{CertifiedSum, ClosedSum, KeySum, v1};
+use onesum_crypto::{CertifiedSum, ClosedSum, KeySum};
 use onesum_fuzz::rounds::ROUNDS;
 
 static MASKED_SUM: LazyLock<ClosedSum> = LazyLock::new(|| {
@@ -13,18 +13,9 @@ static MASKED_SUM: LazyLock<ClosedSum> = LazyLock::new(|| {
     sum.unwrap().close(1, &round.claim.commitment).unwrap()
 });
 
-onesum_fuzz::define_target!(
-    [
-        ROUNDS[0].key_sum.to_bytes().to_vec(),
-        v1::KeySum::default().to_bytes().to_vec()
-    ],
-    check_input
-);
+onesum_fuzz::define_target!([ROUNDS[0].key_sum.to_bytes().to_vec()], check_input);
 
 fn check_input(input: &[u8]) {
-    if let Some(key_sum) = v1::KeySum::from_bytes(input) {
-        assert_eq!(key_sum.to_bytes()[..], *input);
-    }
     if let Some(key_sum) = KeySum::from_bytes(input) {
         assert_eq!(*key_sum.to_bytes(), input);
         let verdict = MASKED_SUM.decode_result(&key_sum).verify(&CertifiedSum {

@@ -1,30 +1,8 @@
-//! Integers modulo 2^256, stored as 32 little-endian bytes: the unit of an upload.
+//! Integers modulo 2^256, which hold a coefficient of the hash or a packed scalar.
 
 use std::ops::{Add, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
-
-/// The size of one word of an upload in bytes.
-pub const WORD_SIZE: usize = 32;
-
-pub(crate) const WORD_BITS: u32 = 256;
-
-/// Adds `addend` to `sum` word by word, modulo 2^256. The slices may have any alignment.
-///
-/// # Panics
-///
-/// If the lengths differ or are not a multiple of [`WORD_SIZE`].
-pub fn add_masked(sum: &mut [u8], addend: &[u8]) {
-    assert!(
-        sum.len() == addend.len() && sum.len().is_multiple_of(WORD_SIZE),
-        "sum has {} bytes and addend has {}; expected the same multiple of {WORD_SIZE}",
-        sum.len(),
-        addend.len()
-    );
-    for (sum, addend) in sum.as_chunks_mut().0.iter_mut().zip(addend.as_chunks().0) {
-        *sum = (Word::from_bytes(sum) + Word::from_bytes(addend)).to_bytes();
-    }
-}
 
 /// Four 64-bit limbs, least significant first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -33,16 +11,8 @@ pub(crate) struct Word(pub [u64; 4]);
 
 impl Word {
     #[inline]
-    pub fn from_bytes(bytes: &[u8; WORD_SIZE]) -> Self {
-        let limbs = bytes.as_chunks().0;
-        Self(std::array::from_fn(|index| {
-            u64::from_le_bytes(limbs[index])
-        }))
-    }
-
-    #[inline]
-    pub fn to_bytes(self) -> [u8; WORD_SIZE] {
-        let mut bytes = [0; WORD_SIZE];
+    pub fn to_bytes(self) -> [u8; 32] {
+        let mut bytes = [0; 32];
         bytes.copy_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
         bytes
     }

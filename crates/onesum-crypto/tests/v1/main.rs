@@ -2,13 +2,10 @@
 
 mod commitment;
 mod reference;
-mod unmask;
 mod vectors;
 
 use onesum_crypto::v1::Layout;
 use rand::prelude::*;
-
-const CONTEXT: [u8; 32] = [7; 32];
 
 fn get_value_range(layout: &Layout) -> (i32, i32) {
     let minimum = i32::MIN >> (32 - layout.value_bits());

@@ -56,7 +56,7 @@ pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
     accumulator.add_entries(members.entries()).unwrap();
     let release = accumulator.to_release(masked_sum.compute_digest());
     let OpenedSum { result, verdict } = masked_sum
-        .open_sum(&ROUND, &release, &accumulator.export_key())
+        .open_sum(&release, &accumulator.export_key())
         .unwrap();
     let list_digest = Digest::hash_bytes(&members.to_bytes());
     let outcome = Outcome::new(

@@ -156,40 +156,6 @@ fn a_field_that_the_votes_do_not_cover_is_rejected() {
 }
 
 #[test]
-fn stored_entries_give_the_stored_release() {
-    let round = MIGRATED
-        .derive_round(RoundNumber(2))
-        .with_model(ROUND.model_digest());
-    let mut accumulator = MemberAccumulator::new(round, FIXTURE.derive_round_key(RoundNumber(2)));
-    accumulator
-        .add_entries(MemberList::from_bytes(MEMBERS).unwrap().entries())
-        .unwrap();
-    let expected = read_document::<Certificate<Release>>("/published/release").statement;
-    assert_eq!(accumulator.to_release(Digest([1; 32])), expected);
-    assert!(accumulator.export_key().matches_release(&expected));
-}
-
-#[test]
-fn a_stored_upload_unmasks() {
-    let round = MIGRATED.derive_round(RoundNumber(2));
-    let mut accumulator =
-        MemberAccumulator::new(round.clone(), FIXTURE.derive_round_key(round.number()));
-    accumulator
-        .add_entries(&[read_document("/submission/entry")])
-        .unwrap();
-    let sum = MaskedSum::V1(read_vector::<Hex>("/submission/body").0);
-    let opened = sum.open_sum(
-        &round,
-        &accumulator.to_release(sum.compute_digest()),
-        &accumulator.export_key(),
-    );
-    assert_eq!(
-        split_result(&opened.unwrap().result, DIMENSION),
-        Ok((read_vector("/submission/update"), &[][..]))
-    );
-}
-
-#[test]
 fn a_stored_bundle_and_receipt_verify() {
     let directory = tempfile::tempdir().unwrap();
     onesum_testing::extract_fixture("v1/local", directory.path());

@@ -41,7 +41,7 @@ async fn cold_replicas_release_a_key_that_unmasks_the_sum() {
     let members = share_members(&entries);
     let released = quorum.release_key(&round, &members, masked_sum.compute_digest());
     let (release, key) = released.await.unwrap();
-    let opened = masked_sum.open_sum(&round, &release, &key).unwrap();
+    let opened = masked_sum.open_sum(&release, &key).unwrap();
     assert!(opened.result.starts_with(&encode_sum(&[499_500])));
 }
 
