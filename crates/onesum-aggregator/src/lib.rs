@@ -41,6 +41,7 @@ mod lifecycle;
 mod maintenance;
 mod memory;
 mod metrics;
+mod migration;
 mod models;
 mod parts;
 mod probes;
@@ -64,5 +65,6 @@ pub use config::{
 };
 pub use error::AggregatorError;
 pub use memory::MemoryBudget;
+pub use migration::LedgerSnapshot;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{BackupReport, RepairMode, StorageAdmin};

@@ -46,8 +46,8 @@ impl Cluster {
     pub fn open(directory: &Path, program: &Path) -> Result<Self, ClusterError> {
         let nodes = manifest::read_manifest(directory)?;
         let trust = files::read_trust(directory)?;
-        let base_path = (trust.build_base_path())
-            .map_err(|_| ClusterError::MigrationRequired(directory.to_owned()))?;
+        let base_path = (trust.has_models.and(trust.build_base_path().ok()))
+            .ok_or_else(|| ClusterError::MigrationRequired(directory.to_owned()))?;
         let _lock = files::lock_host_directory(directory)?;
         let uses_tls = nodes
             .iter()

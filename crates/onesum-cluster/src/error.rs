@@ -30,15 +30,11 @@ pub enum ClusterError {
     #[error("another `onesum up` is running in {0}; stop it first")]
     AlreadyRunning(PathBuf),
     #[error(
-        "{0} uses protocol version 1; stop every node, and run `onesum migrate` on the directory that `onesum init` created"
+        "{0} is a deployment of an earlier release; stop every node, and run `onesum migrate` on the directory that `onesum init` created"
     )]
     MigrationRequired(PathBuf),
-    #[error("{node} is running at {url}; stop every aggregator and enclave first")]
-    StillRunning { node: String, url: String },
-    #[error(
-        "the ledger is empty or behind the replicas, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
-    )]
-    StaleLedger,
+    #[error(transparent)]
+    Migration(#[from] crate::MigrationError),
     #[error(
         "{0}; on separate hosts, run `onesum etcd --config etcd-N/etcd.yaml` for each member, and let this machine reach their client ports"
     )]

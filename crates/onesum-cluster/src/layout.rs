@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub const TRUST_FILE: &str = "trust.toml";
 /// The trust file that `onesum migrate` replaced.
 pub const VERSION_1_TRUST_FILE: &str = "trust.v1.toml";
+/// The trust file without `has_models`, which the devices of release 0.2.0 refuse.
+pub const RELEASE_0_2_TRUST_FILE: &str = "trust.0.2.toml";
 /// The operator's keys, which no node reads.
 pub const AUTHORITY_DIRECTORY: &str = "authority";
 /// The parent of the directories of separate hosts.

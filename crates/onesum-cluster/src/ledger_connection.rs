@@ -78,7 +78,11 @@ impl Deployment {
         tls: &ClientTls,
     ) -> Result<Admin, AggregatorError> {
         let admin = Admin::new(open_ledger(ledger, Some(tls)).await?, self.trust.clone());
-        admin.read_trust().await.map(|_| admin)
+        match admin.read_trust().await {
+            // `migrate` expects the ledger of another task. Any other caller's next read fails.
+            Ok(_) | Err(AggregatorError::WrongTask { .. }) => Ok(admin),
+            Err(error) => Err(error),
+        }
     }
 
     /// Reads the first aggregator's settings, which the operator may have edited.

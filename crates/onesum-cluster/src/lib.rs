@@ -57,7 +57,7 @@ pub use files::read_toml;
 pub use host_resources::measure_memory_share;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
-pub use migration::{MigrationOptions, MigrationReport};
+pub use migration::{MigrationError, MigrationOptions, MigrationReport, Release};
 pub use node_files::Link;
 pub use ports::PortReservation;
 pub use recovery::RecoveryOptions;

@@ -62,7 +62,7 @@ impl Deployment {
         Ok(task)
     }
 
-    fn read_owner_keys(
+    pub(crate) fn read_owner_keys(
         &self,
         key_files: &[PathBuf],
     ) -> Result<[SigningKey; OWNER_THRESHOLD], ClusterError> {

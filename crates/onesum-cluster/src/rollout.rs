@@ -7,9 +7,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::slice::from_ref;
 
-use onesum_launcher::measure_binary;
-use onesum_protocol::{Digest, SigningKey};
+use onesum_launcher::read_enclave_binary;
+use onesum_protocol::{Digest, SigningKey, Trust};
 
 use crate::files::{self, Mode, replace_files};
 use crate::{ClusterError, Deployment, Role, layout};
@@ -46,15 +47,19 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// Adds the measurement of `binary` to the trust file.
+    /// Adds the measurement of `binary` to the trust file. Before a migration, the earlier release
+    /// can still read that file.
     pub fn stage_enclave_binary(&mut self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
-        add_if_absent(&mut self.trust.measurements, measure_binary(binary)?);
+        self.add_measurement(&read_enclave_binary(binary)?);
         self.write_trust_files()
     }
 
     /// Makes the staged `binary` that of every replica.
     pub fn activate_enclave_binary(&self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
-        let contents = fs::read(binary).map_err(files::map_io_error("read", binary))?;
+        if self.trust.has_models.is_none() {
+            return Err(ClusterError::MigrationRequired(self.directory.clone()));
+        }
+        let contents = read_enclave_binary(binary)?;
         let measurement = Digest::hash_bytes(&contents);
         if !self.trust.measurements.contains(&measurement) {
             return Err(ClusterError::NotStaged(format!(
@@ -63,6 +68,10 @@ impl Deployment {
             )));
         }
         self.install_enclave_binary(&contents)
+    }
+
+    pub(crate) fn add_measurement(&mut self, binary: &[u8]) {
+        add_if_absent(&mut self.trust.measurements, Digest::hash_bytes(binary));
     }
 
     pub(crate) fn install_enclave_binary(
@@ -84,8 +93,23 @@ impl Deployment {
         let paths: Vec<_> = (host_directories.iter().chain([&self.directory]))
             .map(|directory| directory.join(layout::TRUST_FILE))
             .collect();
-        replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Public)?;
-        Ok(paths)
+        let mut written_paths = Vec::new();
+        if self.directory.join(layout::RELEASE_0_2_TRUST_FILE).exists() {
+            written_paths.push(self.write_release_0_2_trust_file()?);
+        }
+        replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
+        written_paths.extend(paths);
+        Ok(written_paths)
+    }
+
+    pub(crate) fn write_release_0_2_trust_file(&self) -> Result<PathBuf, ClusterError> {
+        let trust = Trust {
+            has_models: None,
+            ..self.trust.clone()
+        };
+        let path = self.directory.join(layout::RELEASE_0_2_TRUST_FILE);
+        replace_files(from_ref(&path), trust.to_toml().as_bytes(), Mode::Secret)?;
+        Ok(path)
     }
 
     fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {

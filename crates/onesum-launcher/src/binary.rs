@@ -1,5 +1,6 @@
 //! Finds and measures the enclave binary. The bytes that are measured are the bytes that run.
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -14,6 +15,17 @@ use crate::error::map_file_error;
 
 pub(crate) const BINARY_NAME: &str = "onesum-enclave";
 
+/// In an enclave binary, its release and a zero byte follow this.
+const RELEASE_PREFIX: &[u8] = b"\0onesum-enclave release ";
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// Releases that begin with this exchange the same frames.
+const RELEASE_SERIES: &str = concat!(
+    env!("CARGO_PKG_VERSION_MAJOR"),
+    ".",
+    env!("CARGO_PKG_VERSION_MINOR"),
+    "."
+);
+
 /// Returns the path of `onesum-enclave` beside the current executable.
 pub fn find_enclave_binary() -> Result<PathBuf, LauncherError> {
     let executable = std::env::current_exe().map_err(LauncherError::Process)?;
@@ -24,9 +36,16 @@ pub fn find_enclave_binary() -> Result<PathBuf, LauncherError> {
     Ok(path)
 }
 
-/// Computes the measurement that a trust file lists: the file's BLAKE3 digest.
+/// Reads an enclave binary that is about to be pinned, and fails unless it is of this release.
+pub fn read_enclave_binary(path: &Path) -> Result<Vec<u8>, LauncherError> {
+    let bytes = read_binary(path)?;
+    check_release(path, &bytes, |release| release == RELEASE)?;
+    Ok(bytes)
+}
+
+/// Computes the measurement that a trust file lists: the BLAKE3 digest of [`read_enclave_binary`].
 pub fn measure_binary(path: &Path) -> Result<Digest, LauncherError> {
-    Ok(Digest::hash_bytes(&read_binary(path)?))
+    Ok(Digest::hash_bytes(&read_enclave_binary(path)?))
 }
 
 /// An immutable copy in memory of a binary that the trust file lists.
@@ -43,6 +62,8 @@ impl MeasuredBinary {
             let path = path.to_owned();
             return Err(LauncherError::UntrustedBinary { path, measurement });
         }
+        // Devices have pinned the binary, so it stays in use when a patch release is installed.
+        check_release(path, &bytes, |release| release.starts_with(RELEASE_SERIES))?;
         let image = create_sealed_image(&bytes).map_err(LauncherError::Process)?;
         Ok(Self { image, measurement })
     }
@@ -57,6 +78,27 @@ fn read_binary(path: &Path) -> Result<Vec<u8>, LauncherError> {
     fs::read(path).map_err(map_file_error("read the enclave binary", path))
 }
 
+fn check_release(
+    path: &Path,
+    bytes: &[u8],
+    is_accepted: impl Fn(&str) -> bool,
+) -> Result<(), LauncherError> {
+    match find_release(bytes) {
+        Some(release) if is_accepted(release) => Ok(()),
+        release => Err(LauncherError::WrongRelease {
+            path: path.to_owned(),
+            release: release.unwrap_or("0.2.0 or earlier").to_owned(),
+        }),
+    }
+}
+
+fn find_release(bytes: &[u8]) -> Option<&str> {
+    let index =
+        (bytes.windows(RELEASE_PREFIX.len())).position(|window| window == RELEASE_PREFIX)?;
+    let release = CStr::from_bytes_until_nul(&bytes[index + RELEASE_PREFIX.len()..]);
+    release.ok()?.to_str().ok()
+}
+
 fn create_sealed_image(bytes: &[u8]) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let descriptor = match memfd_create(BINARY_NAME, flags | MemfdFlags::EXEC) {
@@ -69,4 +111,41 @@ fn create_sealed_image(bytes: &[u8]) -> io::Result<File> {
     let seals = SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL;
     fcntl_add_seals(&image, seals)?;
     Ok(image)
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_launcher_starts_its_own_series_and_only_its_own_release_is_pinned() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut trust = Fixture::new(1).trust;
+        for (release, is_started, is_pinned) in [
+            (RELEASE.to_owned(), true, true),
+            (format!("{RELEASE_SERIES}999"), true, false),
+            ("999.0.0".to_owned(), false, false),
+        ] {
+            let bytes = [b"code", RELEASE_PREFIX, release.as_bytes(), b"\0code"].concat();
+            fs::write(&file, &bytes).unwrap();
+            trust.measurements = vec![Digest::hash_bytes(&bytes)];
+            let errors = [
+                MeasuredBinary::load(file.path(), &trust).err(),
+                measure_binary(file.path()).err(),
+            ];
+            assert_eq!(
+                errors.each_ref().map(Option::is_none),
+                [is_started, is_pinned]
+            );
+            for error in errors.into_iter().flatten() {
+                assert!(
+                    error
+                        .to_string()
+                        .contains(&format!("of release {release},"))
+                );
+            }
+        }
+    }
 }

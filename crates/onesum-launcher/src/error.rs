@@ -51,6 +51,12 @@ pub enum LauncherError {
     )]
     UntrustedBinary { path: PathBuf, measurement: Digest },
     #[error(
+        "the enclave binary {} is of release {release}, but this program is of release {own}; install both programs of one release with `make install`. A deployment of an earlier release then needs `onesum migrate`",
+        path.display(),
+        own = env!("CARGO_PKG_VERSION")
+    )]
+    WrongRelease { path: PathBuf, release: String },
+    #[error(
         "server.tls.client_authority is not set; a replica serves only authenticated aggregators"
     )]
     ClientAuthenticationRequired,

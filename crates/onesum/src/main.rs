@@ -38,7 +38,7 @@ enum Command {
     Init(commands::init::Arguments),
     /// Start and supervise every node of a deployment on this host
     Up(commands::up::Arguments),
-    /// Upgrade a stopped deployment from protocol version 1
+    /// Upgrade a stopped deployment of an earlier release
     Migrate(commands::migrate::Arguments),
     /// Continue a halted deployment in a new epoch, after a public gap
     Recover(commands::recover::Arguments),

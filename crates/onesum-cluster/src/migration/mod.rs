@@ -1,20 +1,26 @@
-//! `onesum migrate`: upgrades a stopped deployment from protocol version 1.
+//! `onesum migrate`: upgrades a stopped deployment of release 0.1.0 or 0.2.0.
 //!
-//! The deployment's trust file is replaced last, and that commits the migration. Before it no node
-//! of this release starts, and a repeated call reads the ledger again and keeps the keys. Nothing
-//! here writes to the ledger, the stores or a sealed state: each node converts its own data.
+//! The ledger says what is left to do. While it names the version 1 task, every call computes
+//! `first_round` again and rewrites the files, so a crash or a postponement leaves nothing stale.
+//! The transaction that moves it to version 2 comes last, and the old release refuses it from then
+//! on. A deployment of 0.2.0 keeps its ledger, and its trust file is replaced last.
+//!
+//! No stores and no sealed states are written: each replica converts its own.
 
-mod open_round;
+mod error;
+mod ledger_check;
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use onesum_aggregator::{Admin, LedgerSnapshot};
+use onesum_launcher::read_enclave_binary;
 use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version};
 
 use crate::files::{self, Mode};
-use crate::readiness::is_listening;
 use crate::task_keys::TaskKeys;
-use crate::{ClusterError, Deployment, Role, layout};
+use crate::{ClusterError, Deployment, layout};
+pub use error::MigrationError;
 
 /// The choices of a migration.
 #[derive(Clone, Debug, Default)]
@@ -23,96 +29,195 @@ pub struct MigrationOptions {
     pub min_member_count: Option<u32>,
     /// The Euclidean norm to which devices clip their updates, if any.
     pub norm_bound: Option<u64>,
+    /// Whether the trainer assigns every round a model. The default is what the ledger shows.
+    pub has_models: Option<bool>,
+    /// Whether version 1 rounds without an outcome become a gap, instead of failing the migration.
+    pub abandons_unfinished_rounds: bool,
 }
 
 /// What a migration found and wrote.
 #[derive(Clone, Debug)]
 pub struct MigrationReport {
-    /// The last version 1 round. It closes when an aggregator starts.
-    pub open_round: RoundNumber,
-    /// The members of `open_round`.
-    pub member_count: u32,
-    /// The trust files and enclave binaries, in the order of writing.
+    /// The new trust file, at the epoch that ends the gap if there is one.
+    pub trust: Trust,
+    /// The release whose files were replaced.
+    pub old_release: Release,
+    /// The trust files and enclave binaries, in the order of writing. It is empty if the
+    /// deployment was up to date.
     pub written_paths: Vec<PathBuf>,
 }
 
+/// The release that last wrote a deployment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// 0.1.0, with protocol version 1.
+    V0_1,
+    /// 0.2.0, whose trust file lacks `has_models`.
+    V0_2,
+    /// This one.
+    Current,
+}
+
 impl Deployment {
-    /// Migrates the deployment, or returns `None` if it already has version 2. `program` is the
-    /// `onesum` binary, which has the enclave binary beside it. Every file is durable on return,
-    /// and the call can be repeated after an error or a crash.
+    /// Migrates the deployment. `program` is the `onesum` binary, which has the enclave binary beside
+    /// it. Every write is durable on return, and the call can be repeated after an error or a crash.
     pub async fn migrate(
         mut self,
         program: &Path,
         options: &MigrationOptions,
-    ) -> Result<Option<MigrationReport>, ClusterError> {
+    ) -> Result<MigrationReport, ClusterError> {
+        let binary = read_enclave_binary(&program.with_file_name(layout::ENCLAVE_BINARY_FILE))?;
         let current = self.trust.task.parameters();
-        let parameters = TaskParameters {
+        // Invalid options must fail before etcd is started.
+        let requested_task = Task::new(TaskParameters {
             min_member_count: options.min_member_count.unwrap_or(current.min_member_count),
             norm_bound: options.norm_bound.or(current.norm_bound),
             ..current.clone()
-        };
-        // Invalid options must fail before etcd is started.
-        let requested_task = Task::new(parameters.clone())?;
-        if self.trust.task.version() != Version::V1 {
-            return match requested_task == self.trust.task {
-                true => Ok(None),
-                false => Err(ClusterError::InvalidOption(
-                    "the task already uses protocol version 2, with another min_member_count or norm_bound; a migration cannot change them".to_owned(),
-                )),
-            };
-        }
-        let binary_path = program.with_file_name(layout::ENCLAVE_BINARY_FILE);
-        let binary = fs::read(&binary_path).map_err(files::map_io_error("read", &binary_path))?;
-        let _lock = self.require_stopped_nodes().await?;
-        let (open_round, member_count) = self.read_open_round(program).await?;
-        let task = Task::new(TaskParameters {
-            first_round: open_round.next(),
-            ..parameters
         })?;
-        Ok(Some(MigrationReport {
+        let _lock = self.require_stopped_nodes().await?;
+        let connection = self.connect_ledger(program).await?;
+        let snapshot = self.read_idle_ledger(&connection.admin).await?;
+        let snapshot = snapshot.as_ref();
+        let unfinished_rounds = self.find_unfinished_rounds(snapshot);
+        let has_gap = match unfinished_rounds {
+            Some(error) if !options.abandons_unfinished_rounds => return Err(error.into()),
+            error => error.is_some(),
+        };
+
+        let old_release = self.detect_release(snapshot);
+        let has_models = (options.has_models.or(self.trust.has_models))
+            .or((old_release == Release::V0_1).then_some(false))
+            .or_else(|| snapshot?.infer_has_models())
+            .ok_or(MigrationError::UnknownModels)?;
+        let old_trust = self.trust.clone();
+        let mut written_paths = match old_release {
+            Release::V0_1 => {
+                let task = choose_first_round(&requested_task, snapshot, has_gap)?;
+                self.upgrade_from_0_1(task, &binary)?
+            }
+            _ if requested_task != self.trust.task => {
+                return Err(ClusterError::InvalidOption(
+                    "the task already uses protocol version 2, with another min_member_count or norm_bound; a migration cannot change them".to_owned(),
+                ));
+            }
+            Release::V0_2 => self.upgrade_from_0_2(&binary)?,
+            Release::Current => Vec::new(),
+        };
+        self.trust.has_models = Some(has_models);
+        if !written_paths.is_empty() || self.trust != old_trust {
+            written_paths.extend(self.write_trust_files()?);
+        }
+        let task = self.update_ledger(&connection.admin, snapshot, has_gap);
+        Ok(MigrationReport {
+            trust: Trust {
+                task: task.await?,
+                ..self.trust
+            },
+            old_release,
+            written_paths,
+        })
+    }
+
+    fn detect_release(&self, snapshot: Option<&LedgerSnapshot>) -> Release {
+        let has_old_ledger = snapshot.is_some_and(|snapshot| snapshot.is_version_1);
+        if has_old_ledger || self.trust.task.version() == Version::V1 {
+            Release::V0_1
+        } else if self.trust.has_models.is_none() {
+            Release::V0_2
+        } else {
+            Release::Current
+        }
+    }
+
+    /// Describes the version 1 rounds that have closed or have receipts, and lack an outcome.
+    fn find_unfinished_rounds(&self, snapshot: Option<&LedgerSnapshot>) -> Option<MigrationError> {
+        let &LedgerSnapshot {
+            is_version_1,
+            pending_round,
             open_round,
             member_count,
-            written_paths: self.install_task(task, &binary)?,
-        }))
-    }
-
-    /// Returns the lock that keeps `onesum up` from starting.
-    async fn require_stopped_nodes(&self) -> Result<File, ClusterError> {
-        let lock = files::lock_host_directory(&self.directory)?;
-        // Nodes under systemd or on other hosts do not hold that lock.
-        for placement in &self.spec.topology.nodes {
-            let node = self.spec.describe_node(placement)?;
-            if matches!(node.role, Role::Aggregator | Role::Enclave)
-                && is_listening((placement.host.address.as_str(), placement.port)).await
-            {
-                return Err(ClusterError::StillRunning {
-                    url: node.format_url(),
-                    node: node.name,
-                });
-            }
+            ..
+        } = snapshot?;
+        let first_round = self.trust.task.parameters().first_round;
+        if pending_round < first_round {
+            Some(MigrationError::UnfinishedMigration {
+                pending_round,
+                first_round,
+            })
+        } else if is_version_1 && (pending_round < open_round || member_count > 0) {
+            Some(MigrationError::UnfinishedRounds {
+                pending_round,
+                open_round,
+                member_count,
+            })
+        } else {
+            None
         }
-        Ok(lock)
     }
 
-    fn install_task(&mut self, task: Task, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
-        let keys = TaskKeys::generate().store_if_absent(&self.authority_directory)?;
-        let old_trust = files::read_text(&self.directory.join(layout::TRUST_FILE))?;
-        let mut paths = vec![self.directory.join(layout::VERSION_1_TRUST_FILE)];
-        files::replace_files(&paths, old_trust.as_bytes(), Mode::Public)?;
+    fn upgrade_from_0_1(
+        &mut self,
+        task: Task,
+        binary: &[u8],
+    ) -> Result<Vec<PathBuf>, ClusterError> {
+        let mut paths = Vec::new();
+        if self.trust.task.version() == Version::V1 {
+            let keys = TaskKeys::generate().store_if_absent(&self.authority_directory)?;
+            paths.push(self.directory.join(layout::VERSION_1_TRUST_FILE));
+            files::replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Public)?;
+            self.trust.version = Trust::VERSION;
+            self.trust.url_key = Some(keys.url_key);
+            self.trust.owner_keys = keys.list_owner_public_keys();
+            self.trust.trainer_keys = vec![keys.trainer_key.public_key()];
+        }
+        self.trust.task = task;
+        // Results and sealed states name no measurement, and the old announcements are deleted.
+        self.trust.measurements = vec![Digest::hash_bytes(binary)];
         paths.extend(self.install_enclave_binary(binary)?);
-        self.trust = Trust {
-            version: Trust::VERSION,
-            url_key: Some(keys.url_key),
-            owner_keys: keys.list_owner_public_keys(),
-            trainer_keys: vec![keys.trainer_key.public_key()],
-            has_models: Some(false),
-            // No stored data needs an old measurement: results and sealed states name none, and
-            // aggregators fetch an announcement again if its measurement is not listed.
-            measurements: vec![Digest::hash_bytes(binary)],
-            task,
-            ..self.trust.clone()
-        };
-        paths.extend(self.write_trust_files()?);
         Ok(paths)
     }
+
+    /// The old measurement stays, because the open round's announcement names it.
+    fn upgrade_from_0_2(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
+        self.add_measurement(binary);
+        let paths = self.install_enclave_binary(binary)?;
+        // The trust files' writer keeps this one up to date once it exists.
+        self.write_release_0_2_trust_file()?;
+        Ok(paths)
+    }
+
+    /// Commits a migration from version 1, and returns the task that takes the next upload.
+    async fn update_ledger(
+        &self,
+        admin: &Admin,
+        snapshot: Option<&LedgerSnapshot>,
+        has_gap: bool,
+    ) -> Result<Task, ClusterError> {
+        let mut migrated_admin = None;
+        if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.is_version_1) {
+            let round_duration = Duration::from_secs(self.spec.aggregator.round_seconds.into());
+            let migration = admin.migrate_ledger(snapshot, &self.trust, round_duration);
+            let admin = migration.await.map_err(Box::new)?;
+            migrated_admin = Some(admin.ok_or(MigrationError::LedgerInUse)?);
+        }
+        if !has_gap {
+            return Ok(self.trust.task.clone());
+        }
+        let admin = migrated_admin.as_ref().unwrap_or(admin);
+        (self.begin_epoch(admin, &self.read_owner_keys(&[])?, None)).await
+    }
+}
+
+/// Version 2 takes over the open round, unless that is abandoned: its receipts must still verify.
+fn choose_first_round(
+    task: &Task,
+    snapshot: Option<&LedgerSnapshot>,
+    has_gap: bool,
+) -> Result<Task, ClusterError> {
+    let open_round = snapshot.map_or(RoundNumber::FIRST, |snapshot| snapshot.open_round);
+    let first_round = open_round.advance_by(has_gap.into());
+    Ok(Task::new(TaskParameters {
+        first_round: first_round.max(task.parameters().first_round),
+        ..task.parameters().clone()
+    })?)
 }

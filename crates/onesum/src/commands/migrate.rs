@@ -1,13 +1,12 @@
-//! `onesum migrate`: upgrades a stopped deployment from protocol version 1.
+//! `onesum migrate`: upgrades a stopped deployment of release 0.1.0 or 0.2.0.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use onesum_cluster::{Deployment, MigrationOptions, MigrationReport, layout};
-use onesum_protocol::MIN_MEMBER_COUNT;
+use onesum_cluster::{Deployment, MigrationOptions, MigrationReport, Release, layout};
 
-use super::init::PolicyArguments;
+use super::init::{ModelArguments, PolicyArguments};
 use crate::output::print_line;
 use crate::runtime;
 
@@ -18,22 +17,24 @@ pub struct Arguments {
     directory: PathBuf,
     #[command(flatten)]
     policy: PolicyArguments,
+    #[command(flatten)]
+    models: ModelArguments,
+    /// Declare the rounds that release 0.1.0 cannot finish a public gap; their receipts get no result
+    #[arg(long)]
+    abandon_unfinished_rounds: bool,
 }
 
-pub fn run(Arguments { directory, policy }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let options = MigrationOptions {
-        min_member_count: policy.min_member_count,
-        norm_bound: policy.norm_bound,
+        min_member_count: arguments.policy.min_member_count,
+        norm_bound: arguments.policy.norm_bound,
+        has_models: arguments.models.get_choice(),
+        abandons_unfinished_rounds: arguments.abandon_unfinished_rounds,
     };
-    let deployment = Deployment::open(&directory)?;
-    match runtime::block_on(async { Ok(deployment.migrate(&program, &options).await?) })? {
-        Some(report) => print_report(&directory, &report)?,
-        None => print_line(format_args!(
-            "{} already uses protocol version 2",
-            directory.display()
-        ))?,
-    }
+    let deployment = Deployment::open(&arguments.directory)?;
+    let report = runtime::block_on(async { Ok(deployment.migrate(&program, &options).await?) })?;
+    print_report(&arguments.directory, &report)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -46,19 +47,34 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         };
         print_line(format_args!("wrote {}{instruction}", path.display()))?;
     }
-    let (round, member_count) = (report.open_round, report.member_count);
-    if member_count < MIN_MEMBER_COUNT {
+    let task = &report.trust.task;
+    if let Some(epoch) = task.epoch() {
         print_line(format_args!(
-            "\nRound {round} will be publicly aborted: it has {member_count} of the {MIN_MEMBER_COUNT} members that it needs, and takes no more."
-        ))?;
-    } else {
-        print_line(format_args!(
-            "\nRound {round} will be finalized with its {member_count} members."
+            "The rounds from {} count as aborted, up to the new epoch's first.",
+            epoch.gap_start
         ))?;
     }
-    print_line(format_args!(
-        "Protocol version 2 begins with round {}. Start every node, and give {} to every device.",
-        round.next(),
-        directory.join(layout::TRUST_FILE).display()
-    ))
+    print_line(match report.trust.has_models {
+        Some(true) => "The task has models: each round waits until the trainer assigns one.",
+        _ => "The task has no models, and refuses a trainer's assignment; --models changes that.",
+    })?;
+    let show_path = |name| directory.join(name).display().to_string();
+    let trust_path = show_path(layout::TRUST_FILE);
+    print_line(match report.old_release {
+        Release::V0_1 => format!(
+            "Uploads continue in round {}, once all four replicas are up. Start every node, and give {trust_path} to every device.\n\
+             Delete every backup and snapshot of an enclave-N/data: release 0.1.0 could release its rounds again.",
+            task.parameters().first_round
+        ),
+        Release::V0_2 => format!(
+            "Start every node; the open round goes on. Give {trust_path} to devices of this release.\n\
+             Devices of release 0.2.0 need {}, unless they have the trust file from `onesum upgrade-enclave`.",
+            show_path(layout::RELEASE_0_2_TRUST_FILE)
+        ),
+        Release::Current if report.written_paths.is_empty() => format!(
+            "{} is up to date. For separate hosts, copy any file under hosts/ to its host.",
+            directory.display()
+        ),
+        Release::Current => format!("Start every node, and give {trust_path} to every device."),
+    })
 }

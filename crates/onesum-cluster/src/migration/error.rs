@@ -1,0 +1,44 @@
+//! Why a migration was refused. Each message says what the operator does next.
+
+use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
+
+/// Why a migration was refused.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum MigrationError {
+    #[error("{node} is running at {url}; stop every aggregator and enclave first")]
+    StillRunning { node: String, url: String },
+    #[error(
+        "an aggregator is writing to the ledger; stop every aggregator and enclave, and run this command again"
+    )]
+    LedgerInUse,
+    #[error(
+        "the ledger is empty or behind the replicas, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
+    )]
+    StaleLedger,
+    #[error(
+        "nothing was changed: round {open_round} has {member_count} receipts, and round {pending_round} is the first without an outcome. This release finishes no round of protocol version 1, because a backup could release it again. Have release 0.1.0 finish them:\n\
+         1. Keep devices from the aggregators, or the next round gets receipts too: stop the load balancer, or change `listen` under [server] in each aggregator's config.toml to a loopback address that they do not use.\n\
+         2. Start every node with the old `onesum`, and run its `onesum close {open_round} --config aggregator-0/config.toml`. A round with fewer than {MIN_MEMBER_COUNT} members is publicly aborted.\n\
+         3. When its `onesum status --url URL` shows the outcome of round {open_round}, stop every node, and undo step 1.\n\
+         4. Delete every backup and snapshot of an enclave-N/data, and run this command again.\n\
+         If the old release cannot finish them, pass --abandon-unfinished-rounds, and their receipts get no result"
+    )]
+    UnfinishedRounds {
+        pending_round: RoundNumber,
+        open_round: RoundNumber,
+        member_count: u32,
+    },
+    #[error(
+        "nothing was changed: protocol version 2 begins with round {first_round}, but the ledger has no outcome of round {pending_round}. If release 0.2.0 migrated this deployment, start that release until every earlier round has an outcome. If the ledger was restored, restore one from after the migration. Otherwise pass --abandon-unfinished-rounds, and the receipts of those rounds get no result"
+    )]
+    UnfinishedMigration {
+        pending_round: RoundNumber,
+        first_round: RoundNumber,
+    },
+    #[error(
+        "nothing was changed: the ledger does not show whether the trainer assigns models; pass --models or --no-models"
+    )]
+    UnknownModels,
+}

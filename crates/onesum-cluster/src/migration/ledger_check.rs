@@ -1,0 +1,86 @@
+//! Checks that a deployment is stopped, and that its ledger is as recent as its replicas.
+
+use std::fs::File;
+use std::time::Duration;
+
+use onesum_aggregator::{Admin, LedgerSnapshot};
+use onesum_launcher::read_next_round;
+use onesum_protocol::{RoundNumber, Version};
+use tokio::time::sleep;
+
+use super::MigrationError;
+use crate::readiness::is_listening;
+use crate::{ClusterError, Deployment, Role, files, layout};
+
+/// A running aggregator of any release writes the round's clock at least twice in this time.
+const CLOCK_OBSERVATION_TIME: Duration = Duration::from_secs(2);
+
+impl Deployment {
+    /// Returns the lock that keeps `onesum up` from starting.
+    pub(super) async fn require_stopped_nodes(&self) -> Result<File, ClusterError> {
+        let lock = files::lock_host_directory(&self.directory)?;
+        // Nodes under systemd or on other hosts do not hold that lock.
+        for placement in &self.spec.topology.nodes {
+            let node = self.spec.describe_node(placement)?;
+            if matches!(node.role, Role::Aggregator | Role::Enclave)
+                && is_listening((placement.host.address.as_str(), placement.port)).await
+            {
+                let (url, node) = (node.format_url(), node.name);
+                return Err(MigrationError::StillRunning { node, url }.into());
+            }
+        }
+        Ok(lock)
+    }
+
+    /// Returns `None` for an empty ledger.
+    pub(super) async fn read_idle_ledger(
+        &self,
+        admin: &Admin,
+    ) -> Result<Option<LedgerSnapshot>, ClusterError> {
+        let snapshot = admin
+            .read_snapshot(&self.trust.task)
+            .await
+            .map_err(Box::new)?;
+        // A firewall, or a changed `listen`, hides an aggregator's port.
+        if let Some(earlier) = &snapshot
+            && (earlier.is_version_1 || self.spec.topology.has_separate_hosts())
+        {
+            sleep(CLOCK_OBSERVATION_TIME).await;
+            let later = admin
+                .read_snapshot(&self.trust.task)
+                .await
+                .map_err(Box::new)?;
+            if later.is_none_or(|later| later.has_clock_changed(earlier)) {
+                return Err(MigrationError::LedgerInUse.into());
+            }
+        }
+        // A ledger that is behind would put first_round before rounds of version 1.
+        let is_current = match &snapshot {
+            Some(snapshot) if snapshot.is_version_1 => (self.read_replica_rounds().into_iter())
+                .all(|next_round| next_round <= Some(snapshot.open_round)),
+            None if self.trust.task.version() == Version::V1 => (self.read_replica_rounds())
+                .into_iter()
+                .all(|next_round| next_round == Some(RoundNumber::FIRST)),
+            _ => true,
+        };
+        match is_current {
+            true => Ok(snapshot),
+            false => Err(MigrationError::StaleLedger.into()),
+        }
+    }
+
+    /// Returns each replica's first round without an outcome, if its state is on this host.
+    fn read_replica_rounds(&self) -> Vec<Option<RoundNumber>> {
+        let replicas = self.spec.topology.select_nodes(Role::Enclave);
+        replicas
+            .map(|replica| {
+                let directory = replica.resolve_directory(&self.directory);
+                read_next_round(
+                    &self.trust.task,
+                    &directory.join(layout::PLATFORM_SECRET_FILE),
+                    &directory.join(layout::DATA_DIRECTORY),
+                )
+            })
+            .collect()
+    }
+}

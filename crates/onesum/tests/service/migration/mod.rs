@@ -1,0 +1,168 @@
+//! `onesum migrate` on data that the earlier releases wrote. The READMEs under `fixtures/` list the
+//! files and derive the sums.
+
+mod release_0_1;
+mod release_0_2;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use onesum_client::npy;
+use onesum_cluster::{Cluster, PortReservation};
+use onesum_protocol::Digest;
+use onesum_testing::extract_fixture;
+
+use crate::harness::{ETCD_MEMBERS, Service, restore_etcd_snapshot};
+use crate::support::{ChildGuard, Workspace, get_program, list_files};
+
+type Sum = [i64; 4];
+
+const FIXTURE_BASE_PORT: u16 = 15_400;
+const LOCAL_ROUND_1_SUM: Sum = [1_011, -499_480, 2_149_630_631_177, -2_149_631_131_608];
+const CLUSTER_ROUND_1_SUM: Sum = [1_001, -499_500, 2_149_630_631_147, -2_149_631_131_648];
+const ROUND_2_SUM: Sum = [2_000, -999_000, 2_147_483_147_500, -2_147_483_648_000];
+/// The contents of `updates/3-0.npy`, which no device has submitted.
+const UNUSED_UPDATE: Sum = [3, 0, i32::MAX as i64, i32::MIN as i64];
+
+/// Extracts the stopped deployment `name` as `task`, on the workspace's ports. Each of `archives`
+/// replaces the `task` of the one before.
+fn extract_deployment(archives: &[&str], name: &str) -> Workspace {
+    let workspace = Workspace::new();
+    let directory = workspace.resolve("task");
+    for archive in archives {
+        let _ = fs::remove_dir_all(&directory);
+        extract_fixture(archive, &workspace.resolve(""));
+    }
+    if name != "task" {
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(workspace.resolve(name), &directory).unwrap();
+    }
+    relocate_ports(&directory, workspace.get_base_port());
+    if directory.join("saved.db").exists() {
+        restore_etcd_snapshot(&directory);
+    }
+    workspace
+}
+
+fn relocate_ports(directory: &Path, base_port: u16) {
+    for path in list_files(directory) {
+        if path
+            .extension()
+            .is_some_and(|extension| extension == "toml" || extension == "yaml")
+        {
+            let mut text = fs::read_to_string(&path).unwrap();
+            for offset in 0..PortReservation::PORT_COUNT {
+                for prefix in ["127.0.0.1:", "port = "] {
+                    let [old, new] = [FIXTURE_BASE_PORT, base_port]
+                        .map(|base| format!("{prefix}{}", base + offset));
+                    text = text.replace(&old, &new);
+                }
+            }
+            fs::write(path, text).unwrap();
+        }
+    }
+}
+
+async fn start_service(workspace: Workspace) -> Service {
+    let cluster = Cluster::open(&workspace.resolve("task"), Path::new(get_program())).unwrap();
+    let mut service = Service::new(workspace, cluster);
+    service.start_nodes().await;
+    service
+}
+
+/// Makes `ceremony` the directory from `init`, and `task` that of its only separate host.
+fn separate_ceremony(workspace: &Workspace) {
+    let [task, ceremony] = ["task", "ceremony"].map(|name| workspace.resolve(name));
+    fs::create_dir_all(ceremony.join("authority")).unwrap();
+    for path in [
+        list_files(&task.join("authority")),
+        vec![task.join("trust.toml")],
+    ]
+    .concat()
+    {
+        fs::copy(&path, ceremony.join(path.strip_prefix(&task).unwrap())).unwrap();
+    }
+    let path = "ceremony/authority/deployment.toml";
+    let text = workspace.read_text(path);
+    workspace.write_file(
+        path,
+        text.replace(r#"directory = """#, r#"directory = "hosts/a""#),
+    );
+}
+
+/// Runs the etcd members of `task` until the result is dropped.
+fn start_etcd_members(workspace: &Workspace) -> [ChildGuard; 3] {
+    ETCD_MEMBERS.map(|name| {
+        let mut command = workspace.build_command(&format!("etcd --config task/{name}/etcd.yaml"));
+        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+    })
+}
+
+/// Copies to `task` the files that the `output` of `migrate ceremony` names.
+fn copy_host_files(workspace: &Workspace, output: &str) {
+    for line in output.lines() {
+        if let Some(line) = line.strip_suffix("; copy it to its host") {
+            let path = line.strip_prefix("wrote ").unwrap();
+            let host_path = path.replace("ceremony/hosts/a/", "task/");
+            fs::copy(workspace.resolve(path), workspace.resolve(host_path)).unwrap();
+        }
+    }
+}
+
+/// Leaves out the locks, and the files of the ledger, which opening it changes.
+fn hash_files(workspace: &Workspace) -> BTreeMap<PathBuf, Digest> {
+    let hash_file = |path: PathBuf| (path.clone(), Digest::hash_bytes(&fs::read(path).unwrap()));
+    let ledger_directory = workspace.resolve("task/storage/ledger");
+    (list_files(&workspace.resolve("task")).into_iter())
+        .filter(|path| !path.starts_with(&ledger_directory) && !path.ends_with(".lock"))
+        .map(hash_file)
+        .collect()
+}
+
+/// Runs `migrate task` with `options`, which must fail and change no file.
+#[track_caller]
+fn expect_refusal(workspace: &Workspace, options: &str, code: i32, message: &str) -> String {
+    let expected = hash_files(workspace);
+    let output = workspace.expect_failure(&format!("migrate task {options}"), code, message);
+    assert_eq!(hash_files(workspace), expected);
+    output
+}
+
+/// Downloads and audits `round` into `result-ROUND`, with device 0's stored receipt.
+async fn assert_result(service: &Service, round: u64, expected: Sum) {
+    service.wait_for_outcome(round).await;
+    let bundle = format!("result-{round}");
+    service.run_client_command(&format!(
+        "result {round} --wait --output {bundle} --receipt receipts/{round}-0.receipt"
+    ));
+    assert_eq!(read_sum(&service.workspace, &bundle), expected);
+}
+
+/// `options` name the open round's model, if it has one.
+fn assert_revocation(service: &Service, options: &str) {
+    let expected = service.workspace.read_text("revoked-id.txt");
+    assert_eq!(service.run_operator_command("revoke --list"), expected);
+    let command = format_submit_command(service, "revoked", "3-0");
+    (service.workspace).expect_failure(
+        &format!("{command} {options}"),
+        1,
+        "has revoked this device",
+    );
+}
+
+fn format_submit_command(service: &Service, device: &str, update: &str) -> String {
+    format!(
+        "submit updates/{update}.npy --device devices/{device}.json --receipt new.receipt --trust task/trust.toml --url {}",
+        service.get_url()
+    )
+}
+
+fn read_sum(workspace: &Workspace, bundle: &str) -> Vec<i64> {
+    npy::read_sum(
+        &workspace.resolve(bundle).join("sum.npy"),
+        ROUND_2_SUM.len(),
+    )
+    .unwrap()
+}
