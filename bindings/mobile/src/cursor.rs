@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::OnesumError;
 use crate::download::ResultFile;
+use crate::epochs::ExtraRequest;
 use crate::error::Result;
 
 const VERSION: u32 = 1;
@@ -56,6 +57,19 @@ pub(crate) struct Cursor {
     pub(crate) is_at_prefix_holder: bool,
     /// Whether the request asks for the rest of a file.
     pub(crate) is_resumed_download: bool,
+    /// Set while the request is not `operation`'s own.
+    #[serde(default)]
+    pub(crate) extra_request: Option<ExtraRequest>,
+    /// Whether the current URL has given its epochs since the last failure.
+    #[serde(default)]
+    pub(crate) has_fetched_epochs: bool,
+    /// The latest rollback since the last success. It explains any later failure too: a witness halts
+    /// a reverted service.
+    #[serde(default)]
+    pub(crate) rollback: Option<String>,
+    /// The URLs that have confirmed the witness.
+    #[serde(default)]
+    witnessed_url_indexes: Vec<u32>,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -80,6 +94,10 @@ impl Cursor {
             transferred_bytes: 0,
             is_at_prefix_holder: false,
             is_resumed_download: false,
+            extra_request: None,
+            has_fetched_epochs: false,
+            rollback: None,
+            witnessed_url_indexes: Vec::new(),
             delay: Duration::ZERO,
         }
     }
@@ -101,6 +119,14 @@ impl Cursor {
 
     pub(crate) fn select_url<'a, T>(&self, urls: &'a [T]) -> &'a T {
         &urls[self.url_index as usize % urls.len()]
+    }
+
+    pub(crate) fn has_delivered_witness(&self, limits: RetryLimits) -> bool {
+        (self.witnessed_url_indexes).contains(&(self.url_index % limits.url_count))
+    }
+
+    pub(crate) fn record_witness_delivery(&mut self, limits: RetryLimits) {
+        (self.witnessed_url_indexes).push(self.url_index % limits.url_count);
     }
 
     /// Forgets the failures, and stays at the current URL.
@@ -129,7 +155,7 @@ impl Cursor {
         if !error.is_retryable() {
             self.invalid_reply_count = self.invalid_reply_count.saturating_add(1);
             if self.invalid_reply_count >= limits.url_count {
-                return Err(ClientError::Reply(error).into());
+                return Err(self.explain_failure(ClientError::Reply(error).into()));
             }
         } else {
             self.invalid_reply_count = 0;
@@ -151,11 +177,12 @@ impl Cursor {
             .min(MAX_BACKOFF);
         self.failure_count = self.failure_count.saturating_add(1);
         if self.failure_count >= limits.max_failure_count {
-            return Err(OnesumError::Unavailable(format!(
+            return Err(self.explain_failure(OnesumError::Unavailable(format!(
                 "{} requests failed without progress; the last: {reason}",
                 self.failure_count
-            )));
+            ))));
         }
+        self.has_fetched_epochs = false;
         self.is_at_prefix_holder &= !self
             .failure_count
             .is_multiple_of(FAILURES_PER_PREFIX_HOLDER);
@@ -164,6 +191,14 @@ impl Cursor {
         }
         self.set_delay(backoff, retry_after);
         Ok(())
+    }
+
+    fn explain_failure(&self, last_error: OnesumError) -> OnesumError {
+        self.rollback.as_ref().map_or(last_error, |reason| {
+            OnesumError::Rollback(format!(
+                "the service is behind what this device has seen, so nothing was uploaded: {reason}"
+            ))
+        })
     }
 
     pub(crate) fn rotate_url(&mut self, limits: RetryLimits) {

@@ -6,15 +6,14 @@
 use std::time::Duration;
 
 use onesum_client::{
-    RequestError, check_status, compute_list_size, requires_inclusion_proof, verify_outcome,
-    verify_proof,
+    ClientError, Gap, RequestError, check_round_status, check_status, compute_list_size,
+    find_previous_round, record_progress, requires_inclusion_proof, verify_outcome, verify_proof,
 };
 use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
 };
 use onesum_protocol::{
-    Digest, Receipt, RoundNumber, Verdict, VerificationError, VerifiedOutcome,
-    compute_max_result_size,
+    Digest, Receipt, RoundNumber, Task, Verdict, VerifiedOutcome, compute_max_result_size,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +29,9 @@ const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 const PARTIAL_KIND_PREFIX: &str = "partial-";
+
+/// An empty file: an aggregator has no certificate for the round, which is in a verified gap.
+const GAP_KIND: &str = "gap";
 
 #[uniffi::export]
 impl Participant {
@@ -105,12 +107,22 @@ impl Participant {
             return self.request_missing_file(cursor, round, needs_members);
         };
         let Exchange { retry_after, reply } = Exchange::read(reply, self.get_size_limit(file))?;
-        match reply.and_then(|(status, body)| self.check_file(&expectation, status, body)) {
+        let checked = match reply {
+            Ok((status, body)) => self.check_file(&expectation, status, &body)?.map(|()| body),
+            Err(error) => Err(error),
+        };
+        if let Err(error) = &checked
+            && let Some(step) = self.plan_extra_request(&mut cursor, error)?
+        {
+            return Ok(step);
+        }
+        match checked {
             Ok(body) => {
                 self.store.write(round, file.get_kind(), &body)?;
                 self.store.delete(round, PARTIAL_KIND_PREFIX)?;
                 cursor.record_success();
             }
+            Err(RequestError::RoundInGap(_)) => self.store.write(round, GAP_KIND, &[])?,
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
                 cursor.record_success();
                 cursor.rotate_url(self.limits);
@@ -144,7 +156,12 @@ impl Participant {
         Ok(self.store.read(round, file.get_kind(), max_bytes)?)
     }
 
-    fn request_missing_file(
+    /// Returns the gap that ended the round's download, if any did.
+    pub(crate) fn find_gap(&self, task: &Task, round: RoundNumber) -> Option<Gap> {
+        Gap::find(task, round).filter(|_| self.store.contains(round, GAP_KIND))
+    }
+
+    pub(crate) fn request_missing_file(
         &self,
         mut cursor: Cursor,
         round: RoundNumber,
@@ -187,16 +204,19 @@ impl Participant {
         round: RoundNumber,
         needs_members: bool,
     ) -> Result<Option<(ResultFile, Expectation)>> {
-        let receipt = self.find_receipt(round)?;
+        let (receipt, task) = (self.find_receipt(round)?, self.load_trust()?.task);
+        if self.find_gap(&task, round).is_some() {
+            return Ok(None);
+        }
         let Some(bytes) = self.read_result_file(round, ResultFile::Outcome)? else {
             return Ok(Some((ResultFile::Outcome, Expectation::Outcome(round))));
         };
-        let verified = verify_outcome(&self.trust.task, round, &bytes)?;
+        let verified = verify_outcome(&task, round, &bytes)?;
         let outcome = verified.outcome();
         let is_missing = |file: ResultFile| !self.store.contains(round, file.get_kind());
         let expect_blob = |file, path, digest| Some((file, Expectation::Blob { path, digest }));
 
-        if let Some(previous) = round.previous()
+        if let Some(previous) = find_previous_round(&verified)
             && is_missing(ResultFile::PreviousOutcome)
         {
             let expectation = Expectation::Outcome(previous);
@@ -222,26 +242,43 @@ impl Participant {
         }))
     }
 
-    /// Returns `body` if it is the expected file.
+    /// Checks that `body` is the expected file. The outer error is the device's, and the inner one the
+    /// server's.
     fn check_file(
         &self,
         expectation: &Expectation,
         status: u16,
-        body: Vec<u8>,
-    ) -> Result<Vec<u8>, RequestError> {
+        body: &[u8],
+    ) -> Result<Result<(), RequestError>> {
         // After 206 the stack has appended to the prefix, so the body is the whole file too.
-        if status != 206 {
-            check_status(status, &body)?;
+        let status = if status == 206 { 200 } else { status };
+        Ok(match expectation {
+            Expectation::Outcome(round) => self.record_outcome(*round, status, body)?,
+            Expectation::Proof(subject) => check_status(status, body)
+                .and_then(|body| Ok(verify_proof(&subject.0, &subject.1.statement, body)?)),
+            Expectation::Blob { digest, .. } => check_status(status, body).and_then(|body| {
+                (Digest::hash_bytes(body) == *digest)
+                    .then_some(())
+                    .ok_or(RequestError::DigestMismatch)
+            }),
+        })
+    }
+
+    /// Like [`Self::check_file`] for an outcome, which it adds to the witness.
+    fn record_outcome(
+        &self,
+        round: RoundNumber,
+        status: u16,
+        body: &[u8],
+    ) -> Result<Result<(), RequestError>> {
+        let task = self.load_trust()?.task;
+        let outcome = check_round_status(&task, round, status, body)
+            .and_then(|body| Ok(verify_outcome(&task, round, body)?));
+        match outcome.map(|outcome| record_progress(&self.witnesses, &task, Some(&outcome))) {
+            Ok(Err(ClientError::Rollback(error))) => Ok(Err(error.into())),
+            Ok(recorded) => Ok(Ok(recorded?)),
+            Err(error) => Ok(Err(error)),
         }
-        let result: Result<(), VerificationError> = match expectation {
-            Expectation::Outcome(round) => {
-                verify_outcome(&self.trust.task, *round, &body).map(drop)
-            }
-            Expectation::Proof(subject) => verify_proof(&subject.0, &subject.1.statement, &body),
-            Expectation::Blob { digest, .. } if Digest::hash_bytes(&body) == *digest => Ok(()),
-            Expectation::Blob { .. } => return Err(RequestError::DigestMismatch),
-        };
-        Ok(result.map(|()| body)?)
     }
 
     /// At least the size of an error's body.

@@ -41,7 +41,7 @@ pub enum OnesumError {
     /// Compute a new one, after `beginTraining`.
     #[error("{0}")]
     StaleUpdate(String),
-    /// Final: the round closed without this device.
+    /// Final: the round closed without this device, or a recovery gave it up.
     #[error("{0}")]
     RoundClosed(String),
     /// Final: the round reached its member limit without this device.
@@ -79,6 +79,13 @@ pub enum OnesumError {
     /// Final: the upload arrived intact and failed validation, so this device miscomputed it.
     #[error("{0}")]
     InvalidUpload(String),
+    /// The service is behind what this device has seen, so nothing was uploaded. An update that was
+    /// not yet prepared stays usable. Try again later.
+    #[error("{0}")]
+    Rollback(String),
+    /// The trainer has not assigned the round's model yet. The update stays usable. Try again later.
+    #[error("{0}")]
+    ModelPending(String),
 }
 
 impl From<ClientError> for OnesumError {
@@ -86,9 +93,10 @@ impl From<ClientError> for OnesumError {
         let build_variant = match &error {
             ClientError::NoUrls | ClientError::InvalidUrl(_) => Self::InvalidConfig,
             ClientError::WrongModel { .. } => Self::WrongModel,
-            ClientError::MissingFile(_) | ClientError::InconsistentModel { .. } => {
-                Self::InvalidArgument
-            }
+            ClientError::ModelPending(_) => Self::ModelPending,
+            ClientError::MissingFile(_)
+            | ClientError::ModelRequired
+            | ClientError::InconsistentModel { .. } => Self::InvalidArgument,
             ClientError::Device(DeviceError::NotEnrolled(_)) => Self::NotEnrolled,
             ClientError::ForeignCredential | ClientError::Device(DeviceError::KeyMismatch(_)) => {
                 Self::InvalidCredential
@@ -99,6 +107,9 @@ impl From<ClientError> for OnesumError {
             }
             ClientError::Submission(SubmissionError::NotSelected(_)) => Self::NotSelected,
             ClientError::UpdateReused { .. } => Self::UpdateReused,
+            ClientError::Rollback(_) => Self::Rollback,
+            ClientError::RoundInGap(_) => Self::RoundClosed,
+            ClientError::ReceiptSuperseded(_) => Self::ResultExpired,
             ClientError::StaleUpdate => Self::StaleUpdate,
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
             ClientError::Refused(problem) => match problem.code {

@@ -34,13 +34,13 @@ pub struct HttpRequest {
     pub id: String,
     /// How long to wait before sending.
     pub delay: Duration,
-    /// `GET` or `PUT`.
+    /// `GET`, `PUT` or `POST`.
     pub method: String,
     /// The complete URL.
     pub url: String,
     /// The headers, except `Content-Length`.
     pub headers: HashMap<String, String>,
-    /// The file whose whole contents are the body of a `PUT`.
+    /// The file whose whole contents are the body of a `PUT` or a `POST`.
     pub body_path: Option<String>,
     /// For a large download, where to stream the body: replace the file after status 200, and append
     /// to it after 206. A broken download then resumes. A stack that resumes by itself may ignore it.

@@ -8,6 +8,7 @@
 mod buffer;
 mod cursor;
 mod download;
+mod epochs;
 mod error;
 mod http;
 mod model;

@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, RequestError, check_urls, join_url, lock_file,
+    ClientError, DeviceFile, DeviceStore, RequestError, WitnessFile, check_urls, join_url,
+    lock_file,
 };
 use onesum_protocol::{Credential, Digest, Document, RoundNumber, Trust};
 use onesum_tensors::Schema;
@@ -64,7 +65,9 @@ pub struct TaskInfo {
 /// Calls block on the CPU and the disk, so keep them off the main thread.
 #[derive(Debug, uniffi::Object)]
 pub struct Participant {
+    /// Epoch 0. Replies are checked against `load_trust`.
     pub(crate) trust: Trust,
+    pub(crate) witnesses: WitnessFile,
     pub(crate) store: RoundStore,
     pub(crate) limits: RetryLimits,
     pub(crate) schema: Option<Arc<Schema>>,
@@ -101,6 +104,7 @@ impl Participant {
                 url_count: urls.len() as u32,
                 max_failure_count: config.max_failure_count,
             },
+            witnesses: WitnessFile(directory.join(DEVICE_FILE)),
             device_path: directory.join(DEVICE_FILE),
             device: Mutex::default(),
             trust,
@@ -222,13 +226,29 @@ impl Participant {
         }
     }
 
+    /// Returns the next request of the cursor's own operation.
+    pub(crate) fn resume_transfer(&self, cursor: Cursor) -> Result<Step> {
+        match cursor.operation {
+            Operation::FindRound => Ok(self.request_round(&cursor)),
+            Operation::Upload { round, .. } => self.continue_upload(cursor, round),
+            Operation::Download {
+                round,
+                needs_members,
+                ..
+            } => self.request_missing_file(cursor, round, needs_members),
+        }
+    }
+
     fn advance_transfer(
         &self,
         request_id: &str,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         self.trust.build_base_path().map_err(reject_config)?;
-        let cursor = Cursor::from_request_id(request_id, get_task_id(&self.trust))?;
+        let mut cursor = Cursor::from_request_id(request_id, get_task_id(&self.trust))?;
+        if let Some(request) = cursor.extra_request.take() {
+            return self.advance_extra_request(cursor, request, reply);
+        }
         match cursor.operation {
             Operation::FindRound => self.advance_round_search(cursor, reply),
             Operation::Upload { round, is_lookup } => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_client::{ClientError, ResultFiles};
+use onesum_client::{ClientError, Gap, ResultFiles};
 use onesum_protocol::{ModelDigest, RoundNumber, VerificationError};
 use onesum_tensors::Schema;
 
@@ -20,6 +20,8 @@ pub enum AbortReason {
     CommitmentMismatch,
     /// The service lost the round's records.
     StorageLost,
+    /// The round is in the gap of a recovery, and has no certificate. A receipt for it is void.
+    RoundInGap,
 }
 
 /// A set of a round's members.
@@ -34,7 +36,7 @@ pub struct MemberSet {
 /// A round's verified result. It holds the sum in native memory, 8 bytes a value.
 #[derive(Debug, uniffi::Object)]
 pub struct RoundResult {
-    result: onesum_client::RoundResult,
+    result: Result<onesum_client::RoundResult, Gap>,
     pub(crate) schema: Option<Arc<Schema>>,
 }
 
@@ -43,20 +45,32 @@ impl Participant {
     /// Checks the certificate, the chain, the sum's range and opening, and the inclusion of the stored
     /// receipt. If the member list was downloaded, it also audits that. An abort is not an error.
     pub fn verify_result(&self, round: u64) -> Result<Arc<RoundResult>, OnesumError> {
-        let round = RoundNumber(round);
+        let (round, trust) = (RoundNumber(round), self.load_trust()?);
+        let result = match self.find_gap(&trust.task, round) {
+            Some(gap) => Err(gap),
+            None => Ok((self.read_result_files(round)?).verify(
+                &trust,
+                round,
+                self.find_receipt(round)?.as_ref(),
+            )?),
+        };
+        let schema = self.schema.clone();
+        Ok(Arc::new(RoundResult { result, schema }))
+    }
+}
+
+impl Participant {
+    fn read_result_files(&self, round: RoundNumber) -> Result<ResultFiles> {
         let [outcome, previous_outcome, sum, inclusion_proof, members] = ResultFile::ALL
             .map(|file| Ok::<_, OnesumError>(self.read_result_file(round, file)?.map(Into::into)));
-        let files = ResultFiles {
+        Ok(ResultFiles {
             epochs: None,
             outcome: outcome?.ok_or(ClientError::MissingFile("outcome"))?,
             previous_outcome: previous_outcome?,
             sum: sum?,
             inclusion_proof: inclusion_proof?,
             members: members?,
-        };
-        let result = files.verify(&self.trust, round, self.find_receipt(round)?.as_ref())?;
-        let schema = self.schema.clone();
-        Ok(Arc::new(RoundResult { result, schema }))
+        })
     }
 }
 
@@ -64,17 +78,22 @@ impl Participant {
 impl RoundResult {
     /// Returns the round's number.
     pub fn get_round(&self) -> u64 {
-        self.result.round().0
+        (self.result.as_ref())
+            .map_or_else(|gap| gap.round, |result| result.round())
+            .0
     }
 
     /// Returns the number of members.
     pub fn get_member_count(&self) -> u32 {
-        self.result.member_count()
+        (self.result.as_ref()).map_or(0, |result| result.member_count())
     }
 
     /// Returns why the round has no sum, or nothing if it has one.
     pub fn get_abort_reason(&self) -> Option<AbortReason> {
-        self.result.abort_reason().map(|reason| match reason {
+        let Ok(result) = &self.result else {
+            return Some(AbortReason::RoundInGap);
+        };
+        result.abort_reason().map(|reason| match reason {
             onesum_protocol::AbortReason::TooFewMembers => AbortReason::TooFewMembers,
             onesum_protocol::AbortReason::CommitmentMismatch => AbortReason::CommitmentMismatch,
             onesum_protocol::AbortReason::StorageLost => AbortReason::StorageLost,
@@ -83,26 +102,30 @@ impl RoundResult {
 
     /// Returns the certified digest of the model that every member named, if the round had one.
     pub fn get_model_digest(&self) -> Option<String> {
-        let digest = self.result.model_digest();
+        let digest = self.result.as_ref().ok()?.model_digest();
         (digest != ModelDigest::NONE).then(|| digest.to_string())
     }
 
     /// Returns the set whose sum the service could unmask although the round was aborted, if any.
     pub fn get_released_set(&self) -> Option<MemberSet> {
-        self.result.released_set().map(|set| MemberSet {
-            count: set.count,
-            root: set.root.to_string(),
-        })
+        self.result
+            .as_ref()
+            .ok()?
+            .released_set()
+            .map(|set| MemberSet {
+                count: set.count,
+                root: set.root.to_string(),
+            })
     }
 
     /// Whether the device has a receipt for the round that is proven to be in the member list.
     pub fn is_receipt_included(&self) -> bool {
-        self.result.is_receipt_included
+        (self.result.as_ref()).is_ok_and(|result| result.is_receipt_included)
     }
 
     /// Whether every member's entry was audited.
     pub fn is_audited(&self) -> bool {
-        self.result.members.is_some()
+        (self.result.as_ref()).is_ok_and(|result| result.members.is_some())
     }
 
     /// Writes the sum as 64-bit integers in the machine's byte order. `output` must have exactly
@@ -114,7 +137,9 @@ impl RoundResult {
 
 impl RoundResult {
     pub(crate) fn get_sum(&self) -> Result<&[i64]> {
-        match (&self.result.sum, self.result.abort_reason()) {
+        let result =
+            (self.result.as_ref()).map_err(|gap| OnesumError::RoundAborted(gap.to_string()))?;
+        match (&result.sum, result.abort_reason()) {
             (Some(sum), _) => Ok(sum.values()),
             (None, reason) => {
                 let reason = reason.expect("a result without a sum is an abort");

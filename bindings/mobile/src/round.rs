@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{DeviceStore, RequestError};
+use onesum_client::{ClientError, DeviceStore, RequestError};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 
 use crate::cursor::{Cursor, Operation};
@@ -26,6 +26,11 @@ impl OpenRound {
     /// Whether the round admits updates that were trained on `model`. Ask before training.
     pub fn accepts_model(&self, model: Option<String>) -> Result<bool, OnesumError> {
         Ok(self.0.bind_model(parse_model(model)?).is_ok())
+    }
+
+    /// Whether the round is paused until the trainer assigns its model. Find it again later.
+    pub fn is_awaiting_model(&self) -> bool {
+        self.0.is_awaiting_model()
     }
 
     /// Returns the time to the deadline.
@@ -65,21 +70,29 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
+        let trust = self.load_trust()?;
         let verify_reply = |(status, body): (u16, Vec<u8>)| {
-            onesum_client::OpenRound::verify_reply(&self.trust, status, &body)
+            onesum_client::OpenRound::verify_reply(&trust, status, &body)
         };
-        match reply.and_then(verify_reply) {
-            Ok(round) => Ok(Step::RoundFound {
-                round: Arc::new(OpenRound(round)),
-            }),
-            Err(error) => {
-                cursor.record_error(error, retry_after, self.limits)?;
-                Ok(self.request_round(&cursor))
-            }
+        let error = match reply.and_then(verify_reply) {
+            Ok(round) => match round.record_progress(&self.witnesses) {
+                Ok(()) => {
+                    let round = Arc::new(OpenRound(round));
+                    return Ok(Step::RoundFound { round });
+                }
+                Err(ClientError::Rollback(error)) => error.into(),
+                Err(error) => return Err(error.into()),
+            },
+            Err(error) => error,
+        };
+        if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
+            return Ok(step);
         }
+        cursor.record_error(error, retry_after, self.limits)?;
+        Ok(self.request_round(&cursor))
     }
 
-    fn request_round(&self, cursor: &Cursor) -> Step {
+    pub(crate) fn request_round(&self, cursor: &Cursor) -> Step {
         let request = self.build_request(cursor, CURRENT_ROUND_PATH);
         Step::Send { request }
     }

@@ -1,4 +1,4 @@
-//! One task's files, named `ROUND.KIND`. Each is written under another name and renamed, except a
+//! One task's files, mostly named `ROUND.KIND`. Each is written under another name and renamed, except a
 //! partial download, which is never trusted.
 
 use std::collections::BTreeSet;
@@ -55,6 +55,16 @@ impl RoundStore {
         contents: &[u8],
     ) -> Result<(), FileError> {
         write_file_atomically(&self.build_path(round, kind), contents)
+    }
+
+    /// Writes a file that belongs to no round, and returns its path.
+    pub(crate) fn write_task_file(
+        &self,
+        name: &str,
+        contents: &[u8],
+    ) -> Result<PathBuf, FileError> {
+        let path = self.directory.join(name);
+        write_file_atomically(&path, contents).map(|()| path)
     }
 
     /// Returns the rounds that have any file, in ascending order.

@@ -145,6 +145,14 @@ impl Participant {
         result
     }
 
+    /// Looks up a pending upload at the cursor's URL.
+    pub(crate) fn continue_upload(&self, cursor: Cursor, round: RoundNumber) -> Result<Step> {
+        match self.require_record(round)?.state {
+            State::Pending(ticket) => Ok(self.request_lookup(cursor, &ticket)),
+            state => self.report_state(state),
+        }
+    }
+
     /// Returns the receipt that the round's result must include.
     pub(crate) fn find_receipt(&self, round: RoundNumber) -> Result<Option<Receipt>> {
         match self.read_state(round)? {
@@ -175,7 +183,7 @@ impl Participant {
         training_token: Option<String>,
     ) -> Result<Step> {
         let number = round.0.round.number();
-        if round.0.round.task().digest() != self.trust.task.digest() {
+        if round.0.round.task().root().digest() != self.trust.task.digest() {
             return Err(OnesumError::InvalidArgument(format!(
                 "round {number} belongs to another task than this participant"
             )));
@@ -218,10 +226,15 @@ impl Participant {
     ) -> Result<Step> {
         let step = match reply {
             Ok((status, body)) => {
-                ticket.interpret_reply(&self.trust, &*self.open_device()?, status, &body)
+                ticket.interpret_reply(&self.load_trust()?, &*self.open_device()?, status, &body)
             }
             Err(error) => Err(ClientError::Reply(error)),
         };
+        if let Ok(UploadStep::Retry(error)) | Err(ClientError::Reply(error)) = &step
+            && let Some(step) = self.plan_extra_request(&mut cursor, error)?
+        {
+            return Ok(step);
+        }
         match step {
             Ok(UploadStep::Saved(receipt)) => {
                 let step = report_receipt(&receipt);

@@ -88,7 +88,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         // An upload's reply is lost if the app was terminated between its body and this call.
         let hasBody = file != nil || !bytes.isEmpty
         advance {
-            guard error == nil, hasBody, let response = task.response as? HTTPURLResponse else {
+            guard error == nil, let response = task.response as? HTTPURLResponse, hasBody || response.statusCode == 204 else {
                 return [try participant.handleFailure(requestId: requestId, reason: error?.localizedDescription ?? "the reply has no body")]
             }
             let reply = HttpReply(status: UInt16(clamping: response.statusCode), retryAfter: response.value(forHTTPHeaderField: "Retry-After"), body: body)

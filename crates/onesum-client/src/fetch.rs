@@ -87,6 +87,7 @@ impl Client {
         round: RoundNumber,
         receipt: &Receipt,
     ) -> Result<(), ClientError> {
+        self.load_witness().await?;
         match check_receipt(&self.get_latest_trust(), round, receipt) {
             // Only a trusted receipt key makes another task digest worth a request.
             Err(ClientError::Receipt(ReceiptError::WrongTask))

@@ -2,6 +2,7 @@
 //! if the app were killed between any two.
 
 mod download;
+mod epochs;
 mod model;
 mod setup;
 #[path = "../support/mod.rs"]

@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use onesum_mobile::{DataType, HttpReply, Participant, ParticipantConfig, TensorSet};
+use onesum_mobile::{DataType, HttpReply, HttpRequest, Participant, ParticipantConfig, TensorSet};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Credential, Document, SigningKey};
+use onesum_protocol::{Credential, Document, EpochChain, SigningKey};
 
 use crate::support::{
     ROUND, TENSOR_NAME, announce_round, build_reply, build_schema, expect_request, generate_tensor,
@@ -132,12 +132,19 @@ fn invalid_announcements_are_tried_once_at_each_url() {
     let first = expect_request::<()>(Ok(app.launch().find_round()));
     let second =
         expect_request(app.reply(&first, build_reply(200, "<html>Sign in to Wi-Fi</html>")));
-    let third = expect_request(app.reply(&second, forged.clone()));
+    // An announcement of another task could be of a later epoch, until the chain shows otherwise.
+    let reply_with_forgery = |request: &HttpRequest| {
+        let epochs = expect_request(app.reply(request, forged.clone()));
+        assert!(epochs.url.ends_with("/epochs") && get_host(&epochs) == get_host(request));
+        let chain = build_reply(200, EpochChain::default().to_bytes());
+        app.reply(&expect_request(app.reply(&epochs, chain)), forged.clone())
+    };
+    let third = expect_request(reply_with_forgery(&second));
     assert_eq!(
         HashSet::from([&first, &second, &third].map(get_host)).len(),
         3
     );
-    assert_error!(app.reply(&third, forged), InvalidReply);
+    assert_error!(reply_with_forgery(&third), InvalidReply);
 }
 
 #[test]

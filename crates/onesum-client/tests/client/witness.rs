@@ -2,8 +2,13 @@
 
 use std::sync::Arc;
 
-use onesum_client::{ClientError, DeviceFile, DeviceStore, SubmitOptions, prepare_upload};
-use onesum_protocol::{Receipt, Round, RoundNumber};
+use onesum_client::{
+    ClientError, DeviceFile, DeviceStore, MAX_WITNESS_COUNT, RollbackError, SubmitOptions, Wait,
+    WitnessStore, prepare_upload,
+};
+use onesum_protocol::api::{CurrentRound, ErrorCode};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Digest, Receipt, Round, RoundNumber};
 use tempfile::TempDir;
 
 use crate::mock::{Fault, Mock, NODE_COUNT};
@@ -97,4 +102,146 @@ fn an_update_is_tied_to_one_descriptor() {
         Err(ClientError::UpdateReused { .. })
     ));
     prepare_upload(&*device, &round, &[1]).unwrap();
+}
+
+fn expect_rollback<T>(result: Result<T, ClientError>) -> RollbackError {
+    match result.map(drop) {
+        Err(ClientError::Rollback(error)) => error,
+        result => panic!("expected a rollback, got {result:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_is_witnessed_and_the_error_outlasts_the_halt_that_it_causes() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let (device, round) = (mock.build_device(), mock.abort_round().round());
+    let client = mock.build_client(1).with_device(device.clone());
+    client
+        .fetch_result(round, None, Wait::NonBlocking)
+        .await
+        .unwrap();
+
+    reverted.inject_once(
+        "/current",
+        Fault::Answer(200, reverted.describe_open_round()),
+    );
+    reverted.inject_always("/current", Fault::Reject(ErrorCode::Unavailable, None));
+    assert_eq!(
+        expect_rollback(submit_value(&reverted, &device, 1).await),
+        RollbackError::RoundFinished {
+            round,
+            finished: round
+        }
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_round_before_the_last_upload_is_refused_without_an_outcome() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let device = mock.build_device();
+    mock.close_round();
+    submit_value(&mock, &device, 1).await.unwrap();
+    assert!(matches!(
+        expect_rollback(submit_value(&reverted, &device, 2).await),
+        RollbackError::LaterRoundOpened { .. }
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_outcome_is_refused() {
+    let (mock, copy) = (Mock::new(1), Mock::new(1));
+    copy.state.lock().ratchet_id = 1;
+    let (device, round) = (mock.build_device(), mock.abort_round().round());
+    let fetch_outcome = async |mock: &Arc<Mock>| {
+        let client = mock.build_client(1).with_device(device.clone());
+        client.fetch_outcome(round, Wait::NonBlocking).await
+    };
+    fetch_outcome(&mock).await.unwrap();
+    for _ in 0..2 {
+        let last_round = copy.abort_round().round();
+        assert_eq!(
+            expect_rollback(submit_value(&copy, &device, 1).await),
+            RollbackError::ConflictingOutcome(last_round)
+        );
+    }
+    assert_eq!(
+        expect_rollback(fetch_outcome(&copy).await),
+        RollbackError::ConflictingOutcome(round)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uncertified_last_outcome_is_not_witnessed() {
+    let mut forger = Mock::new(1).fixture.clone();
+    forger.voting_keys.swap(0, 1);
+    let (mock, forged) = (Mock::new(1), Mock::with_fixture(forger));
+    forged.abort_round();
+    let parse =
+        |mock: &Mock| serde_json::from_slice::<CurrentRound>(&mock.describe_open_round()).unwrap();
+    let reply = CurrentRound {
+        last_outcome: parse(&forged).last_outcome,
+        ..parse(&mock)
+    };
+    mock.inject_always(
+        "node0 /current",
+        Fault::Answer(200, serde_json::to_vec(&reply).unwrap()),
+    );
+    submit_value(&mock, &mock.build_device(), 1).await.unwrap();
+    assert_eq!(mock.count_requests("node0"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stored_upload_is_looked_up_but_not_sent_after_its_round_has_ended() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let device = mock.build_device();
+    let client = mock.build_client(1).with_device(device.clone());
+    let round = client
+        .fetch_open_round()
+        .await
+        .unwrap()
+        .bind_model(Default::default())
+        .unwrap();
+    let upload = prepare_upload(&*device, &round, &[1]).unwrap();
+    let receipt = client.upload(&upload).await.unwrap();
+    mock.abort_round();
+    client.fetch_open_round().await.unwrap();
+
+    assert_eq!(client.upload(&upload).await.unwrap(), receipt);
+    assert_eq!(
+        (mock.count_requests("PUT"), mock.count_requests("POST")),
+        (1, 0)
+    );
+    let client = reverted
+        .build_client(NODE_COUNT)
+        .with_device(device.clone());
+    expect_rollback(client.upload(&upload).await);
+    assert_eq!(
+        (
+            reverted.count_requests("PUT"),
+            reverted.count_requests("POST")
+        ),
+        (0, NODE_COUNT)
+    );
+    expect_rollback(prepare_upload(&*device, &round, &[2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_file_keeps_the_witnesses_of_its_latest_tasks() {
+    let build_mock = |index: usize| {
+        Mock::with_fixture(Fixture::with_parameters(|parameters| {
+            (parameters.dimension, parameters.schema_digest) = (1, Some(Digest([index as u8; 32])));
+        }))
+    };
+    let mocks: Vec<_> = (0..=MAX_WITNESS_COUNT).map(build_mock).collect();
+    let directory = TempDir::new().unwrap();
+    let device = create_device_file(&mocks[0], &directory);
+    for mock in &mocks {
+        mock.abort_round();
+        let client = mock.build_client(1).with_device(device.clone());
+        client.fetch_open_round().await.unwrap();
+    }
+    for (index, mock) in mocks.iter().enumerate() {
+        let witness = device.load_witness(&mock.fixture.trust.task).unwrap();
+        assert_eq!(witness.outcome.is_some(), index > 0);
+    }
 }

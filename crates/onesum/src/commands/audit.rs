@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use onesum_client::Wait;
 
 use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
-use super::result_summary::ResultSummary;
+use super::result_summary::{ResultSummary, print_gap};
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
@@ -37,6 +37,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut follower = client.follow_outcomes(range.from);
     runtime::block_on_current_thread(async {
         while let Some(outcome) = range.fetch_next_outcome(&mut follower, wait).await? {
+            let outcome = match outcome {
+                Ok(outcome) => outcome,
+                Err(gap) => {
+                    display.suspend(|| print_gap(&gap, arguments.json))?;
+                    continue;
+                }
+            };
             let round = outcome.outcome().round();
             let audit = skip_expired(client.audit_round(round, None, Wait::UntilFinal).await);
             let summary = match audit.with_context(|| format!("round {round}"))? {

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{Client, ClientError, ClientOptions, OutcomeFollower, Wait, read_trust_file};
+use onesum_client::{
+    Client, ClientError, ClientOptions, Gap, OutcomeFollower, Wait, read_trust_file,
+};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerifiedOutcome};
 use url::Url;
@@ -81,12 +83,12 @@ impl RoundRange {
         Ok(())
     }
 
-    /// Returns the next outcome, or `None` at the end of the range.
+    /// Returns the next outcome or the rest of a gap, or `None` at the end of the range.
     pub async fn fetch_next_outcome(
         &self,
         follower: &mut OutcomeFollower,
         wait: Wait,
-    ) -> anyhow::Result<Option<VerifiedOutcome>> {
+    ) -> anyhow::Result<Option<Result<VerifiedOutcome, Gap>>> {
         let round = follower.next_round();
         if self.to.is_some_and(|to| round > to) {
             return Ok(None);
@@ -95,11 +97,9 @@ impl RoundRange {
             Err(error) if self.to.is_none() && error.code() == Some(ErrorCode::OutcomePending) => {
                 Ok(None)
             }
-            result => {
-                Ok(Some(result.map_err(|error| {
-                    anyhow::anyhow!("round {round}: {error}")
-                })?))
-            }
+            Ok(outcome) => Ok(Some(Ok(outcome))),
+            Err(ClientError::RoundInGap(gap)) => Ok(Some(Err(gap))),
+            Err(error) => anyhow::bail!("round {round}: {error}"),
         }
     }
 }

@@ -2,14 +2,16 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::bail;
-use onesum_client::{Bundle, ClientError, Wait, check_receipt, read_receipt_file};
+use onesum_client::{Bundle, ClientError, DeviceFile, Wait, read_receipt_file};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerificationError};
 
+use super::EXIT_ROUND_ABORTED;
 use super::client_arguments::{ClientArguments, parse_round};
-use super::result_summary::ResultSummary;
+use super::result_summary::{ResultSummary, print_gap};
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
@@ -29,6 +31,10 @@ pub struct Arguments {
     /// Also check that the result includes this receipt's update
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// Record the outcome in this device file, so that the device never joins this round or an
+    /// earlier one of a service that was rolled back
+    #[arg(long, value_name = "FILE")]
+    device: Option<PathBuf>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -39,16 +45,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         round, ref output, ..
     } = arguments;
     let display = ProgressDisplay::start();
-    let client = arguments.client.build_client(&display)?;
-    let trust = client.trust();
+    let mut client = arguments.client.build_client(&display)?;
+    if let Some(path) = &arguments.device {
+        client = client.with_device(Arc::new(DeviceFile::open(path)?));
+    }
     let receipt = arguments
         .receipt
         .as_ref()
         .map(read_receipt_file)
         .transpose()?;
-    if let Some(receipt) = &receipt {
-        check_receipt(trust, round, receipt)?;
-    }
     Bundle::check_destination(output)?;
 
     let wait = if arguments.wait {
@@ -57,13 +62,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Wait::NonBlocking
     };
     let bundle = runtime::block_on_current_thread(async {
+        if let Some(receipt) = &receipt {
+            client.check_receipt(round, receipt).await?;
+        }
         match client.fetch_outcome(round, wait).await {
+            Err(ClientError::RoundInGap(gap)) => Ok(Err(gap)),
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
                 bail!("{error}; add --wait to wait for it")
             }
-            outcome => Ok(client.download_bundle(&outcome?).await?),
+            outcome => Ok(Ok(client.download_bundle(&outcome?).await?)),
         }
     })?;
+    let bundle = match bundle {
+        Ok(bundle) => bundle,
+        Err(gap) => {
+            display.finish();
+            print_gap(&gap, arguments.json)?;
+            return Ok(EXIT_ROUND_ABORTED.into());
+        }
+    };
+    let trust = &client.get_latest_trust();
     display.show_step(format!("verifying round {round}"));
     let result = bundle.audit(trust, receipt.as_ref());
     // An omission is checked last, so that bundle is otherwise valid, and it is the proof.

@@ -3,9 +3,11 @@
 use std::fmt;
 use std::process::ExitCode;
 
-use onesum_client::RoundResult;
+use onesum_client::{Gap, RoundResult};
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, Digest, Hashable, ModelDigest, RoundNumber, VerifiedOutcome};
 use serde::Serialize;
+use serde_json::json;
 
 use super::EXIT_ROUND_ABORTED;
 use crate::output::print_line;
@@ -102,5 +104,19 @@ impl fmt::Display for ResultSummary {
             )?;
         }
         Ok(())
+    }
+}
+
+/// Prints one line for the rounds of a recovery's gap that have no certificate.
+pub fn print_gap(gap: &Gap, as_json: bool) -> anyhow::Result<()> {
+    match as_json {
+        true => print_line(json!({
+            "round": gap.round,
+            "outcome": "aborted",
+            "abort_reason": ErrorCode::RoundInGap,
+            "next_round": gap.next_round,
+            "epoch_digest": gap.epoch_digest,
+        })),
+        false => print_line(gap),
     }
 }

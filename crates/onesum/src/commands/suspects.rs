@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter;
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -79,7 +81,8 @@ async fn find_suspects(
     let open_round = client.fetch_open_round().await?.round.number();
     let last_round = to.unwrap_or(open_round).min(open_round);
     // Newest first, so that the work is bounded by the retention and not by the task's age.
-    let rounds = (from.0..=last_round.0).rev().map(RoundNumber);
+    let gaps = fetch_uncertified_ranges(client).await?;
+    let rounds = iterate_backwards(last_round, &gaps).take_while(|&round| round >= from);
     let mut refusals = Vec::new();
     for round in rounds.clone() {
         display.show_step(format!("reading the refusals of round {round}"));
@@ -110,6 +113,39 @@ async fn find_suspects(
         }
     }
     Ok(suspects)
+}
+
+/// Returns the part of each recovery's gap that follows the certificates at its start.
+async fn fetch_uncertified_ranges(client: &Client) -> Result<Vec<Range<RoundNumber>>, ClientError> {
+    let mut ranges = Vec::new();
+    for link in client.get_latest_trust().task.to_chain().0 {
+        let mut range = link.epoch.gap();
+        while !range.is_empty() {
+            match client.fetch_outcome(range.start, Wait::NonBlocking).await {
+                Ok(_) => range.start = range.start.next(),
+                Err(ClientError::RoundInGap(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        ranges.push(range);
+    }
+    Ok(ranges)
+}
+
+/// Yields the rounds from `last_round` down, and skips each of `gaps` in one step.
+fn iterate_backwards(
+    last_round: RoundNumber,
+    gaps: &[Range<RoundNumber>],
+) -> impl Iterator<Item = RoundNumber> + Clone {
+    let skip_gaps = |mut round: RoundNumber| {
+        while let Some(gap) = gaps.iter().find(|gap| gap.contains(&round)) {
+            round = gap.start.previous()?;
+        }
+        Some(round)
+    };
+    iter::successors(skip_gaps(last_round), move |round| {
+        skip_gaps(round.previous()?)
+    })
 }
 
 /// Fails with `result_expired` if `round` is no longer retained.
@@ -185,6 +221,18 @@ fn print_table(suspects: &[Suspect]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nested_gaps_are_skipped() {
+        let gaps = [(3, 1_000_001), (3, 2_000_001)]
+            .map(|(start, end)| RoundNumber(start)..RoundNumber(end));
+        let list_rounds = |last_round| {
+            let rounds = iterate_backwards(RoundNumber(last_round), &gaps);
+            rounds.map(|round| round.0).collect::<Vec<_>>()
+        };
+        assert_eq!(list_rounds(2_000_002), [2_000_002, 2_000_001, 2, 1]);
+        assert_eq!(list_rounds(500), [2, 1]);
+    }
 
     #[test]
     fn only_a_confirmed_refusal_isolates_a_device() {

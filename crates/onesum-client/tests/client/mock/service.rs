@@ -83,7 +83,12 @@ impl Mock {
             Some(epoch) if epoch.parameters.first_round == number => epoch.digest(),
             _ => (self.find_last_outcome().as_ref()).map_or_else(Digest::default, Outcome::digest),
         };
-        let (round, members) = (self.derive_round(number), MemberList::default());
+        let (round, mut members) = (self.derive_round(number), MemberList::default());
+        for (&(member_round, _), &entry) in &self.state.lock().members {
+            if member_round == number {
+                members.push(entry).unwrap();
+            }
+        }
         let outcome = (self.fixture).build_aborted_outcome(&round, previous_digest, &members);
         (self.state.lock().results).insert(number, (outcome, members, Vec::new()));
         self.close_round();

@@ -1,0 +1,105 @@
+//! Reconciles the device with an aggregator that is ahead of it or behind it.
+//!
+//! Either takes one extra request to the same URL: for its epoch chain, or with the device's witness.
+//! The interrupted transfer then goes on.
+
+use onesum_client::{
+    RequestError, WitnessStore, load_latest_trust, record_progress, verify_epochs_reply,
+};
+use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH};
+use onesum_protocol::{Document, Trust};
+use serde::{Deserialize, Serialize};
+
+use crate::cursor::Cursor;
+use crate::error::Result;
+use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::{HttpReply, HttpRequest, Participant, Step};
+
+/// The body of the latest request to `/witness`. Background HTTP stacks upload only files.
+const EVIDENCE_FILE: &str = "witness";
+
+/// A request that interrupts a transfer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ExtraRequest {
+    Epochs,
+    Witness,
+}
+
+impl Participant {
+    /// Returns the trust file at the latest epoch that any process has verified.
+    pub(crate) fn load_trust(&self) -> Result<Trust> {
+        Ok(load_latest_trust(&self.witnesses, &self.trust)?)
+    }
+
+    /// Returns the request that `error` calls for, unless the current URL has had it.
+    pub(crate) fn plan_extra_request(
+        &self,
+        cursor: &mut Cursor,
+        error: &RequestError,
+    ) -> Result<Option<Step>> {
+        let request = match error {
+            RequestError::Rollback(rollback) => {
+                cursor.rollback = Some(rollback.to_string());
+                if cursor.has_delivered_witness(self.limits) {
+                    return Ok(None);
+                }
+                let evidence =
+                    rollback.select_evidence(self.witnesses.load_witness(&self.trust.task)?);
+                let path = self
+                    .store
+                    .write_task_file(EVIDENCE_FILE, &evidence.to_bytes())?;
+                cursor.extra_request = Some(ExtraRequest::Witness);
+                HttpRequest {
+                    method: "POST".into(),
+                    body_path: Some(path.to_string_lossy().into_owned()),
+                    ..self.build_request(cursor, WITNESS_PATH)
+                }
+            }
+            _ if error.suggests_new_epoch() && !cursor.has_fetched_epochs => {
+                cursor.extra_request = Some(ExtraRequest::Epochs);
+                self.build_request(cursor, EPOCHS_PATH)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Step::Send { request }))
+    }
+
+    pub(crate) fn advance_extra_request(
+        &self,
+        mut cursor: Cursor,
+        request: ExtraRequest,
+        reply: Result<HttpReply, RequestError>,
+    ) -> Result<Step> {
+        let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
+        match request {
+            ExtraRequest::Witness => {
+                if reply.is_ok_and(|(status, _)| status == 204) {
+                    cursor.record_witness_delivery(self.limits);
+                }
+                cursor.is_at_prefix_holder = false;
+                cursor.record_failure("the aggregator is behind", retry_after, self.limits)?;
+            }
+            ExtraRequest::Epochs => {
+                let trust = self.load_trust()?;
+                match reply.and_then(|(status, body)| verify_epochs_reply(&trust, status, &body)) {
+                    Ok(trust) => {
+                        record_progress(&self.witnesses, &trust.task, None)?;
+                        cursor.has_fetched_epochs = true;
+                    }
+                    // An aggregator of release 0.2 has no epochs.
+                    Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                        cursor.has_fetched_epochs = true;
+                    }
+                    Err(error) => {
+                        if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
+                            return Ok(step);
+                        }
+                        cursor.record_error(error, retry_after, self.limits)?;
+                    }
+                }
+            }
+        }
+        self.resume_transfer(cursor)
+    }
+}

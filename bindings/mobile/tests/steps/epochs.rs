@@ -1,0 +1,263 @@
+//! Rollbacks and recoveries, as a phone with the first trust file sees them.
+
+use onesum_mobile::{AbortReason, HttpReply, HttpRequest, OnesumError, Step, UploadStatus};
+use onesum_protocol::api::{CurrentRound, ErrorCode, encode_base64};
+use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Document, Hashable, MemberList, Outcome, RoundNumber, Witness};
+
+use crate::support::{
+    ROUND, announce_round, build_first_outcome, build_reply, expect_request, get_entry,
+};
+use crate::{App, assert_error, build_problem, generate_update};
+
+const RECOVERED_ROUND: RoundNumber = RoundNumber(1_000_001);
+
+/// Aggregators at one point of a task's history. They take no upload.
+struct Service {
+    fixture: Fixture,
+    open_round: RoundNumber,
+    outcomes: Vec<Outcome>,
+    encoded_chain: Vec<u8>,
+    requests: Vec<HttpRequest>,
+    witnesses: Vec<Witness>,
+}
+
+impl Service {
+    fn new(fixture: &Fixture, open_round: RoundNumber, outcomes: &[Outcome]) -> Self {
+        Self {
+            fixture: fixture.clone(),
+            open_round,
+            outcomes: outcomes.into(),
+            encoded_chain: fixture.trust.task.to_chain().to_bytes(),
+            requests: Vec::new(),
+            witnesses: Vec::new(),
+        }
+    }
+
+    /// The service after a recovery whose gap starts at [`ROUND`].
+    fn recover(fixture: &Fixture) -> Self {
+        let first = build_first_outcome(fixture);
+        Self::new(
+            &fixture.recover(Some(&first), RECOVERED_ROUND),
+            RECOVERED_ROUND,
+            &[first],
+        )
+    }
+
+    fn run_transfer(&mut self, app: &App, mut step: Step) -> Result<Step, OnesumError> {
+        while let Step::Send { request } = step {
+            assert_ne!(request.method, "PUT");
+            step = app.reply(&request, self.serve_request(&request))?;
+            self.requests.push(request);
+        }
+        Ok(step)
+    }
+
+    fn find_round(&mut self, app: &App) -> Result<u64, OnesumError> {
+        match self.run_transfer(app, app.launch().find_round())? {
+            Step::RoundFound { round } => Ok(round.get_number()),
+            step => panic!("expected a round, got {step:?}"),
+        }
+    }
+
+    fn download_result(&mut self, app: &App, round: RoundNumber) -> Result<Step, OnesumError> {
+        self.run_transfer(app, app.launch().download_result(round.0, false)?)
+    }
+
+    fn serve_request(&mut self, request: &HttpRequest) -> HttpReply {
+        let base_path = self.fixture.trust.build_base_path().unwrap();
+        let path = request.url.split_once(&base_path).unwrap().1;
+        match path.split(['/', '?']).collect::<Vec<_>>()[1..] {
+            ["epochs"] => build_reply(200, self.encoded_chain.clone()),
+            ["witness"] => {
+                assert_eq!(request.method, "POST");
+                let body = std::fs::read(request.body_path.as_ref().unwrap()).unwrap();
+                self.witnesses.push(Witness::from_bytes(&body).unwrap());
+                build_reply(204, [])
+            }
+            ["rounds", "current"] => {
+                let current = announce_round(&self.fixture, self.open_round);
+                let current = CurrentRound {
+                    last_outcome: (self.outcomes.last())
+                        .map(|&outcome| encode_base64(&self.fixture.certify(outcome))),
+                    ..serde_json::from_slice(&current).unwrap()
+                };
+                build_reply(200, serde_json::to_vec(&current).unwrap())
+            }
+            ["rounds", round, ..] => {
+                let round: RoundNumber = round.parse().unwrap();
+                match (self.outcomes.iter()).find(|outcome| outcome.round() == round) {
+                    Some(&outcome) => build_reply(200, self.fixture.certify(outcome).to_bytes()),
+                    None if round == self.open_round => build_problem(ErrorCode::NoReceipt),
+                    None => build_problem(ErrorCode::RoundInGap),
+                }
+            }
+            _ => build_problem(ErrorCode::NotFound),
+        }
+    }
+}
+
+#[test]
+fn a_reverted_service_gets_the_witness_and_no_round() {
+    for has_downloaded_result in [false, true] {
+        let app = App::create_unenrolled();
+        let first = build_first_outcome(&app.fixture);
+        let mut service = Service::new(&app.fixture, ROUND, &[first]);
+        match has_downloaded_result {
+            true => drop(service.download_result(&app, RoundNumber::FIRST).unwrap()),
+            false => assert_eq!(service.find_round(&app), Ok(ROUND.0)),
+        }
+
+        let mut reverted = Service::new(&app.fixture, RoundNumber::FIRST, &[]);
+        assert_error!(
+            reverted.find_round(&app),
+            Rollback,
+            "round 1 already has an outcome"
+        );
+        assert_eq!(reverted.witnesses.len(), app.config.urls.len());
+        assert_eq!(
+            reverted.witnesses[0].outcome,
+            Some(app.fixture.certify(first))
+        );
+        assert_eq!(service.find_round(&app), Ok(ROUND.0));
+        assert!(service.witnesses.is_empty());
+    }
+}
+
+#[test]
+fn a_round_that_was_found_earlier_takes_no_update_once_it_has_ended() {
+    let app = App::create();
+    let (round, update) = (app.find_round(RoundNumber::FIRST), generate_update(1));
+    let outcomes = [build_first_outcome(&app.fixture)];
+    Service::new(&app.fixture, ROUND, &outcomes)
+        .find_round(&app)
+        .unwrap();
+    let values = bytemuck::cast_slice(&update);
+    assert_error!(
+        app.launch().prepare_integers(&round, values, None, None),
+        Rollback
+    );
+    app.save_upload(app.prepare(ROUND, &update));
+}
+
+#[test]
+fn a_stored_upload_is_not_resumed_in_a_round_that_has_ended() {
+    let app = App::create();
+    app.prepare(RoundNumber::FIRST, &generate_update(1))
+        .unwrap();
+    let outcomes = [build_first_outcome(&app.fixture)];
+    Service::new(&app.fixture, ROUND, &outcomes)
+        .find_round(&app)
+        .unwrap();
+
+    let mut reverted = Service::new(&app.fixture, RoundNumber::FIRST, &[]);
+    let step = app.launch().resume_upload(1).unwrap();
+    assert_error!(reverted.run_transfer(&app, step), Rollback);
+    assert_eq!(reverted.witnesses.len(), app.config.urls.len());
+    assert_eq!(
+        app.launch().list_uploads().unwrap()[0].status,
+        UploadStatus::Pending
+    );
+}
+
+#[test]
+fn a_phone_follows_a_recovery_and_never_goes_back() {
+    let app = App::create();
+    let mut recovered = Service::recover(&app.fixture);
+    let Ok(Step::RoundFound { round }) = recovered.run_transfer(&app, app.launch().find_round())
+    else {
+        panic!("expected a round");
+    };
+    let update = generate_update(1);
+    let upload = expect_request(app.launch().prepare_integers(
+        &round,
+        bytemuck::cast_slice(&update),
+        None,
+        None,
+    ));
+    let receipt = recovered
+        .fixture
+        .sign_receipt(RECOVERED_ROUND, &get_entry(&upload));
+    assert!(matches!(
+        app.reply(&upload, build_reply(200, receipt.to_bytes())),
+        Ok(Step::Saved { .. })
+    ));
+    assert_eq!(recovered.find_round(&app), Ok(RECOVERED_ROUND.0));
+    assert_eq!(
+        recovered.requests.len(),
+        4,
+        "only the first search fetches the epochs"
+    );
+
+    for open_round in [ROUND, RECOVERED_ROUND.next()] {
+        let mut old = Service::new(&app.fixture, open_round, &[]);
+        assert_error!(old.find_round(&app), Rollback);
+        assert_eq!(
+            old.witnesses[0].epochs,
+            recovered.fixture.trust.task.to_chain()
+        );
+    }
+}
+
+#[test]
+fn the_first_result_of_an_epoch_needs_no_previous_outcome() {
+    let app = App::create();
+    let mut recovered = Service::recover(&app.fixture);
+    let fixture = &recovered.fixture;
+    let (round, epoch_digest) = (
+        fixture.derive_round(RECOVERED_ROUND),
+        fixture.trust.task.epoch().unwrap().digest(),
+    );
+    let outcome = fixture.build_aborted_outcome(&round, epoch_digest, &MemberList::default());
+    recovered.outcomes.push(outcome);
+    recovered.download_result(&app, RECOVERED_ROUND).unwrap();
+    let result = app.launch().verify_result(RECOVERED_ROUND.0).unwrap();
+    assert_eq!(result.get_abort_reason(), Some(AbortReason::TooFewMembers));
+}
+
+#[test]
+fn a_round_in_a_gap_is_final_with_or_without_a_receipt() {
+    let app = App::create();
+    app.save_upload(app.prepare(ROUND, &generate_update(1)));
+    app.prepare(ROUND.next(), &generate_update(2)).unwrap();
+    let mut recovered = Service::recover(&app.fixture);
+
+    let step = app.launch().resume_upload(ROUND.next().0).unwrap();
+    assert_error!(
+        recovered.run_transfer(&app, step),
+        RoundClosed,
+        "continues at round 1000001"
+    );
+    assert_eq!(
+        app.launch().list_uploads().unwrap()[1].status,
+        UploadStatus::Refused
+    );
+
+    recovered.download_result(&app, ROUND).unwrap();
+    let result = app.launch().verify_result(ROUND.0).unwrap();
+    assert_eq!(result.get_abort_reason(), Some(AbortReason::RoundInGap));
+    assert!(!result.is_receipt_included());
+    assert_error!(result.copy_sum(&mut []), RoundAborted, "gap");
+}
+
+#[test]
+fn an_unproven_gap_or_a_forged_chain_changes_nothing() {
+    let app = App::create();
+    let mut service = Service::new(&app.fixture, RoundNumber::FIRST, &[]);
+    assert_error!(
+        service.download_result(&app, ROUND),
+        InvalidReply,
+        "no verified epoch"
+    );
+
+    let mut forged = Service::recover(&app.fixture);
+    *forged.encoded_chain.last_mut().unwrap() ^= 1;
+    assert_error!(forged.find_round(&app), InvalidReply, "owner_keys");
+    assert_error!(
+        forged.download_result(&app, ROUND),
+        InvalidReply,
+        "owner_keys"
+    );
+    assert_eq!(service.find_round(&app), Ok(1));
+    assert!(app.list_files().is_empty());
+}
