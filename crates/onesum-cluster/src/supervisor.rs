@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
+use onesum_launcher::STATE_FILE_NAME;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -124,10 +125,14 @@ impl Supervisor {
                 .partition(|node| {
                     self.histories[&node.name].consecutive_exit_count >= CRASH_LOOP_EXIT_COUNT
                 });
-            if let Some(node) = failing
-                .iter()
-                .find(|node| starting.iter().all(|other| other.role != node.role))
-            {
+            // Replicas without a state generate the ratchet, which needs all of them.
+            let can_replace = |other: &Node| {
+                let directory = self.cluster.get_data_directory(&other.name);
+                other.role != Role::Enclave || directory.join(STATE_FILE_NAME).exists()
+            };
+            if let Some(node) = failing.iter().find(|node| {
+                !(starting.iter()).any(|other| other.role == node.role && can_replace(other))
+            }) {
                 return Err(build_startup_error(
                     self.cluster.get_directory(),
                     &node.name,

@@ -13,7 +13,12 @@ fn replacement_on_another_host_votes_only_after_all_three_peers_registered_it() 
     let vote = build_vote(build_abort_value(0), 0);
     let mut new = start_on_host(0, 1, 1, None);
     for boot_count in [2, 3] {
-        join_peers(&mut new, [&mut first, &mut second]);
+        assert_eq!(
+            join_peers(&mut new, [&mut first, &mut second]),
+            Role::Learner
+        );
+        exchange_statuses(&mut new, &mut [&mut first, &mut second, &mut third]);
+        exchange_statuses(&mut new, &mut [&mut first, &mut second]);
         assert_eq!(expect_refusal(&new, &vote), Refusal::NotRegistered);
         // Neither its state nor its host makes the next start a mere restart.
         new = start_on_host(0, boot_count, 1, new.durable_state().cloned());
@@ -48,7 +53,7 @@ fn withheld_or_invented_claims_do_not_fence_a_live_replica() {
         for boot_count in 1..5 {
             let mut dead = start_on_host(0, boot_count, host, disk);
             let Role::Candidate(claim) =
-                exchange_statuses(&mut dead, &mut [&mut first, &mut second])
+                exchange_statuses(&mut dead, &mut [&mut first, &mut second, &mut third])
             else {
                 panic!("expected a claim");
             };

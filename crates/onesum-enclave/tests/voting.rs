@@ -2,6 +2,7 @@
 
 mod common;
 
+use borsh::BorshDeserialize;
 use common::*;
 use onesum_crypto::KeySum;
 use onesum_enclave::Secret;
@@ -114,8 +115,7 @@ fn first_entries_pin_the_model_until_a_reset() {
 #[test]
 fn released_key_is_the_sum_of_the_members_secrets() {
     let round = &ROUNDS[0].0;
-    let key_seed =
-        Secret::from_bytes([7; 32]).derive_secret("onesum v1 round key", &round.task().digest().0);
+    let key_seed = read_first_link().derive_secret("onesum v1 round key", &round.task().digest().0);
     let round_key = RoundSecretKey::derive(key_seed.as_bytes());
     let mut key_sum = KeySum::default();
     for entry in &get_members(ROUND).entries()[..1_000] {
@@ -238,7 +238,11 @@ fn rounds_are_decided_in_order_and_then_erased() {
     let plaintext = |replica: &onesum_enclave::Replica| {
         borsh::to_vec(replica.durable_state().unwrap()).unwrap()
     };
-    let holds_first_link = |replica| plaintext(replica).windows(32).any(|bytes| bytes == [7; 32]);
+    let holds_first_link = |replica| {
+        plaintext(replica)
+            .windows(32)
+            .any(|bytes| bytes == read_first_link().as_bytes())
+    };
     assert!(holds_first_link(&FED_REPLICA) && !holds_first_link(&replica));
 }
 
@@ -347,4 +351,11 @@ fn published_vote_needs_every_value_that_the_release_fixed() {
         let refusal = expect_refusal(&FED_REPLICA, &build_outcome_request(forged, Some(*RELEASE)));
         assert_eq!(refusal, Refusal::UnjustifiedVerdict);
     }
+}
+
+/// An active state starts with its tag, its next round and that round's link.
+fn read_first_link() -> Secret {
+    let plaintext = borsh::to_vec(&create_genesis()).unwrap();
+    let (_, _, link): (u8, u64, _) = BorshDeserialize::deserialize(&mut &plaintext[..]).unwrap();
+    link
 }

@@ -6,9 +6,9 @@ use std::fs;
 use std::process::Command;
 
 use common::{Cluster, build_call, encode_status_request, send_call};
-use onesum_enclave::message::Reply;
+use onesum_enclave::message::{Refusal, Reply};
 use onesum_launcher::STATE_FILE_NAME;
-use onesum_protocol::{Digest, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{Digest, MAX_EPOCH_COUNT, REPLICA_COUNT, RoundNumber};
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 
@@ -47,6 +47,76 @@ async fn renamed_directory_keeps_its_state() {
     assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
 }
 
+/// A deployment that is created twice from one image must not repeat a round's key.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_starts_from_one_installation_share_no_round_key() {
+    let mut cluster = Cluster::start(1_000).await;
+    let first_key = cluster.fetch_round(1).await.descriptor().round_public_key;
+    stop_replicas(&mut cluster).await;
+    fs::remove_dir_all(cluster.directory.path().join("state")).unwrap();
+    start_replicas(&mut cluster).await;
+    cluster.generate_ratchet().await;
+    assert_ne!(
+        cluster.fetch_round(1).await.descriptor().round_public_key,
+        first_key
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copied_deployment_generates_a_ratchet_only_in_a_later_epoch() {
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    stop_replicas(&mut cluster).await;
+    run_shell(&cluster, "cp -a 0 copy && rm -r 0 1 2 3 && mv copy 0");
+    start_replicas(&mut cluster).await;
+    let error = cluster.connect().generate_ratchet().await.unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("replica 0: the replica has no state"),
+        "{error}"
+    );
+
+    // The longest chain must fit in a request, a state file and the provision.
+    for epoch_number in 1..=MAX_EPOCH_COUNT as u64 {
+        cluster.fixture = cluster.fixture.recover(None, RoundNumber(1 + epoch_number));
+    }
+    cluster.generate_ratchet().await;
+    cluster.wait_until_ready().await;
+    stop_replicas(&mut cluster).await;
+    start_replicas(&mut cluster).await;
+    cluster.wait_until_ready().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn original_still_votes_after_its_copy_failed_with_another_replica_lost() {
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    cluster.stop_replica(3).await;
+    cluster.stop_replica(0).await;
+    let original = cluster.configs[0].clone();
+    run_shell(
+        &cluster,
+        "cp -a 0 copy && cp -a ../secrets/0 ../secrets/copy",
+    );
+    cluster.configs[0].state_directory.set_file_name("copy");
+    cluster.configs[0].platform_secret.set_file_name("copy");
+    cluster.start_replica(0).await;
+    let quorum = cluster.connect();
+    wait_until_async("the copy has caught up", async || {
+        quorum.probe_replicas().await[0] == Err(Refusal::NotRegistered.into())
+    })
+    .await;
+
+    cluster.stop_replica(0).await;
+    cluster.configs[0] = original;
+    cluster.start_replica(0).await;
+    let round = cluster.fetch_round(1).await;
+    let outcome =
+        (cluster.fixture).build_aborted_outcome(&round, Digest::default(), &Default::default());
+    cluster.connect().decide_outcome(&outcome).await.unwrap();
+}
+
 /// Backs replica 0 up during round 1, and restores it after that round.
 async fn check_restore(backup_command: &str, restore_command: &str) {
     let mut cluster = Cluster::start(1_000).await;
@@ -60,9 +130,7 @@ async fn check_restore(backup_command: &str, restore_command: &str) {
     assert_eq!(read_next_round(&mut cluster).await, None);
     assert_eq!(fs::read(&state_path).unwrap(), restored_bytes);
 
-    for index in 0..REPLICA_COUNT {
-        cluster.start_replica(index).await;
-    }
+    start_replicas(&mut cluster).await;
     cluster.wait_until_ready().await;
     stop_replicas(&mut cluster).await;
     assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
@@ -80,6 +148,12 @@ async fn abort_round_and_stop(cluster: &mut Cluster) {
     })
     .await;
     stop_replicas(cluster).await;
+}
+
+async fn start_replicas(cluster: &mut Cluster) {
+    for index in 0..REPLICA_COUNT {
+        cluster.start_replica(index).await;
+    }
 }
 
 async fn stop_replicas(cluster: &mut Cluster) {

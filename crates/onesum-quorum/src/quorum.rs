@@ -45,8 +45,8 @@ pub(crate) struct Connection {
     /// Separate from `call_slots`, so that no vote waits for a validation query.
     query_slots: Arc<Semaphore>,
     pub peak_memory_bytes: Mutex<Option<u64>>,
-    /// The count in the replica's last status.
-    pub ratchet_export_count: Mutex<u64>,
+    /// The count in the replica's last status, once there has been one.
+    pub ratchet_export_count: Mutex<Option<u64>>,
 }
 
 impl Connection {

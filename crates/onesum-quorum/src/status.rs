@@ -140,11 +140,13 @@ impl Quorum {
             .map_err(ReplicaError::from_invalid)
     }
 
-    /// The holder of a platform secret can ask for the ratchet, and only this count reveals it.
+    /// The holder of a platform secret can ask for the ratchet, and this count reveals it. Exports
+    /// before this client's first status may have been logged already; the launcher logs each one.
     fn log_ratchet_exports(&self, status: &Status) {
         let (replica_index, export_count) = (status.replica_index, status.ratchet_export_count);
         let last_count = &self.0.connections[usize::from(replica_index)].ratchet_export_count;
-        if export_count > std::mem::replace(&mut *last_count.lock(), export_count) {
+        let last_count = last_count.lock().replace(export_count);
+        if last_count.is_some_and(|last_count| export_count > last_count) {
             tracing::warn!(
                 replica_index,
                 export_count,

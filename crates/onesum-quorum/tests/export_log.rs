@@ -8,7 +8,7 @@ use onesum_protocol::Digest;
 use onesum_quorum::testing::TestReplicas;
 
 #[tokio::test(start_paused = true)]
-async fn ratchet_export_is_counted_across_a_restart_and_logged_once() {
+async fn ratchet_export_is_counted_across_a_restart_and_logged_once_by_a_running_client() {
     let (mut reader, writer) = std::io::pipe().unwrap();
     let subscriber = tracing_subscriber::fmt()
         .with_ansi(false)
@@ -16,6 +16,7 @@ async fn ratchet_export_is_counted_across_a_restart_and_logged_once() {
     let guard = tracing::subscriber::set_default(subscriber.finish());
     let enclave = TestReplicas::new(1);
     let quorum = enclave.connect();
+    quorum.probe_replicas().await;
     let build_request = |recipient| Request::GetStatus {
         challenge: Digest::default(),
         recipient,
@@ -26,7 +27,7 @@ async fn ratchet_export_is_counted_across_a_restart_and_logged_once() {
     enclave.replicas[2].handle_request(&build_request(Some(recipient.identity)));
     enclave.replicas[2].restart();
     quorum.probe_replicas().await;
-    quorum.probe_replicas().await;
+    enclave.connect().probe_replicas().await;
 
     drop(guard);
     let mut log = String::new();

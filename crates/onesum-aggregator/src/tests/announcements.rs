@@ -1,10 +1,13 @@
 //! Where a node finds a round's announcement: in the ledger, or else at the enclave.
 
+use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
+use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, crash};
+use super::harness::{Cluster, TestNode, crash};
 use crate::ledger::keys;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,4 +50,37 @@ async fn the_leader_looks_for_a_new_announcement_in_the_ledger_once() {
         .iter()
         .filter(|call| call.matches(CallKind::Get, &key));
     assert_eq!(reads.count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
+    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
+    let replicas = &cluster.enclave.replicas;
+    replicas[3].stop();
+    let node = cluster.spawn_node().await;
+    wait_for_unready_reason(&node, "have yet to generate their ratchet").await;
+    replicas[3].restart();
+    cluster.wait_for_announcement(RoundNumber::FIRST).await;
+    crash(node).await;
+
+    // The successor lacks an announcement, so it turns to the replicas.
+    let key = keys::build_announcement_key(RoundNumber(DESCRIPTOR_LOOKAHEAD));
+    let deletion = cluster.ledger.commit(Transaction::default().delete(key));
+    assert_ne!(deletion.await.unwrap(), CommitStatus::Conflict);
+    replicas.iter().for_each(|replica| replica.wipe());
+    let node = cluster.spawn_node().await;
+    wait_for_unready_reason(&node, "the task is halted").await;
+    assert!(
+        replicas
+            .iter()
+            .all(|replica| replica.take_snapshot().0.is_none())
+    );
+}
+
+async fn wait_for_unready_reason(node: &TestNode, expected: &str) {
+    wait_for_value(async || {
+        let problem = node.get(CURRENT_ROUND_PATH).await.err()?;
+        problem.to_string().contains(expected).then_some(())
+    })
+    .await;
 }

@@ -58,7 +58,14 @@ impl Replica {
                 return Role::Voter;
             }
         } else if intersect_every_quorum(&current_peers) {
-            registry.claim_incarnation(own_index, self.boot.host_id);
+            let mut claimed = registry.clone();
+            claimed.claim_incarnation(own_index, self.boot.host_id);
+            // A new generation supersedes the old process at each peer that registers it, so it is
+            // claimed only while all three answer. Otherwise neither process could vote.
+            if claimed.own_incarnation.restart_count == 0 && peers.len() < REPLICA_COUNT - 1 {
+                return claim.map_or(Role::Learner, |_| self.role.clone());
+            }
+            *registry = claimed;
             let registration = Registration {
                 task_digest: self.boot.task().digest(),
                 replica_index: own_index,

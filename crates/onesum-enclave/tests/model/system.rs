@@ -1,7 +1,7 @@
 //! The model: four replicas, their faults, and an aggregator that sends whatever it can build.
 //!
-//! Three reductions keep it finite and small. A new process claims its incarnation at once, from
-//! any two peers. It receives each peer's registration reply as soon as there are two. And only a
+//! Three reductions keep it finite and small. A new process catches up at once, from any two or
+//! three peers. It receives each peer's registration reply as soon as there are two. And only a
 //! process's first acknowledgement of a proposal is kept, since a later one knows no less.
 
 use std::sync::Mutex;
@@ -417,23 +417,19 @@ impl State {
     }
 }
 
-/// Offers the process at `position` the current statuses of every two peers.
+/// Offers the process at `position` the current statuses of every two or three peers.
 fn list_catch_ups(state: &State, position: usize, replicas: &Replicas, actions: &mut Vec<Action>) {
     let get_index = |process: &Process| usize::from(replicas.get_state(process.id).index);
     let own_index = get_index(&state.processes[position]);
-    let peers = state
-        .processes
-        .iter()
-        .filter(|peer| get_index(peer) != own_index);
-    for first in peers.clone() {
-        for second in peers
-            .clone()
-            .filter(|second| get_index(first) < get_index(second))
-        {
-            let mut peer_ids = [None; 4];
-            peer_ids[get_index(first)] = Some(first.id);
-            peer_ids[get_index(second)] = Some(second.id);
-            actions.push(Action::Send(position, Message::CatchUp(peer_ids)));
+    let mut selections = vec![[None; 4]];
+    for peer in (state.processes.iter()).filter(|peer| get_index(peer) != own_index) {
+        for mut peer_ids in selections.clone() {
+            if peer_ids[get_index(peer)].replace(peer.id).is_none() {
+                selections.push(peer_ids);
+            }
         }
     }
+    selections.retain(|peer_ids| peer_ids.iter().flatten().count() >= MIN_PEER_COUNT);
+    let to_action = |peer_ids| Action::Send(position, Message::CatchUp(peer_ids));
+    actions.extend(selections.into_iter().map(to_action));
 }

@@ -1,4 +1,4 @@
-//! Entries and outcomes for tests of the enclave, which never sees an update or a sum.
+//! Entries, outcomes and epochs for tests of the enclave, which never sees an update or a sum.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 use onesum_crypto::{Commitment, Header};
 use onesum_protocol::testing::{Fixture, derive_seed, prepare_dropout};
 use onesum_protocol::{
-    Digest, Encapsulation, Entry, MemberList, Outcome, Release, Round, RoundChallenge,
-    RoundSecretKey, SumBinding, ValidationQuery, Verdict,
+    Digest, Encapsulation, Entry, Epoch, MemberList, Outcome, Release, Round, RoundChallenge,
+    RoundNumber, RoundSecretKey, SignedEpoch, SumBinding, ValidationQuery, Verdict,
 };
 use parking_lot::RwLock;
 
@@ -70,4 +70,18 @@ pub fn build_outcome(release: &Release, previous_digest: Digest) -> Outcome {
             sum_digest: Digest::default(),
         },
     }
+}
+
+/// Like [`Fixture::recover`] without an outcome, for an epoch without replica `absent_index`.
+pub fn recover_without(fixture: &Fixture, first_round: RoundNumber, absent_index: u8) -> Fixture {
+    let mut recovered = fixture.recover(None, first_round);
+    let mut chain = recovered.trust.task.to_chain();
+    let last = chain.0.last_mut().expect("a recovery adds an epoch");
+    let epoch = Epoch {
+        absent_replica: Some(absent_index),
+        ..last.epoch.clone()
+    };
+    *last = SignedEpoch::sign(epoch, [&fixture.owner_keys[0], &fixture.owner_keys[1]]);
+    recovered.trust = (fixture.trust.with_epochs(&chain)).expect("the owners signed the chain");
+    recovered
 }

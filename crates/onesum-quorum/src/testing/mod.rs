@@ -5,5 +5,5 @@ mod inputs;
 mod replicas;
 
 pub use generation::generate_ratchet;
-pub use inputs::{build_entries, build_outcome, build_query, share_members};
+pub use inputs::{build_entries, build_outcome, build_query, recover_without, share_members};
 pub use replicas::{DiskSnapshot, TestReplica, TestReplicas};

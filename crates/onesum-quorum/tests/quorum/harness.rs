@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_enclave::message::{Ack, Call, Reply, Request, VoteRequest};
+use onesum_enclave::message::{Ack, Call, Reply, Request, Status, VoteRequest};
 use onesum_protocol::{
     AbortReason, Certificate, Digest, Document, Entry, MemberSet, ModelDigest, Outcome, Round,
     RoundNumber, Verdict,
@@ -179,4 +179,31 @@ pub fn assert_other_release<T>(result: Result<T, QuorumError>) {
         matches!(error, Some(QuorumError::OtherRelease)),
         "{error:?}"
     );
+}
+
+/// Returns the status of `replica`, unless it is empty.
+pub fn fetch_status(replica: &TestReplica) -> Option<Status> {
+    let request = Request::GetStatus {
+        challenge: Digest::default(),
+        recipient: None,
+    };
+    match replica.handle_request(&request) {
+        Reply::Status(reply) => reply.status.map(|status| status.statement),
+        reply => panic!("expected a status, got {reply:?}"),
+    }
+}
+
+/// Checks that all four replicas become voters, and describe their next round alike.
+pub async fn assert_all_vote(enclave: &TestReplicas) {
+    let quorum = enclave.connect();
+    quorum.probe_replicas().await;
+    let states = quorum.probe_replicas().await;
+    assert!(states.iter().all(Result::is_ok), "{states:?}");
+    let request = Request::DescribeRound(states[0].as_ref().unwrap().next_round);
+    let descriptors =
+        (enclave.replicas.each_ref()).map(|replica| match replica.handle_request(&request) {
+            Reply::Descriptor { descriptor, .. } => descriptor,
+            reply => panic!("expected a descriptor, got {reply:?}"),
+        });
+    assert_eq!(descriptors, [descriptors[0]; 4]);
 }

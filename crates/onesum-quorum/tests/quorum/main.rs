@@ -3,6 +3,8 @@
 //! Tokio's clock is paused, so it advances only when every task is waiting for a timeout.
 
 mod decisions;
+mod epochs;
+mod generation;
 mod harness;
 mod replacements;
 mod rounds;

@@ -1,6 +1,6 @@
 //! Replicas that are replaced while their old processes still run.
 
-use onesum_protocol::Digest;
+use onesum_protocol::{AbortReason, Digest};
 use onesum_quorum::Refusal;
 use onesum_quorum::testing::{TestReplica, build_entries, share_members};
 
@@ -80,4 +80,18 @@ async fn two_replacements_at_once_both_become_voters() {
     }
     let states = connect_to(&enclave, &replicas).probe_replicas().await;
     assert!(states.iter().all(Result::is_ok), "{states:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_that_cannot_become_a_voter_does_not_supersede_the_original() {
+    let (enclave, quorum, round) = start_round().await;
+    enclave.replicas[3].stop();
+    let mut replicas = enclave.replicas.clone();
+    replicas[0] = replicas[0].start_replacement();
+    let states = connect_to(&enclave, &replicas).probe_replicas().await;
+    assert_eq!(states[0], Err(Refusal::NotRegistered.into()));
+
+    enclave.replicas[0].restart();
+    let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
+    assert_eq!(decide_outcome(&quorum, &abort).await, abort);
 }

@@ -145,8 +145,20 @@ fn role_that_cannot_start_fails_with_its_log() {
 }
 
 #[test]
-fn one_broken_replica_does_not_prevent_start_up() {
+fn first_start_with_a_broken_replica_fails_with_its_log() {
     let workspace = Workspace::with_deployment("--aggregators 1");
+    assert!(!workspace.resolve("task/enclave-0/data").exists());
+    fs::remove_file(workspace.resolve("task/enclave-2/platform.key")).unwrap();
+    let stderr = workspace.expect_failure("up task", 1, "enclave-2 exited during start-up");
+    assert!(stderr.contains("platform.key"), "{stderr}");
+}
+
+#[test]
+fn one_broken_replica_does_not_prevent_a_later_start_up() {
+    let workspace = Workspace::with_deployment("--aggregators 1");
+    let mut supervisor = workspace.start_supervisor("task");
+    supervisor.wait_until_ready();
+    supervisor.stop(Signal::TERM);
     fs::remove_file(workspace.resolve("task/enclave-2/platform.key")).unwrap();
     let processes = workspace.start_supervisor("task").wait_until_ready();
     assert!(processes.iter().all(|process| process.name != "enclave-2"));

@@ -1,0 +1,165 @@
+//! Replicas that enter an epoch, beside aggregators and replicas that remain in the old one.
+
+use onesum_enclave::message::{MAX_REQUEST_BYTES, Reply, Request, Watermark};
+use onesum_protocol::AbortReason::TooFewMembers;
+use onesum_protocol::{
+    DESCRIPTOR_LOOKAHEAD, Digest, MAX_EPOCH_COUNT, MemberSet, Outcome, RoundChallenge, RoundNumber,
+    Signed, SignedEpoch, ValidationReply,
+};
+use onesum_quorum::testing::{
+    TestReplica, TestReplicas, build_entries, build_query, recover_without, share_members,
+};
+use onesum_quorum::{Quorum, Refusal, ReplicaError};
+
+use crate::harness::*;
+
+const FIRST_ROUND: RoundNumber = RoundNumber(3);
+
+#[tokio::test(start_paused = true)]
+async fn epoch_erases_the_old_rounds_and_starts_a_chain_from_its_digest() {
+    let (mut enclave, old_quorum, round) = start_round().await;
+    let old_first_round = fetch_round(&enclave, &old_quorum, FIRST_ROUND).await;
+    let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
+    let release_key = async |quorum: &Quorum| {
+        quorum
+            .release_key(&round, &members, Digest::default())
+            .await
+    };
+    release_key(&old_quorum).await.unwrap();
+    let late_abort = build_abort(&old_first_round, TooFewMembers, 0);
+    let late_certificate = enclave.fixture.certify(late_abort);
+
+    enclave.fixture = enclave.fixture.recover(None, FIRST_ROUND);
+    let (task, quorum) = (&enclave.fixture.trust.task, enclave.connect());
+    quorum.generate_ratchet().await.unwrap();
+    enclave
+        .replicas
+        .iter()
+        .for_each(|replica| replica.restart());
+    assert_all_vote(&enclave).await;
+    release_key(&old_quorum).await.unwrap_err();
+    release_key(&quorum).await.unwrap_err();
+    for state in old_quorum.probe_replicas().await {
+        assert_eq!(state, Err(ReplicaError::LaterEpoch(task.to_chain())));
+    }
+    quorum.relay_outcome(&late_certificate).await.unwrap_err();
+
+    let first_round = fetch_round(&enclave, &quorum, FIRST_ROUND).await;
+    assert_ne!(
+        first_round.descriptor().round_public_key,
+        old_first_round.descriptor().round_public_key
+    );
+    let unchained = build_abort(&first_round, TooFewMembers, 0);
+    quorum.decide_outcome(&unchained).await.unwrap_err();
+    let chained = Outcome {
+        previous_digest: task.digest(),
+        ..unchained
+    };
+    assert_eq!(decide_outcome(&quorum, &chained).await, chained);
+}
+
+/// Each bit of the mask says whether that replica has entered the epoch.
+#[tokio::test(start_paused = true)]
+async fn old_epoch_decides_only_with_three_replicas_that_have_not_left_it() {
+    for mask in 0..16_u8 {
+        let (enclave, old_quorum, round) = start_round().await;
+        let chain = enclave
+            .fixture
+            .recover(None, FIRST_ROUND)
+            .trust
+            .task
+            .to_chain();
+        for (index, replica) in enclave.replicas.iter().enumerate() {
+            if mask >> index & 1 == 1 {
+                replica.handle_request(&Request::EnterEpoch(chain.clone()));
+                replica.restart();
+            }
+        }
+        let abort = build_abort(&round, TooFewMembers, 0);
+        let result = old_quorum.decide_outcome(&abort).await;
+        assert_eq!(result.is_ok(), mask.count_ones() <= 1, "{mask:04b}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up() {
+    for absent_index in 0..4 {
+        let (mut enclave, _, _) = start_round().await;
+        let absent = enclave.replicas[absent_index].clone();
+        enclave.fixture = recover_without(&enclave.fixture, FIRST_ROUND, absent_index as u8);
+        let quorum = connect_without(&enclave, &enclave.replicas, absent_index);
+        quorum.generate_ratchet().await.unwrap();
+        let round = fetch_round(&enclave, &quorum, FIRST_ROUND).await;
+        assert!(FIRST_ROUND < ROUND.advance_by(DESCRIPTOR_LOOKAHEAD));
+        assert_eq!(fetch_status(&absent).unwrap().next_round(), ROUND);
+
+        // Under the old ratchet it would call the tag invalid, and erase the watermark later.
+        let quorum = enclave.connect();
+        let query = build_query(
+            &enclave.fixture,
+            &round,
+            &RoundChallenge::new(&round, &[1; 32]),
+            0,
+        );
+        let peers: Vec<_> = (0..4)
+            .filter(|index| *index != absent_index as u8)
+            .collect();
+        let reply = quorum.fetch_validation_reply(&query, &peers).await;
+        assert!(!matches!(reply, Ok((_, ValidationReply::InvalidTag))));
+        let watermark = Watermark {
+            task_digest: round.task().digest(),
+            round: FIRST_ROUND,
+            members: MemberSet::default(),
+            is_final: false,
+        };
+        let watermark = Signed::sign(watermark, &enclave.fixture.receipt_key);
+        let swap = quorum.swap_watermark(absent_index as u8, None, watermark.clone());
+        swap.await.unwrap();
+        assert_all_vote(&enclave).await;
+        assert_eq!(fetch_status(&absent).unwrap().watermarks, [watermark]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_takes_only_a_later_chain_of_the_owners_even_from_a_copy() {
+    let enclave = TestReplicas::new(1);
+    let first = enclave.fixture.recover(None, FIRST_ROUND);
+    let second = first.recover(None, FIRST_ROUND.next());
+    let fork = enclave.fixture.recover(None, RoundNumber(9));
+    let mut forged = second.recover(None, RoundNumber(9)).trust.task.to_chain();
+    let keys = [&second.owner_keys[0], &second.receipt_key];
+    forged.0[2] = SignedEpoch::sign(forged.0[2].epoch.clone(), keys);
+
+    let replica = &enclave.replicas[0];
+    let enter_epoch = |chain| replica.handle_request(&Request::EnterEpoch(chain));
+    assert_eq!(enter_epoch(second.trust.task.to_chain()), Reply::Done);
+    for restart in [TestReplica::restart, TestReplica::restart_from_copy] {
+        restart(replica);
+        let chains = [&enclave.fixture, &first, &fork].map(|other| other.trust.task.to_chain());
+        for chain in chains.into_iter().chain([forged.clone()]) {
+            assert!(matches!(
+                enter_epoch(chain),
+                Reply::Refused(Refusal::InvalidEpoch(_))
+            ));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_or_empty_disk_is_brought_to_the_last_of_the_longest_chain() {
+    let (mut enclave, _, _) = start_round().await;
+    let old_disk = enclave.replicas[0].take_snapshot();
+    for epoch_number in 1..=MAX_EPOCH_COUNT as u64 {
+        enclave.fixture = enclave
+            .fixture
+            .recover(None, ROUND.advance_by(epoch_number));
+    }
+    let request = Request::EnterEpoch(enclave.fixture.trust.task.to_chain());
+    let call = request.encode_call(&enclave.fixture.trust.task);
+    assert!(call.len() <= MAX_REQUEST_BYTES * 2 / 3);
+    enclave.connect().generate_ratchet().await.unwrap();
+    assert_all_vote(&enclave).await;
+    enclave.replicas[0].roll_back(&old_disk);
+    enclave.replicas[1].wipe();
+    assert_all_vote(&enclave).await;
+}
