@@ -89,7 +89,7 @@ impl Client {
     }
 
     /// Makes a round admit only updates that were trained on `model`, and returns its digest. The
-    /// round is the open one or one of the next 64. It is safe to repeat.
+    /// round is the open one or one of the next 64. Its clock runs only from then on. It is safe to repeat.
     #[pyo3(signature = (round_number, model, *, timeout = None))]
     fn assign_model(
         &self,

@@ -31,7 +31,7 @@ SCHEMA = onesum.Schema(MODEL, clip=CLIP, max_weight=MAX_WEIGHT)
 
 @pytest.fixture(scope="module")
 def model_cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS, has_models=False) as cluster:
         yield cluster
 
 

@@ -46,6 +46,7 @@ from support import ROUND_SECONDS
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
+from onesum.flower._averager import Averager
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
 
@@ -287,12 +288,19 @@ def test_a_node_with_a_restored_device_file_takes_part(
     device: onesum.Device,
     tmp_path: Path,
 ) -> None:
-    cluster.close_round()
-    update = SCHEMA.encode(name_tensors(MODEL), weight=1, device=device, model=None)
+    model = client.assign_model(cluster.close_round() + 1, b"earlier model")
+    update = SCHEMA.encode(name_tensors(MODEL), weight=1, device=device, model=model)
     client.prepare_upload(device, update, client.fetch_open_round())
     context.node_config["onesum-device"] = str(shutil.copy(device.path, tmp_path))
     build_app(reply_with_model, OnesumMod(client))(assign_round(cluster), context)
     assert is_member(client, device)
+
+
+def test_a_round_that_awaits_its_model_is_never_skipped(cluster: onesum.LocalCluster) -> None:
+    round_number, message = cluster.close_round() + 1, build_message("train")
+    del message.content[RECORD_KEY]
+    Averager(cluster.client, SCHEMA, train_seconds=2 * ROUND_SECONDS).assign_round([message], {})
+    assert message.content[RECORD_KEY] == Instruction(round_number, SCHEMA).to_record()
 
 
 def build_instruction() -> RecordDict:

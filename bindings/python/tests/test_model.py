@@ -20,7 +20,7 @@ UPDATE = np.arange(DIMENSION)
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[onesum.LocalCluster]:
-    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS) as cluster:
+    with onesum.LocalCluster(DIMENSION, round_seconds=ROUND_SECONDS, has_models=True) as cluster:
         yield cluster
 
 
@@ -65,11 +65,11 @@ def test_an_update_of_another_model_is_refused_and_stays_usable(
         client.assign_model(round_number, b"file")
     open_round = client.fetch_open_round()
     assert open_round.accepts_model(digest)
-    for model in [None, b"file"]:
+    for model, error in [(None, onesum.InvalidUpdateError), (b"file", onesum.WrongModelError)]:
         assert not open_round.accepts_model(model)
-        with pytest.raises(onesum.WrongModelError):
+        with pytest.raises(error):
             client.submit(device, UPDATE, model=model)
-        with pytest.raises(onesum.WrongModelError):
+        with pytest.raises(error):
             client.prepare_upload(device, UPDATE, open_round, model=model)
 
     client.assign_model(round_number + 1, b"file")
@@ -78,14 +78,14 @@ def test_an_update_of_another_model_is_refused_and_stays_usable(
     assert client.submit(device, UPDATE, model=b"file").round_number == round_number + 1
 
 
-def test_the_aggregator_refuses_an_upload_from_before_the_assignment(
+def test_a_round_without_its_model_takes_no_update(
     cluster: onesum.LocalCluster, client: onesum.Client, device: onesum.Device
 ) -> None:
-    cluster.close_round()
-    upload = client.prepare_upload(device, UPDATE, client.fetch_open_round())
-    client.assign_model(upload.round_number, MODEL)
-    with pytest.raises(onesum.WrongModelError):
-        client.upload(upload)
+    round_number = cluster.close_round() + 1
+    with pytest.raises(onesum.ModelPendingError):
+        client.prepare_upload(device, UPDATE, client.fetch_open_round(), model=MODEL)
+    with pytest.raises(ValueError, match="zero digest"):
+        client.assign_model(round_number, None)
 
 
 def test_the_trainer_key_is_the_argument_or_the_variable_or_beside_the_trust_file(

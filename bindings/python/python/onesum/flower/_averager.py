@@ -61,7 +61,10 @@ class Averager:
         required_seconds = self._train_seconds
         if required_seconds is None:
             required_seconds = open_round.duration_seconds / 2
-        is_too_late = open_round.remaining_seconds <= required_seconds
+        # A round that awaits its model has all of its time, and would never close if skipped.
+        is_too_late = (
+            not open_round.is_awaiting_model and open_round.remaining_seconds <= required_seconds
+        )
         # An aggregator that lags can still offer the round that was just fetched.
         return max(open_round.round_number + is_too_late, self._round_number + 1)
 
