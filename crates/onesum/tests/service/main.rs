@@ -4,6 +4,7 @@
 
 mod backup;
 mod browser;
+mod copies;
 mod crashes;
 mod harness;
 mod limits;

@@ -1,0 +1,304 @@
+//! Whole deployments that are moved, deployed again or reverted to a snapshot.
+//!
+//! None may publish a round twice, and `onesum recover` must lead out of every halt. Devices keep
+//! the first trust file throughout.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use onesum_client::npy;
+use onesum_cluster::{Backend, layout};
+use onesum_launcher::{STATE_FILE_NAME, StateFile, StoredState};
+use onesum_protocol::RoundNumber;
+use onesum_protocol::api::{STATUS_PATH, Status, build_outcome_path};
+use onesum_testing::wait_until_async;
+
+use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
+use crate::support::{build_http_client, list_files};
+
+const FIRST_RECOVERED_ROUND: u64 = 1_000_001;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_deployment_halts_and_recovers_with_its_history() {
+    check_moved_deployment(Backend::Local).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_deployment_with_etcd_halts_and_recovers_with_its_history() {
+    check_moved_deployment(Backend::Cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deploying_the_output_of_init_again_loses_nothing() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    service.start_nodes().await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    stop_nodes(&mut service);
+    copy_contents(&service, "image", "task");
+    service.start_nodes().await;
+    service.publish_round(&cohort).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let mut cohort = service.fill_round(1, FLOOR).await;
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "snapshot");
+    service.start_nodes().await;
+    let late_phones = service.prepare_phones(&cohort.round, 1);
+    cohort
+        .upload_all(&service.build_client(), &late_phones)
+        .await;
+    service.publish_round(&cohort).await;
+    service.wait_for_round(2).await;
+    enroll_device(&service);
+    submit_update(&service, 1).unwrap();
+
+    stop_nodes(&mut service);
+    revert_to_snapshot(&service);
+    service.start_nodes().await;
+    assert_eq!(
+        service.fetch_status().await.open_round.unwrap().round,
+        RoundNumber(1)
+    );
+    submit_update(&service, 2).unwrap_err();
+    wait_for_halt(&mut service).await;
+    // Publishing round 1 now would reveal the late phone's update.
+    service.run_operator_command("close 1");
+
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 1).await;
+    assert_round_is_in_gap(&service, 1).await;
+    submit_update(&service, 2).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    service.start_nodes().await;
+    let original_round = service.wait_for_round(1).await.round;
+    enroll_device(&service);
+    submit_update(&service, 1).unwrap();
+
+    stop_nodes(&mut service);
+    empty_directory(&service.workspace.resolve("task"));
+    copy_contents(&service, "image", "task");
+    service.start_nodes().await;
+    let repeated_round = service.wait_for_round(1).await.round;
+    let [original_key, repeated_key] =
+        [original_round, repeated_round].map(|round| round.descriptor().round_public_key);
+    assert_ne!(original_key, repeated_key);
+    submit_update(&service, 1).unwrap_err();
+    submit_update(&service, 2).unwrap_err();
+    wait_for_halt(&mut service).await;
+
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 1).await;
+    submit_update(&service, 2).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_deployment_recovers_without_a_replica_that_is_gone() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.fill_round(1, 5).await;
+    stop_nodes(&mut service);
+    for name in ENCLAVES {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
+    let platform_secret = Path::new("task")
+        .join(ENCLAVES[3])
+        .join(layout::PLATFORM_SECRET_FILE);
+    fs::remove_file(service.workspace.resolve(platform_secret)).unwrap();
+
+    (service.workspace).expect_success("recover task --without-replica 3");
+    wait_for_epoch(&mut service, 1).await;
+    let cohort = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;
+    service.publish_round(&cohort).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_needs_two_owner_keys_and_a_halt_or_force() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let workspace = &service.workspace;
+    workspace.expect_failure("recover task", 1, "is not halted");
+    for name in &layout::OWNER_KEY_FILES[1..] {
+        let stored_path = workspace.resolve("task/authority").join(name);
+        fs::rename(stored_path, workspace.resolve(name)).unwrap();
+    }
+    let command = "recover task --force --owner-key";
+    workspace.expect_failure(
+        &format!("{command} task/authority/owner-0.key"),
+        1,
+        "found 1",
+    );
+    workspace.expect_failure(
+        &format!("{command} task/authority/trainer.key"),
+        1,
+        "owner_keys",
+    );
+    assert_eq!(service.fetch_status().await.epoch, 0);
+
+    // The second recovery supersedes one that has no outcome.
+    for epoch in [1, 2] {
+        (service.workspace).expect_success(&format!("{command} owner-2.key"));
+        wait_for_epoch(&mut service, epoch).await;
+    }
+    assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
+    let cohort = service.fill_round(2_000_001, FLOOR).await;
+    service.publish_round(&cohort).await;
+}
+
+async fn check_moved_deployment(backend: Backend) {
+    let mut service = Service::start(build_options(backend)).await;
+    let published = service.fill_round(1, FLOOR).await;
+    service.publish_round(&published).await;
+    service.fill_round(2, FLOOR).await;
+    enroll_device(&service);
+    let revoked_id = service.enroll_devices(1)[0].id();
+    service.run_operator_command(&format!("revoke {revoked_id}"));
+
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "larger-disk");
+    fs::remove_dir_all(service.workspace.resolve("task")).unwrap();
+    let [source, destination] = ["larger-disk", "task"].map(|path| service.workspace.resolve(path));
+    fs::rename(source, destination).unwrap();
+    wait_for_halt(&mut service).await;
+
+    let output = service.workspace.expect_success("recover task");
+    assert!(
+        output.contains("Epoch 1 begins with round 1000001"),
+        "{output}"
+    );
+    wait_for_epoch(&mut service, 1).await;
+    assert_round_is_in_gap(&service, 2).await;
+    let cohort = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;
+    service.publish_round(&cohort).await;
+    submit_update(&service, 1).unwrap();
+
+    published.assert_published(&service.build_client()).await;
+    assert!((service.run_operator_command("revoke --list")).contains(&revoked_id.to_string()));
+    for round in [1, FIRST_RECOVERED_ROUND] {
+        service.run_client_command(&format!("result {round} --output bundle-{round}"));
+        (service.workspace)
+            .expect_success(&format!("verify bundle-{round} --trust task/trust.toml"));
+    }
+    let audit = service.run_client_command("audit");
+    assert!(
+        audit.contains(&FIRST_RECOVERED_ROUND.to_string()),
+        "{audit}"
+    );
+}
+
+fn enroll_device(service: &Service) {
+    (service.workspace).expect_success("enroll task --count 1 --output devices");
+}
+
+/// Runs `onesum submit` on the enrolled device, with an update of `value`. Returns a failure's message.
+fn submit_update(service: &Service, value: i64) -> Result<(), String> {
+    let workspace = &service.workspace;
+    let dimension = service.cluster.get_trust().task.layout().dimension();
+    let update_path = format!("update-{value}.npy");
+    if !workspace.resolve(&update_path).exists() {
+        workspace.write_file(&update_path, npy::encode_sum(&vec![value; dimension]));
+    }
+    let device_path = list_files(&workspace.resolve("devices")).remove(0);
+    let arguments = format!(
+        "submit {update_path} --device {} --receipt {value}.receipt --trust task/trust.toml --url {}",
+        device_path.display(),
+        service.get_url(),
+    );
+    let output = workspace.build_command(&arguments).output().unwrap();
+    (output.status.success().then_some(())).ok_or_else(|| String::from_utf8(output.stderr).unwrap())
+}
+
+async fn assert_round_is_in_gap(service: &Service, round: u64) {
+    let base_path = service.cluster.get_trust().build_base_path().unwrap();
+    let reply = service
+        .fetch_text(&(base_path + &build_outcome_path(RoundNumber(round))))
+        .await;
+    assert!(reply.contains("round_in_gap"), "{reply}");
+    let url = service.get_url();
+    let command = format!("result {round} --output gap --trust task/trust.toml --url {url}");
+    service.workspace.expect_failure(&command, 3, "gap");
+}
+
+async fn wait_for_halt(service: &mut Service) {
+    wait_for_statuses(service, "every aggregator names the way out", |status| {
+        (status.unready_reason.iter()).any(|reason| reason.contains("onesum recover"))
+    })
+    .await;
+}
+
+async fn wait_for_epoch(service: &mut Service, epoch: u64) {
+    wait_for_statuses(
+        service,
+        "every aggregator is ready in the epoch",
+        |status| status.epoch == epoch && status.unready_reason.is_none(),
+    )
+    .await;
+}
+
+/// Starts each node that is not running meanwhile, as a supervisor does.
+async fn wait_for_statuses(
+    service: &mut Service,
+    description: &str,
+    is_expected: impl Fn(&Status) -> bool,
+) {
+    let client = build_http_client(service.cluster.get_trust());
+    for url in service.cluster.get_aggregator_urls() {
+        wait_until_async(description, async || {
+            service.cluster.start_all().unwrap();
+            match client.get(url.join(STATUS_PATH).unwrap()).send().await {
+                Ok(response) => response
+                    .json()
+                    .await
+                    .is_ok_and(|status| is_expected(&status)),
+                Err(_) => false,
+            }
+        })
+        .await;
+    }
+}
+
+fn stop_nodes(service: &mut Service) {
+    for node in service.cluster.get_nodes().to_vec() {
+        service.kill_nodes(&[&node.name]);
+    }
+}
+
+/// Runs `cp -a`, which overwrites an existing file in place.
+fn copy_contents(service: &Service, source: &str, destination: &str) {
+    let paths = [source, destination].map(|path| service.workspace.resolve(path));
+    let status = Command::new("cp").arg("-aT").args(paths).status();
+    assert!(status.unwrap().success());
+}
+
+/// Gives `task` the contents of `snapshot`. As after the revert of a block device, every file keeps
+/// its identity, and each sealed state is bound to the file that holds it.
+fn revert_to_snapshot(service: &Service) {
+    let [task, snapshot] = ["task", "snapshot"].map(|path| service.workspace.resolve(path));
+    for path in list_files(&task) {
+        let saved_path = snapshot.join(path.strip_prefix(&task).unwrap());
+        if !saved_path.exists() {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for saved_path in list_files(&snapshot) {
+        let path = task.join(saved_path.strip_prefix(&snapshot).unwrap());
+        if path.ends_with(STATE_FILE_NAME) {
+            let [saved, current] =
+                [&saved_path, &path].map(|path| StateFile::new(path.parent().unwrap()));
+            let StoredState::Foreign(sealed_state) = saved.load_state().unwrap() else {
+                panic!("a copy of a sealed state was not recognized");
+            };
+            current.store_state(&sealed_state).unwrap();
+        } else if fs::read(&path).ok() != fs::read(&saved_path).ok() {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::copy(saved_path, path).unwrap();
+        }
+    }
+}
