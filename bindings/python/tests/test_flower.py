@@ -19,7 +19,7 @@ from flwr.server import strategy as legacy_strategy
 from flwr.server.superlink.fleet.vce import backend
 from flwr.server.workflow import DefaultWorkflow
 from flwr.serverapp import Grid, ServerApp
-from flwr.serverapp.strategy import FedAvg
+from flwr.serverapp.strategy import FedAvg, Result
 from flwr.simulation import run_simulation
 from support import ROUND_SECONDS, THREAD_COUNT
 
@@ -77,16 +77,17 @@ class Simulation:
 
         @server_app.main()
         def run_server(grid: Grid, context: Context) -> None:
-            send_and_receive = grid.send_and_receive
+            pull_messages = grid.pull_messages
 
-            def exchange_messages(messages: Iterable[Message], **options: Any) -> list[Message]:
-                replies = list(send_and_receive(messages, **options))
+            def record_replies(pending_ids: Iterable[str]) -> list[Message]:
+                pending_ids = list(pending_ids)
+                replies = list(pull_messages(pending_ids))
                 self.replies += replies
-                if replies:
+                if replies and len(replies) == len(pending_ids):
                     self.cluster.close_round()
                 return replies
 
-            grid.send_and_receive = exchange_messages  # type: ignore[method-assign]
+            grid.pull_messages = record_replies  # type: ignore[method-assign, assignment]
             main(grid, context)
 
         run_simulation(server_app, client_app, node_count, backend_name="threads")
@@ -125,6 +126,12 @@ def check_model(model: list[Any], round_count: int) -> None:
     mean = np.average([model[0] for model in models], 0, weights).astype(np.float32)
     np.testing.assert_allclose(model[0], round_count * mean, rtol=1e-6, strict=True)
     np.testing.assert_array_equal(model[1], np.array(5 * round_count), strict=True)
+
+
+def check_unchanged(result: Result) -> None:
+    """Depending on Flower's version, a run without a mean returns no arrays or the initial ones."""
+    assert not result.train_metrics_clientapp
+    assert not any(array.any() for array in result.arrays.to_numpy_ndarrays())
 
 
 def create_message_api_app(mod: OnesumMod) -> ClientApp:
@@ -208,7 +215,7 @@ def test_a_negative_weight_does_not_end_the_run(simulation: Simulation, honest_w
         strategy = OnesumStrategy(averaging, client, SCHEMA)
         result = strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
         if honest_weight == 0:
-            assert not result.arrays
+            check_unchanged(result)
         else:
             np.testing.assert_allclose(result.arrays["0"].numpy(), 0.01, rtol=0.004)
             assert dict(result.train_metrics_clientapp[1]) == {"loss": 0.25}
@@ -242,7 +249,7 @@ def test_a_round_under_the_floor_changes_no_model(simulation: Simulation) -> Non
     def main(grid: Grid, context: Context) -> None:
         averaging = FedAvg(fraction_evaluate=0, min_train_nodes=5)
         strategy = OnesumStrategy(averaging, simulation.cluster.client, SCHEMA)
-        assert not strategy.start(grid, ArrayRecord(MODEL), num_rounds=1).arrays
+        check_unchanged(strategy.start(grid, ArrayRecord(MODEL), num_rounds=1))
 
     simulation.run(create_message_api_app(simulation.create_mod()), main, node_count=5)
     assert simulation.cluster.client.fetch_result(1).member_count == 4

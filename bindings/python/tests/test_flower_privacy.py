@@ -106,6 +106,8 @@ def grid() -> Any:
     grid = MagicMock(Grid)
     grid.run = Run.create_empty(1)
     grid.get_node_ids.return_value = [1, 2]
+    # Flower's versions differ in which of the two methods a strategy calls.
+    grid.push_messages = grid.send_and_receive
     grid.send_and_receive.side_effect = AssertionError("nodes were told to train")
     return grid
 
