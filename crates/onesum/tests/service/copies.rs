@@ -223,7 +223,9 @@ async fn assert_round_is_in_gap(service: &Service, round: u64) {
     assert!(reply.contains("round_in_gap"), "{reply}");
     let url = service.get_url();
     let command = format!("result {round} --output gap --trust task/trust.toml --url {url}");
-    service.workspace.expect_failure(&command, 3, "gap");
+    let output = service.workspace.build_command(&command).output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    assert!(String::from_utf8(output.stdout).unwrap().contains("gap"));
 }
 
 async fn wait_for_halt(service: &mut Service) {
