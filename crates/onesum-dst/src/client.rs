@@ -11,6 +11,8 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{Request, Response};
 use onesum_client::{BodyStream, Client, ClientOptions, RequestError, Transport};
+use onesum_protocol::Trust;
+use onesum_protocol::api::{EPOCHS_PATH, WITNESS_PATH};
 use onesum_sim::{Behavior, Recorder};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -19,33 +21,32 @@ use crate::cluster::{Cluster, DirectTransport, parse_aggregator_index};
 use crate::network::{ConnectionError, Host};
 use crate::plan::PhonePlan;
 
+/// Creates a client that knows the latest epoch.
 pub fn create_client(
     cluster: &Arc<Cluster>,
     plan: PhonePlan,
     recorder: Option<&Arc<Recorder>>,
 ) -> Client {
-    let transport = PhoneTransport {
-        cluster: cluster.clone(),
-        recorder: recorder.cloned(),
-        upload_duration: plan.upload_duration,
-        breaks_next_upload: AtomicBool::new(plan.behavior == Behavior::BreaksConnection),
-    };
+    let transport = PhoneTransport::new(cluster, plan, recorder);
+    create_client_over(cluster, cluster.get_trust(), transport)
+}
+
+pub fn create_client_over(
+    cluster: &Cluster,
+    trust: Arc<Trust>,
+    transport: impl Transport + 'static,
+) -> Client {
     // Every operation outlasts the faults, so that any error is a violation.
     let defaults = ClientOptions::default();
     let options = ClientOptions {
         retry_timeout: defaults.outage_timeout,
         ..defaults
     };
-    Client::with_transport(
-        cluster.trust.clone(),
-        cluster.urls.to_vec(),
-        Arc::new(transport),
-        options,
-    )
-    .expect("the cluster's URLs are valid")
+    Client::with_transport(trust, cluster.urls.to_vec(), Arc::new(transport), options)
+        .expect("the cluster's URLs are valid")
 }
 
-struct PhoneTransport {
+pub struct PhoneTransport {
     cluster: Arc<Cluster>,
     recorder: Option<Arc<Recorder>>,
     upload_duration: Duration,
@@ -60,7 +61,12 @@ impl Transport for PhoneTransport {
     ) -> Result<Response<BodyStream>, RequestError> {
         let target = Host::Aggregator(parse_aggregator_index(request.uri()));
         let request = request.map(|body| body.map(|body| self.pace_body(body)));
-        let (direct, recorder) = (DirectTransport(self.cluster.clone()), self.recorder.clone());
+        let direct = DirectTransport(self.cluster.clone());
+        // The history has no record for these.
+        let is_recorded = ![EPOCHS_PATH, WITNESS_PATH]
+            .iter()
+            .any(|path| request.uri().path().ends_with(path));
+        let recorder = self.recorder.clone().filter(|_| is_recorded);
         let exchange = async move {
             match recorder {
                 Some(recorder) => recorder.send(Arc::new(direct), request).await,
@@ -81,6 +87,15 @@ impl Transport for PhoneTransport {
 }
 
 impl PhoneTransport {
+    pub fn new(cluster: &Arc<Cluster>, plan: PhonePlan, recorder: Option<&Arc<Recorder>>) -> Self {
+        Self {
+            cluster: cluster.clone(),
+            recorder: recorder.cloned(),
+            upload_duration: plan.upload_duration,
+            breaks_next_upload: AtomicBool::new(plan.behavior == Behavior::BreaksConnection),
+        }
+    }
+
     /// Sends half of the first chunk, waits, and then sends the rest or fails.
     fn pace_body(&self, body: BodyStream) -> BodyStream {
         let is_broken = self.breaks_next_upload.swap(false, Ordering::Relaxed);

@@ -11,12 +11,13 @@
 //! | `timeline` | Checks how long each round stayed open. No I/O. |
 //! | `cluster` | The product's nodes on that network. |
 //! | `client` | The product's client on that network. |
-//! | `phones`, `trainer`, `observer`, `faults` | The parties that act on the cluster. |
+//! | `phones`, `devices`, `trainer`, `observer`, `faults` | The parties that act on the cluster. |
 //! | `simulation` | One seed, from its plan to the checker's verdict. |
 //! | `process` | The operating system processes that run seeds. |
 
 mod client;
 mod cluster;
+mod devices;
 mod faults;
 mod network;
 mod observer;

@@ -26,7 +26,7 @@ impl Observer {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         let transport = Arc::new(DirectTransport(cluster.clone()));
         let reader = PublicReader::new(
-            cluster.trust.clone(),
+            cluster.get_trust(),
             cluster.urls.clone(),
             cluster.clock,
             transport,
@@ -39,10 +39,10 @@ impl Observer {
     pub async fn poll_aggregator(&self, index: usize, phones: &Phones) {
         loop {
             sleep_randomly(REQUEST_INTERVAL_MS).await;
-            let open_round = self.cluster.get_last_round();
-            let round = match open_round.previous() {
-                Some(closed_round) if rand::random() => closed_round,
-                _ => RoundNumber(rand::random_range(RoundNumber::FIRST.0..=open_round.0)),
+            let rounds = self.cluster.get_first_round().0..=self.cluster.get_last_round().0;
+            let round = match rounds.clone().nth_back(1) {
+                Some(closed_round) if rand::random() => RoundNumber(closed_round),
+                _ => RoundNumber(rand::random_range(rounds)),
             };
             match phones
                 .choose_recent_phone()
@@ -67,7 +67,7 @@ impl Observer {
     pub async fn fetch_refusals(&self, last_round: RoundNumber) -> Vec<RefusedUpload> {
         let client = create_client(&self.cluster, PhonePlan::RELIABLE, None);
         let mut refusals = Vec::new();
-        for round in (1..=last_round.0).map(RoundNumber) {
+        for round in (self.cluster.get_first_round().0..=last_round.0).map(RoundNumber) {
             match client.fetch_refusals(round).await {
                 Ok(listed) => refusals.extend(listed),
                 Err(error) => trace::record_violation(format!(

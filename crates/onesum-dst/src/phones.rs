@@ -67,7 +67,7 @@ impl Phones {
         ));
         let (number, device_id) = (round.number(), device.device().id());
         let recorder = Recorder::new(
-            cluster.trust.clone(),
+            cluster.get_trust(),
             cluster.urls.clone(),
             cluster.clock,
             number,

@@ -46,6 +46,11 @@ impl Timeline {
         true
     }
 
+    /// Starts again with the first round of an epoch.
+    pub fn forget_rounds(&mut self) {
+        self.rounds.clear();
+    }
+
     pub fn record_receipt(&mut self, round: RoundNumber) {
         self.rounds
             .entry(round)

@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_aggregator::Dependencies;
+use onesum_protocol::Trust;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
 use onesum_storage::{
@@ -28,7 +29,12 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const FULL_DISK_MESSAGE: &str = "no space left on device";
 
-pub(super) fn connect_dependencies(cluster: &Arc<Cluster>, process: &Process) -> Dependencies {
+pub(super) fn connect_dependencies(
+    cluster: &Arc<Cluster>,
+    process: &Process,
+    ledger: MemoryLedger,
+    trust: Trust,
+) -> Dependencies {
     let connect = |target| {
         Arc::new(Link {
             cluster: cluster.clone(),
@@ -44,16 +50,10 @@ pub(super) fn connect_dependencies(cluster: &Arc<Cluster>, process: &Process) ->
     };
     let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
     Dependencies {
-        ledger: Arc::new(LedgerLink(
-            connect(Host::Ledger),
-            cluster.select_ledger(process.host),
-        )),
+        ledger: Arc::new(LedgerLink(connect(Host::Ledger), ledger)),
         blobs: BlobStore::from_backends((0..STORE_COUNT).map(connect_store).collect())
             .expect("the stores have distinct names"),
-        quorum: Quorum::with_links(
-            (*cluster.trust).clone(),
-            std::array::from_fn(connect_replica),
-        ),
+        quorum: Quorum::with_links(trust, std::array::from_fn(connect_replica)),
         rng: rand::make_rng(),
     }
 }
@@ -141,7 +141,7 @@ impl Ledger for LedgerLink {
     }
 
     async fn read_id(&self) -> Result<onesum_storage::LedgerId, LedgerError> {
-        self.0.cluster.ledger.read_id().await
+        self.1.read_id().await
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {

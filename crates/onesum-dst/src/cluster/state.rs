@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use onesum_aggregator::Admin;
-use onesum_protocol::{ModelDigest, REPLICA_COUNT, RoundNumber, SigningKey, Trust};
+use onesum_protocol::{
+    ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey, Trust,
+};
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
 use onesum_sim::EventLog;
@@ -26,7 +28,10 @@ const DIMENSION: u32 = 6;
 
 pub struct Cluster {
     pub plan: GroupPlan,
-    pub trust: Arc<Trust>,
+    /// The trust file, which is at epoch 0.
+    pub trust_file: Arc<Trust>,
+    latest_trust: Mutex<Arc<Trust>>,
+    owner_keys: [SigningKey; OWNER_THRESHOLD],
     pub enrolment_key: SigningKey,
     pub trainer_key: SigningKey,
     pub(super) receipt_key: SigningKey,
@@ -52,21 +57,25 @@ pub struct Cluster {
 impl Cluster {
     /// Creates empty storage and starts the replicas. No aggregator runs yet.
     pub fn new(plan: GroupPlan, history: EventLog) -> Self {
-        let TestReplicas { fixture, replicas } = TestReplicas::with_parameters(|parameters| {
+        let TestReplicas { fixture, replicas } = TestReplicas::without_ratchet(|parameters| {
             parameters.dimension = DIMENSION;
             parameters.norm_bound = plan.norm_bound;
         });
+        let trust = Trust {
+            has_models: Some(plan.has_models),
+            ..fixture.trust
+        };
+        let [owner_keys @ .., _] = fixture.owner_keys;
         let ledger = MemoryLedger::new();
         let build_url = |index| {
             Url::parse(&format!("http://{index}.aggregator.invalid")).expect("the URL is valid")
         };
         Self {
             plan,
-            admin: Admin::new(Arc::new(ledger.clone()), fixture.trust.clone()),
-            trust: Arc::new(Trust {
-                has_models: Some(plan.has_models),
-                ..fixture.trust
-            }),
+            admin: Admin::new(Arc::new(ledger.clone()), trust.clone()),
+            trust_file: Arc::new(trust.clone()),
+            latest_trust: Mutex::new(Arc::new(trust)),
+            owner_keys,
             enrolment_key: fixture.enrolment_key,
             trainer_key: fixture.trainer_key,
             receipt_key: fixture.receipt_key,
@@ -87,9 +96,35 @@ impl Cluster {
         }
     }
 
+    /// Returns the trust file at the latest epoch.
+    pub fn get_trust(&self) -> Arc<Trust> {
+        self.latest_trust.lock().clone()
+    }
+
+    /// The first round of the latest epoch.
+    pub fn get_first_round(&self) -> RoundNumber {
+        self.get_trust().task.parameters().first_round
+    }
+
+    /// Begins the next epoch, as `onesum recover` does.
+    pub async fn recover(&self, absent_replica: Option<u8>) {
+        trace::record_event("the operator recovers the task");
+        let known_epochs = self.get_trust().task.to_chain();
+        let signing =
+            (self.admin).sign_recovery(self.owner_keys.each_ref(), &known_epochs, absent_replica);
+        let trust = signing.await.expect("the owner keys are the trust file's");
+        let result = (self.admin)
+            .begin_epoch(&trust.task.to_chain(), self.plan.round_duration)
+            .await;
+        result.expect("the memory ledger does not fail");
+        *self.latest_trust.lock() = Arc::new(trust);
+        self.timeline.lock().forget_rounds();
+        self.observe_open_round(&self.ledger).await;
+    }
+
     /// Returns an operator's connection to `ledger`, which can be a snapshot or a fork.
     pub fn connect_admin(&self, ledger: &MemoryLedger) -> Admin {
-        Admin::new(Arc::new(ledger.clone()), (*self.trust).clone())
+        Admin::new(Arc::new(ledger.clone()), (*self.trust_file).clone())
     }
 
     /// Returns the ledger that the aggregator `host` opens if it starts now.
@@ -132,12 +167,12 @@ impl Cluster {
     pub async fn feed_replicas(&self, model: ModelDigest) {
         let (round, max_clients) = (
             self.get_last_round(),
-            self.trust.task.parameters().max_clients,
+            self.trust_file.task.parameters().max_clients,
         );
         let members = self.admin.read_members(round, max_clients).await;
         let members = members.expect("the memory ledger does not fail");
         let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
-        Quorum::with_links((*self.trust).clone(), links).feed_entries(round, model, &members);
+        Quorum::with_links((*self.get_trust()).clone(), links).feed_entries(round, model, &members);
     }
 
     /// Must follow every write to the ledger, so that the timeline has the exact time of each close.

@@ -1,6 +1,7 @@
 //! Carries out a seed's faults on the cluster.
 
 mod replicas;
+mod revert;
 mod rival;
 mod storage;
 
@@ -165,7 +166,7 @@ impl<'a> FaultInjector<'a> {
         tokio::join!(snapshot, self.wait_for_start(fault)).0
     }
 
-    fn start_rule(&self, rule: Rule) -> RuleGuard {
+    pub fn start_rule(&self, rule: Rule) -> RuleGuard {
         if let Rule::Hosts(HostFault::Crash, hosts) = &rule {
             for host in hosts {
                 if let &Host::Replica(index) = host {

@@ -42,7 +42,7 @@ impl FaultInjector<'_> {
     }
 
     /// Restarts the replicas with `indexes` at once, without a state.
-    pub(super) fn wipe_replicas(&self, indexes: &[usize], disk: ReplicaDisk) {
+    pub fn wipe_replicas(&self, indexes: &[usize], disk: ReplicaDisk) {
         trace::record_event(format_args!("replicas {indexes:?} lose their state"));
         for replica in indexes.iter().map(|&index| &self.cluster.replicas[index]) {
             match disk {
@@ -55,7 +55,7 @@ impl FaultInjector<'_> {
         }
     }
 
-    pub(super) async fn wait_for_catch_up(&self, indexes: &[usize]) {
+    pub async fn wait_for_catch_up(&self, indexes: &[usize]) {
         while !(indexes.iter()).all(|&index| self.cluster.replicas[index].is_voter()) {
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }

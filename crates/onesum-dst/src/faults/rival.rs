@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use onesum_enclave::message::{Ballot, Refusal, Reply, Request, Value, VoteRequest};
-use onesum_protocol::{Certificate, Document, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{Certificate, Document, REPLICA_COUNT};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::Cluster;
@@ -21,7 +21,7 @@ const NEW_BALLOT_SHARE: f64 = 0.05;
 
 /// Runs until the future is dropped.
 pub(super) async fn run_rival_proposer(cluster: &Arc<Cluster>) {
-    let mut request = VoteRequest::new(RoundNumber::FIRST, Value::Release(None));
+    let mut request = VoteRequest::new(cluster.get_first_round(), Value::Release(None));
     loop {
         sleep_randomly(PROPOSAL_INTERVAL_MS).await;
         for reply in call_replicas(cluster, &Request::CastVote(Box::new(request.clone()))).await {
@@ -43,7 +43,7 @@ async fn open_next_ballot(cluster: &Arc<Cluster>, ballot: &Ballot) -> Option<Bal
         Reply::Vote(vote) => Some(vote),
         _ => None,
     });
-    let certificate = Certificate::assemble(ballot.to_successor(&cluster.trust.task), votes)?;
+    let certificate = Certificate::assemble(ballot.to_successor(&cluster.get_trust().task), votes)?;
     Some(Ballot(Some(certificate)))
 }
 
@@ -52,7 +52,7 @@ async fn call_replicas(cluster: &Arc<Cluster>, request: &Request) -> Vec<Reply> 
     let call_replica = async |index: usize| {
         let (source, frame, owner) = (
             Host::RivalProposer,
-            request.encode_call(&cluster.trust.task),
+            request.encode_call(&cluster.get_trust().task),
             cluster.clone(),
         );
         let effect = async move {

@@ -60,6 +60,7 @@ impl FaultInjector<'_> {
             let restored = snapshot.map(|snapshot| snapshot.ledger).unwrap_or_default();
             lost_rounds.extend(self.list_lost_rounds(&cluster.ledger, &restored).await);
             cluster.ledger.restore_snapshot(&restored);
+            (cluster.history).record(Event::StorageLoss(StorageLoss::Certificates(rounds)));
         }
         self.record_lost_rounds(lost_rounds);
 
@@ -167,7 +168,7 @@ impl FaultInjector<'_> {
         current: &MemoryLedger,
         restored: &MemoryLedger,
     ) -> Vec<RoundNumber> {
-        let max_clients = self.cluster.trust.task.parameters().max_clients;
+        let max_clients = self.cluster.trust_file.task.parameters().max_clients;
         let read_log = async |ledger, round| {
             let admin = self.cluster.connect_admin(ledger);
             let is_closed = (admin.read_open_round().await).is_ok_and(|open| open > round);

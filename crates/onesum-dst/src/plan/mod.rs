@@ -3,6 +3,7 @@
 //! Consecutive seeds form a group, which shares a deployment and a prefix: the time until the
 //! *main round* has its first members. Each seed continues from there with its own phones and faults.
 
+mod disaster;
 mod fault;
 mod phones;
 mod profiles;
@@ -16,6 +17,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 
+pub use self::disaster::{Disaster, DisasterKind, EpochStart};
 pub use self::fault::{Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
 pub use self::phones::{PhonePlan, SecondUpload};
 use crate::network::{Host, draw_log_uniform};
@@ -34,6 +36,8 @@ pub struct GroupPlan {
     pub aggregator_count: usize,
     pub round_duration: Duration,
     pub commit_interval: Duration,
+    /// If not, each seed begins with the first start of the deployment.
+    pub has_prefix: bool,
     /// The small rounds that the prefix finishes.
     pub finished_round_count: u64,
     /// The full rounds after those. The prefix closes them, and each seed finalizes them.
@@ -48,6 +52,9 @@ pub struct GroupPlan {
 /// What follows the prefix.
 pub struct SeedPlan {
     pub profile: Profile,
+    pub disaster: Option<Disaster>,
+    /// It follows the disaster, or else the first start. The fields below apply after it.
+    pub epoch_start: Option<EpochStart>,
     /// When the prefix's [`HostFault::DelayedRelease`](crate::network::HostFault) ends.
     pub first_release: Trigger,
     pub phones: Vec<(Trigger, PhonePlan)>,
@@ -68,6 +75,8 @@ pub enum Profile {
     ContestedDecision,
     /// Replicas lose their state together with a rollback, between two partitions.
     SiteLoss,
+    /// The quorum is lost or every disk is reverted. Tolerated faults follow in the next epoch.
+    Disaster,
     /// One aggregator runs on a copy of the ledger.
     ForkedLedger,
     /// The ledger, all stores or both are rolled back, among faults that lose no disk.
@@ -119,12 +128,17 @@ impl GroupPlan {
             (MIN_MEMBER_COUNT - 8, 5),
             (MIN_MEMBER_COUNT, 13),
         ];
+        let has_prefix = rng.random_bool(0.95);
+        let [finished_round_count, pending_round_count] =
+            [&[(0, 6), (1, 1)][..], &[(0, 1), (1, 8), (2, 1)]]
+                .map(|counts| u64::from(has_prefix) * choose_weighted(rng, counts));
         Self {
+            has_prefix,
+            finished_round_count,
+            pending_round_count,
             aggregator_count: choose_weighted(rng, &[(1, 1), (2, 4), (3, 6), (4, 1)]),
             round_duration: Duration::from_secs(choose_weighted(rng, &[(5, 4), (10, 5), (32, 1)])),
             commit_interval: Duration::from_millis(choose_weighted(rng, &[(100, 1), (500, 3)])),
-            finished_round_count: choose_weighted(rng, &[(0, 6), (1, 1)]),
-            pending_round_count: choose_weighted(rng, &[(0, 1), (1, 8), (2, 1)]),
             initial_member_count: choose_weighted(rng, &member_counts),
             has_models: rng.random_bool(0.5),
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
@@ -165,9 +179,13 @@ impl SeedPlan {
             (Profile::SiteLoss, 0),
             (Profile::ForkedLedger, 0),
             (Profile::StorageLoss, 7),
-            (Profile::LostAssignment, 1),
+            (Profile::Disaster, 3 * u32::from(group.has_prefix)),
+            (Profile::LostAssignment, 2 * u32::from(group.has_models)),
             (Profile::TotalRestart, 3),
-            (Profile::CrashLoop, u32::from(group.aggregator_count > 1)),
+            (
+                Profile::CrashLoop,
+                u32::from(group.aggregator_count > 1 && group.has_prefix),
+            ),
         ];
         let profile = choose_weighted(&mut rng, &profiles);
         let mut planner = Planner { group, rng };
@@ -197,6 +215,9 @@ impl SeedPlan {
         }
         Self {
             profile,
+            disaster: (profile == Profile::Disaster).then(|| planner.draw_disaster()),
+            epoch_start: (profile == Profile::Disaster || !group.has_prefix)
+                .then(|| planner.draw_epoch_start()),
             first_release: match planner.rng.random_bool(0.7) {
                 true => planner.draw_close_delay(0..100),
                 false => planner.draw_trigger(0.0),

@@ -16,7 +16,7 @@ use crate::network::{Host, HostFault, LinkFault, Rule, draw_log_uniform};
 impl Planner {
     pub(super) fn draw_faults(&mut self, profile: Profile) -> Vec<Fault> {
         let (transient_counts, mut faults) = match profile {
-            Profile::Tolerated => {
+            Profile::Tolerated | Profile::Disaster => {
                 let store_index = self.rng.random_range(0..STORE_COUNT);
                 let draw_fault = |planner: &mut Self| planner.draw_disk_fault(store_index);
                 (2..8, self.draw_list(0..4, draw_fault))
@@ -74,7 +74,7 @@ impl Planner {
             .map(|rule| self.schedule_fault(FaultKind::PermanentRule(rule)))
             .collect();
         // The operator tries to move a second replica, which cannot work, and returns to the original.
-        if loses_replica && self.rng.random_bool(0.0) {
+        if loses_replica && self.rng.random_bool(0.4) {
             faults.push(Fault {
                 kind: FaultKind::ReplicaClone {
                     replica_index: moved_index,
@@ -93,10 +93,7 @@ impl Planner {
         let duration = draw_log_uniform(&mut self.rng, 3_000.0..15_000.0);
         let mut faults = self.draw_list(1..4, |planner| {
             let kind = match planner.rng.random_bool(0.3) {
-                true => {
-                    let hosts = planner.draw_subset(&list_replicas());
-                    FaultKind::Rule(Rule::Hosts(HostFault::Crash, hosts))
-                }
+                true => planner.draw_crash(&list_replicas()),
                 false => planner.draw_replica_fault(),
             };
             Fault {
@@ -172,7 +169,7 @@ impl Planner {
         }
     }
 
-    fn shuffle_replicas(&mut self) -> [usize; REPLICA_COUNT] {
+    pub(super) fn shuffle_replicas(&mut self) -> [usize; REPLICA_COUNT] {
         let mut indexes = std::array::from_fn(|index| index);
         indexes.shuffle(&mut self.rng);
         indexes
@@ -252,7 +249,7 @@ impl Planner {
     }
 
     /// Draws a fault that loses no disk.
-    fn draw_transient_fault(&mut self) -> FaultKind {
+    pub(super) fn draw_transient_fault(&mut self) -> FaultKind {
         let aggregators = self.group.list_aggregators();
         let dependencies = [vec![Host::Ledger], list_stores(), list_replicas()];
         let role = dependencies[choose_weighted(&mut self.rng, &[(0, 3), (1, 2), (2, 3)])].clone();
@@ -280,6 +277,10 @@ impl Planner {
             34 => return self.draw_crash_loop_kind(),
             _ => return FaultKind::OperatorClose,
         })
+    }
+
+    pub(super) fn draw_crash(&mut self, candidates: &[Host]) -> FaultKind {
+        FaultKind::Rule(Rule::Hosts(HostFault::Crash, self.draw_subset(candidates)))
     }
 
     fn draw_link_rule(&mut self, sources: Vec<Host>, targets: Vec<Host>) -> Rule {

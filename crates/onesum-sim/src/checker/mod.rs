@@ -117,7 +117,13 @@ impl Checker {
             Some(rounds) => self.check_finished_rounds(rounds),
             None => self.report_violation(Promise::History, None, "the history has no end record"),
         }
-        for evidence in self.rounds.values_mut() {
+        for (round, evidence) in &mut self.rounds {
+            let has_lost_certificate = self.storage_losses.iter().any(
+                |loss| matches!(loss, StorageLoss::Certificates(rounds) if rounds.contains(round)),
+            );
+            if !has_lost_certificate {
+                evidence.check_certificate_votes();
+            }
             evidence.check_conflicts();
             evidence.count_hostile_requests(&mut self.report.coverage);
             self.report.add_violations(evidence.take_violations());

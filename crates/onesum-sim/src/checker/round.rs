@@ -29,6 +29,7 @@ pub(super) struct RoundEvidence {
     members: Option<Vec<(DeviceId, Digest)>>,
     pub is_sum_exact: bool,
     first_digests: HashMap<DocumentKind, Digest>,
+    node_with_other_votes: Option<u16>,
     devices: HashMap<DeviceId, DeviceEvidence>,
     releases: VoteTally,
     outcomes: VoteTally,
@@ -66,6 +67,7 @@ impl RoundEvidence {
             members: None,
             is_sum_exact: false,
             first_digests: HashMap::new(),
+            node_with_other_votes: None,
             devices: HashMap::new(),
             releases: VoteTally::default(),
             outcomes: VoteTally::default(),
@@ -321,10 +323,10 @@ impl RoundEvidence {
         match *self.first_digests.entry(*kind).or_insert(digest) == digest {
             true if self.has_accepted(*kind) => return,
             true => {}
-            false => self.report(
-                Promise::P6,
-                format!("the {kind} at URL {node} differs from the one served before"),
-            ),
+            false if *kind == DocumentKind::Outcome && self.certifies_known_outcome(bytes) => {
+                self.node_with_other_votes = Some(*node);
+            }
+            false => self.report_difference(*kind, *node),
         }
         let result = match kind {
             DocumentKind::Outcome => self.accept_outcome(bytes, task),
@@ -337,6 +339,24 @@ impl RoundEvidence {
                 format!("the {kind} at URL {node} is invalid: {error}"),
             );
         }
+    }
+
+    fn certifies_known_outcome(&self, bytes: &[u8]) -> bool {
+        let known = self.outcome.as_ref().map(VerifiedOutcome::outcome);
+        Certificate::<Outcome>::from_bytes(bytes)
+            .is_ok_and(|certificate| known == Some(&certificate.statement))
+    }
+
+    /// Checks that every node served the outcome with the same three votes.
+    pub fn check_certificate_votes(&mut self) {
+        if let Some(node) = self.node_with_other_votes {
+            self.report_difference(DocumentKind::Outcome, node);
+        }
+    }
+
+    fn report_difference(&mut self, kind: DocumentKind, node: u16) {
+        let detail = format!("the {kind} at URL {node} differs from the one served before");
+        self.report(Promise::P6, detail);
     }
 
     fn has_accepted(&self, kind: DocumentKind) -> bool {

@@ -116,6 +116,8 @@ impl FaultRecord {
 pub enum StorageLoss {
     /// A member, a checkpoint or the close of this round. Nothing else justifies a `storage_lost` abort.
     Members(RoundNumber),
+    /// Possibly the served certificates of these rounds. The replicas may hold other votes for the same outcomes.
+    Certificates(RangeInclusive<RoundNumber>),
     /// Possibly every copy of the results of these rounds.
     Results(RangeInclusive<RoundNumber>),
 }

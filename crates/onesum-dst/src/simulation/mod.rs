@@ -1,52 +1,50 @@
 //! One seed: the prefix, the faults, the recovery, and the verdict on the history.
 
-use std::collections::BTreeMap;
+mod disaster;
+mod gap_checker;
+mod prefix;
+mod verdict;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3, maybe_done};
-use onesum_protocol::{Certificate, Document, MIN_MEMBER_COUNT, Outcome, RoundNumber};
-use onesum_sim::checker::Checker;
-use onesum_sim::history::{DocumentKind, Event, RunEnd};
-use onesum_sim::{EventLog, Scenario, Shard};
+use onesum_protocol::RoundNumber;
+use onesum_sim::history::Event;
+use onesum_sim::{EventLog, Scenario};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, supervise_aggregator};
+use crate::devices::LongLivedDevice;
 use crate::faults::FaultInjector;
-use crate::network::{HostFault, Rule, RuleGuard, sleep_randomly};
+use crate::network::{HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
 use crate::phones::Phones;
-use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, list_replicas};
+use crate::plan::{GroupPlan, PhonePlan, SeedPlan, Trigger, list_replicas};
 use crate::trace;
 use crate::trainer::Trainer;
 
 /// Determines the devices and their updates. A round may end under the floor.
 const SCENARIO: &str = "phone_count = 3200\nexpected_outcome = 'aborted'";
-const PHONES_PER_FINISHED_ROUND: u32 = 3;
-/// Lets every aggregator read the ledger, so that no phone of the prefix is told a stale round or model.
-const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
-/// Lets the replicas receive the first members within the prefix, so that no seed repeats that work.
-const FEED_DELAY: Duration = Duration::from_millis(300);
 
 /// Bounds each step that waits for no deadline, once the faults have ended. It covers a call that
 /// was lost just before, its timeout, and the takeover by another node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
 /// Bounds the faults, some of which wait for a close or for a replica's catch-up.
 const FAULT_PHASE_TIMEOUT: Duration = Duration::from_secs(280);
-/// The time beyond its intake time for which a round may be open: for a lease takeover and the flush.
-const CLOSE_SLACK: Duration = Duration::from_secs(5);
 const ABORT_COMMAND_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The clients and the history of one epoch, on a cluster.
 pub struct Simulation {
     cluster: Arc<Cluster>,
     scenario: Scenario,
     phones: Phones,
     trainer: Trainer,
     observer: Observer,
-    events: Mutex<UnboundedReceiver<Event>>,
+    events: Arc<Mutex<UnboundedReceiver<Event>>>,
     /// Keeps the prefix's full rounds from their release.
     release_delay: Mutex<Option<RuleGuard>>,
 }
@@ -68,21 +66,14 @@ impl Simulation {
         for index in 0..plan.aggregator_count {
             tokio::spawn(supervise_aggregator(cluster.clone(), index));
         }
-        let scenario = Scenario::from_toml(SCENARIO).expect("SCENARIO is valid");
-        let delay = Rule::Hosts(HostFault::DelayedRelease, list_replicas());
-        let simulation = Self {
-            release_delay: Mutex::new(Some(cluster.network.add_rule(delay))),
-            phones: Phones::new(cluster.clone(), scenario.clone()),
-            trainer: Trainer::new(cluster.clone()),
-            observer: Observer::new(cluster.clone()),
-            events: events.into(),
-            scenario,
-            cluster,
-        };
-        if let Err(error) =
-            apply_timeout("the prefix", RECOVERY_TIMEOUT, simulation.run_prefix()).await
-        {
-            simulation.cluster.history.record_failure(error);
+        let simulation = Self::new(cluster, Arc::new(events.into()));
+        if plan.has_prefix {
+            let delay = Rule::Hosts(HostFault::DelayedRelease, list_replicas());
+            *simulation.release_delay.lock() = Some(simulation.cluster.network.add_rule(delay));
+            let result = apply_timeout("the prefix", RECOVERY_TIMEOUT, simulation.run_prefix());
+            if let Err(error) = result.await {
+                simulation.cluster.history.record_failure(error);
+            }
         }
         simulation
     }
@@ -92,57 +83,66 @@ impl Simulation {
         let (plan, start) = (SeedPlan::draw(self.cluster.plan, seed), Instant::now());
         trace::record_event(format_args!("seed {seed} has the profile {}", plan.profile));
         trace::add_count(format!("seeds with the profile {}", plan.profile), 1);
-        let injector = FaultInjector::new(&self.cluster);
-        let poll_aggregator = |index| self.observer.poll_aggregator(index, &self.phones);
-        let result = tokio::select! {
-            result = self.run_phases(&plan, &injector) => result,
-            _ = join_all((0..self.cluster.urls.len()).map(poll_aggregator)) => unreachable!("polling never ends"),
-            never = self.send_abort_commands() => never,
-            never = self.trainer.assign_awaited_models() => never,
+        match &plan.disaster {
+            None => self.run_last_epoch(&plan, async {}).await,
+            Some(disaster) => self.run_disaster(&plan, disaster).await,
+        }
+        let elapsed_seconds = start.elapsed().as_secs();
+        trace::add_count("virtual seconds after the prefix", elapsed_seconds);
+    }
+
+    fn new(cluster: Arc<Cluster>, events: Arc<Mutex<UnboundedReceiver<Event>>>) -> Self {
+        let scenario = Scenario::from_toml(SCENARIO).expect("SCENARIO is valid");
+        Self {
+            phones: Phones::new(cluster.clone(), scenario.clone()),
+            trainer: Trainer::new(cluster.clone()),
+            observer: Observer::new(cluster.clone()),
+            release_delay: Mutex::default(),
+            events,
+            scenario,
+            cluster,
+        }
+    }
+
+    /// Runs the seed's phones and faults, and checks the history. `after_start` runs once the epoch
+    /// has given receipts.
+    async fn run_last_epoch(&self, plan: &SeedPlan, after_start: impl Future<Output = ()>) {
+        let run = async {
+            if let Some(start) = &plan.epoch_start {
+                self.start_epoch(start).await?;
+            }
+            after_start.await;
+            // Its witness must never halt a deployment whose quorum is intact.
+            let device = LongLivedDevice::new(&self.cluster);
+            let injector = FaultInjector::new(&self.cluster);
+            tokio::select! {
+                result = self.run_phases(plan, &injector) => result,
+                never = self.send_abort_commands() => never,
+                never = device.follow_rounds() => never,
+            }
         };
-        trace::add_count(
-            "virtual seconds after the prefix",
-            start.elapsed().as_secs(),
-        );
-        let last_round = result.unwrap_or_else(|error| {
+        let last_round = self.run_observed(run).await.unwrap_or_else(|error| {
             self.cluster.history.record_failure(error);
-            RoundNumber(self.cluster.plan.finished_round_count)
+            RoundNumber(self.cluster.get_first_round().0 - 1)
         });
         self.check_timeline(plan.profile);
         self.stop_aggregators().await;
         self.check_history(last_round);
     }
 
-    async fn run_prefix(&self) {
-        let run_phone = async |_| {
-            sleep_randomly(1.0..400.0).await;
-            self.phones.run_phone(PhonePlan::RELIABLE).await
-        };
-        let fill_round = async |phone_count| {
-            let round = self.cluster.get_last_round();
-            if self.cluster.plan.has_models {
-                self.trainer.assign_model(round).await;
-            }
-            sleep(ANNOUNCEMENT_DELAY).await;
-            join_all((0..phone_count).map(&run_phone)).await;
-            if phone_count > 0 {
-                let model = self.trainer.get_last_model();
-                self.cluster.feed_replicas(model).await;
-                sleep(FEED_DELAY).await;
-            }
-            round
-        };
-        let plan = self.cluster.plan;
-        for _ in 0..plan.finished_round_count {
-            let round = fill_round(PHONES_PER_FINISHED_ROUND).await;
-            self.cluster.close_round(round).await;
-            self.observer.wait_for_result(round).await;
+    /// Runs `future` while the observer polls and the trainer gives each round a model.
+    async fn run_observed<T>(&self, future: impl Future<Output = T>) -> T {
+        let poll_aggregator = |index| self.observer.poll_aggregator(index, &self.phones);
+        tokio::select! {
+            output = future => output,
+            _ = join_all((0..self.cluster.urls.len()).map(poll_aggregator)) => unreachable!("polling never ends"),
+            never = self.trainer.assign_awaited_models() => never,
         }
-        for _ in 0..plan.pending_round_count {
-            let round = fill_round(MIN_MEMBER_COUNT).await;
-            self.cluster.close_round(round).await;
-        }
-        fill_round(plan.initial_member_count).await;
+    }
+
+    async fn permit_releases(&self, injector: &FaultInjector<'_>, trigger: Trigger) {
+        injector.wait_for_trigger(trigger).await;
+        self.release_delay.lock().take();
     }
 
     /// Runs the phones and faults, and then requires progress. Returns the last finished round.
@@ -162,10 +162,7 @@ impl Simulation {
                 self.trainer.assign_model(round).await
             },
         ));
-        let release = async {
-            injector.wait_for_trigger(plan.first_release).await;
-            self.release_delay.lock().take();
-        };
+        let release = self.permit_releases(injector, plan.first_release);
         let mut clients = pin!(maybe_done(join3(phones, assignments, release)));
         let mut faults = pin!(self.run_faults(plan, injector));
         tokio::select! {
@@ -177,7 +174,10 @@ impl Simulation {
 
         let last_round = (self.phones.find_last_round()).expect("a phone has a receipt");
         self.cluster.close_round(last_round).await;
-        for round in (1..=last_round.0).rev().map(RoundNumber) {
+        for round in (self.cluster.get_first_round().0..=last_round.0)
+            .rev()
+            .map(RoundNumber)
+        {
             if self.cluster.rollbacks.may_have_lost_result(round) {
                 self.observer.request_result(round).await;
             } else {
@@ -237,7 +237,8 @@ impl Simulation {
     async fn send_abort_commands(&self) -> ! {
         loop {
             sleep(ABORT_COMMAND_INTERVAL).await;
-            let closed_rounds = (1..self.cluster.get_last_round().0).map(RoundNumber);
+            let closed_rounds = (self.cluster.get_first_round().0..self.cluster.get_last_round().0)
+                .map(RoundNumber);
             for round in
                 closed_rounds.filter(|&round| self.cluster.rollbacks.may_need_abort_command(round))
             {
@@ -249,62 +250,6 @@ impl Simulation {
                 }
             }
         }
-    }
-
-    /// Ends the requests that are still open, since a recorder holds only finished exchanges.
-    async fn stop_aggregators(&self) {
-        let crash = Rule::Hosts(HostFault::Crash, self.cluster.plan.list_aggregators());
-        let _guard = self.cluster.network.add_rule(crash);
-        sleep(Duration::from_millis(1)).await;
-    }
-
-    fn check_timeline(&self, profile: Profile) {
-        let (plan, timeline) = (self.cluster.plan, self.cluster.timeline.lock());
-        let mut failures = timeline.list_early_closes(plan.round_duration);
-        if profile == Profile::CrashLoop {
-            failures.extend(
-                timeline.list_late_closes(plan.get_max_intake_time() + CLOSE_SLACK, Instant::now()),
-            );
-        }
-        (failures.iter()).for_each(|failure| self.cluster.history.record_failure(failure));
-    }
-
-    fn check_history(&self, last_round: RoundNumber) {
-        self.phones.flush_records();
-        let mut checker = Checker::new(self.cluster.trust.task.clone(), &self.scenario);
-        let mut outcomes = BTreeMap::new();
-        while let Ok(event) = self.events.lock().try_recv() {
-            // The checker reports a certificate that is invalid, or that differs from another.
-            if let Event::Document(document) = &event
-                && document.kind == DocumentKind::Outcome
-                && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&document.bytes)
-            {
-                outcomes.insert(document.round, certificate.statement);
-            }
-            checker.add_event(event);
-        }
-        checker.add_event(Event::End(RunEnd {
-            shard: Shard::WHOLE,
-            first_round: RoundNumber::FIRST,
-            last_round,
-        }));
-        let report = checker.finish();
-        report.violations.iter().for_each(trace::record_violation);
-        outcomes
-            .values()
-            .for_each(|outcome| self.trainer.check_outcome(outcome));
-        let coverage = report.coverage;
-        trace::add_count("rounds", coverage.round_count);
-        trace::add_count(
-            "rounds published with the exact sum",
-            coverage.exact_sum_count,
-        );
-        trace::add_count("rounds aborted", coverage.abort_count);
-        trace::add_count(
-            "rounds aborted as storage_lost",
-            coverage.storage_lost_count,
-        );
-        trace::add_count("receipts checked", coverage.receipt_count);
     }
 }
 

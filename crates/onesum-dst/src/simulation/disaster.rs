@@ -1,0 +1,162 @@
+//! Ends epoch 0 with a loss of the quorum or a revert, and continues the seed after a recovery.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use onesum_client::Wait;
+use onesum_protocol::{Hashable, Receipt};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::gap_checker::{GapChecker, Revert};
+use super::{FAULT_PHASE_TIMEOUT, RECOVERY_TIMEOUT, Simulation, apply_timeout};
+use crate::client::create_client;
+use crate::devices::LongLivedDevice;
+use crate::faults::FaultInjector;
+use crate::network::{Host, HostFault, Rule};
+use crate::plan::{Disaster, DisasterKind, PhonePlan, SeedPlan, Trigger};
+use crate::trace;
+
+impl Simulation {
+    pub(super) async fn run_disaster(&self, plan: &SeedPlan, disaster: &Disaster) {
+        let (cluster, injector) = (&self.cluster, FaultInjector::new(&self.cluster));
+        let receipts = Mutex::new(Vec::new());
+        let submit_update = async |&start| {
+            injector.wait_for_trigger(start).await;
+            let device = LongLivedDevice::new(cluster);
+            if let Ok(receipt) = device.submit_update().await {
+                receipts.lock().push((device, receipt));
+            }
+        };
+        let clients = join(
+            join_all(disaster.submissions.iter().map(submit_update)),
+            self.permit_releases(&injector, plan.first_release),
+        );
+        let revert = {
+            let halt = async {
+                let revert = self.halt_task(&injector, &disaster.kind).await;
+                sleep(disaster.operator_delay).await;
+                revert
+            };
+            let step = "the disaster to halt the task";
+            let halt = apply_timeout(step, FAULT_PHASE_TIMEOUT, halt);
+            let mut halt = pin!(self.run_observed(halt));
+            tokio::select! {
+                result = &mut halt => result,
+                _ = clients => halt.await,
+            }
+        };
+        let revert = match revert {
+            Ok(revert) => revert,
+            Err(error) => return trace::record_violation(error),
+        };
+        self.release_delay.lock().take();
+        let absence = (disaster.absent_replica).map(|index| {
+            injector.start_rule(Rule::Hosts(
+                HostFault::Crash,
+                vec![Host::Replica(index.into())],
+            ))
+        });
+        cluster.recover(disaster.absent_replica).await;
+
+        let mut checker = GapChecker::new(revert);
+        while let Ok(event) = self.events.lock().try_recv() {
+            checker.add_event(event);
+        }
+        (checker.list_violations().iter()).for_each(trace::record_violation);
+        let next_epoch = Self::new(cluster.clone(), self.events.clone());
+        let after_start = async {
+            let checks = next_epoch.check_gap(&checker, receipts.into_inner());
+            let step = "a final answer to each receipt of the earlier epoch";
+            let result = apply_timeout(step, RECOVERY_TIMEOUT, checks).await;
+            result.unwrap_or_else(trace::record_violation);
+            // The next faults assume that no replica is without its state.
+            drop(absence);
+            let indexes: Vec<_> = (0..cluster.replicas.len()).collect();
+            let step = "every replica to join the epoch";
+            let result =
+                apply_timeout(step, RECOVERY_TIMEOUT, injector.wait_for_catch_up(&indexes));
+            result.await.unwrap_or_else(trace::record_violation);
+        };
+        next_epoch.run_last_epoch(plan, after_start).await;
+    }
+
+    async fn halt_task(&self, injector: &FaultInjector<'_>, kind: &DisasterKind) -> Option<Revert> {
+        match *kind {
+            DisasterKind::QuorumLoss {
+                start,
+                ref replica_indexes,
+                disk,
+            } => {
+                injector.wait_for_trigger(start).await;
+                trace::add_count("faults: quorum_loss", 1);
+                injector.wipe_replicas(replica_indexes, disk);
+                None
+            }
+            DisasterKind::SnapshotRevert {
+                snapshot,
+                witness_delay,
+            } => Some(
+                self.revert_deployment(injector, snapshot, witness_delay)
+                    .await,
+            ),
+        }
+    }
+
+    /// Returns once the witness is delivered, or the service has gone on without noticing it.
+    async fn revert_deployment(
+        &self,
+        injector: &FaultInjector<'_>,
+        snapshot: Trigger,
+        witness_delay: Duration,
+    ) -> Revert {
+        let cluster = &self.cluster;
+        injector.wait_for_trigger(snapshot).await;
+        let (snapshot, round) = (injector.snapshot_deployment(), cluster.get_last_round());
+        // This member is missing after the revert, so that a second outcome differs from the first.
+        self.phones.run_phone(PhonePlan::RELIABLE).await;
+        let device = LongLivedDevice::new(cluster);
+        device.witness_outcome(round).await;
+        trace::add_count("faults: revert everything", 1);
+        let time = cluster.clock.read();
+        injector.revert_deployment(snapshot).await;
+        sleep(witness_delay).await;
+
+        let is_open = async || cluster.admin.read_open_round().await.ok() == Some(round);
+        let device = device.restart();
+        let delivery = tokio::select! {
+            delivery = timeout(RECOVERY_TIMEOUT, device.wait_for_delivery()) => delivery.ok(),
+            never = device.follow_rounds() => never,
+        };
+        trace::record_event(format_args!("the witness's delivery: {delivery:?}"));
+        if delivery.is_none() && is_open().await {
+            trace::record_violation(format!("the witness of round {round} was not delivered"));
+        }
+        Revert { time, delivery }
+    }
+
+    /// Requires each certificate of the earlier epoch to stand, and each receipt to get a final answer.
+    async fn check_gap(&self, checker: &GapChecker, receipts: Vec<(LongLivedDevice, Receipt)>) {
+        let client = create_client(&self.cluster, PhonePlan::RELIABLE, None);
+        for (round, digest) in checker.list_durable_outcomes() {
+            let outcome = client.fetch_outcome(round, Wait::NonBlocking).await;
+            if !outcome.is_ok_and(|outcome| outcome.outcome().digest() == digest) {
+                trace::record_violation(format!(
+                    "P6, round {round}: the recovery lost its outcome"
+                ));
+            }
+        }
+        for (device, receipt) in receipts {
+            let round = receipt.statement.round;
+            match device.fetch_final_answer(&receipt).await {
+                Ok(true) => trace::add_count("receipts in a gap", 1),
+                Ok(false) => {}
+                Err(_) if checker.is_decided_after_revert(round) => {}
+                Err(error) => trace::record_violation(format!(
+                    "P1, round {round}: a receipt got no final answer after the recovery: {error}"
+                )),
+            }
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Checks the history of an epoch that a disaster ended. No I/O.
+//!
+//! After a revert, the replicas decide a round again unless a witness arrives first. So the checks
+//! of an intact epoch do not apply, and these take their place.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use onesum_enclave::message::{Reply, Request, Subject};
+use onesum_protocol::{Certificate, Digest, Document, Hashable, Outcome, RoundNumber};
+use onesum_sim::history::{DocumentKind, Event, Timestamp};
+
+use crate::devices::WitnessDelivery;
+use crate::trace;
+
+#[derive(Clone, Copy)]
+pub(super) struct Revert {
+    pub time: Timestamp,
+    pub delivery: Option<WitnessDelivery>,
+}
+
+pub(super) struct GapChecker {
+    revert: Option<Revert>,
+    served_outcomes: BTreeMap<RoundNumber, BTreeSet<Digest>>,
+    /// For each decided value, when a replica first gave out its key or signed it.
+    decisions: BTreeMap<(RoundNumber, Subject), BTreeMap<Digest, Timestamp>>,
+    failures: Vec<String>,
+}
+
+impl GapChecker {
+    pub fn new(revert: Option<Revert>) -> Self {
+        Self {
+            revert,
+            served_outcomes: BTreeMap::new(),
+            decisions: BTreeMap::new(),
+            failures: Vec::new(),
+        }
+    }
+
+    pub fn add_event(&mut self, event: Event) {
+        match event {
+            Event::Document(document) if document.kind == DocumentKind::Outcome => {
+                match Certificate::<Outcome>::from_bytes(&document.bytes) {
+                    Ok(certificate) => {
+                        let served = self.served_outcomes.entry(document.round).or_default();
+                        served.insert(certificate.statement.digest());
+                    }
+                    Err(error) => self.failures.push(error.to_string()),
+                }
+            }
+            Event::Replica(exchange) => {
+                if let (Request::ReleaseKey(confirmation), Reply::Key(_))
+                | (Request::SignOutcome(confirmation), Reply::Vote(_)) =
+                    (&exchange.request, &exchange.reply)
+                {
+                    let (round, value) = (confirmation.proposal.round, confirmation.proposal.value);
+                    let values = self.decisions.entry((round, value.subject())).or_default();
+                    values.entry(value.digest()).or_insert(exchange.end);
+                }
+            }
+            Event::RecoveryFailure(detail) => self.failures.push(detail),
+            _ => {}
+        }
+    }
+
+    pub fn list_violations(&self) -> Vec<String> {
+        let mut violations = self.failures.clone();
+        let delivery = self.revert.and_then(|revert| revert.delivery);
+        for (&(round, subject), values) in &self.decisions {
+            let Some(&last_time) = values.values().max().filter(|_| values.len() > 1) else {
+                continue;
+            };
+            let is_served_twice = (self.served_outcomes.get(&round))
+                .is_some_and(|served| subject == Subject::Outcome && served.len() > 1);
+            // A finalization that is in flight cannot be recalled, but its outcome is not served.
+            let follows_witness = delivery.is_some_and(|delivery| {
+                round >= delivery.open_round || (is_served_twice && last_time > delivery.time)
+            });
+            if self.revert.is_none() {
+                violations.push(format!("round {round}: its {subject:?} was decided twice"));
+            } else if follows_witness {
+                violations.push(format!(
+                    "round {round}: its {subject:?} was decided again after a witness arrived"
+                ));
+            } else if subject == Subject::Outcome {
+                trace::add_count("rounds decided again before a witness arrived", 1);
+            }
+        }
+        violations
+    }
+
+    /// Lists the outcomes that were served, unless a revert has removed them.
+    pub fn list_durable_outcomes(&self) -> impl Iterator<Item = (RoundNumber, Digest)> {
+        (self.served_outcomes.iter())
+            .filter(|_| self.revert.is_none())
+            .flat_map(|(&round, digests)| digests.iter().map(move |&digest| (round, digest)))
+    }
+
+    /// Whether the round has an outcome that knows nothing of the receipts from before the revert.
+    pub fn is_decided_after_revert(&self, round: RoundNumber) -> bool {
+        let times = self.decisions.get(&(round, Subject::Outcome));
+        (times.into_iter().flat_map(BTreeMap::values))
+            .any(|&time| self.revert.is_some_and(|revert| time > revert.time))
+    }
+}

@@ -1,0 +1,76 @@
+//! Checks the history of the last epoch, once a seed has ended.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber};
+use onesum_sim::Shard;
+use onesum_sim::checker::Checker;
+use onesum_sim::history::{DocumentKind, Event, RunEnd};
+use tokio::time::{Instant, sleep};
+
+use super::Simulation;
+use crate::network::{HostFault, Rule};
+use crate::plan::Profile;
+use crate::trace;
+
+/// The time beyond its intake time for which a round may be open: for a lease takeover and the flush.
+const CLOSE_SLACK: Duration = Duration::from_secs(5);
+
+impl Simulation {
+    /// Ends the requests that are still open, since a recorder holds only finished exchanges.
+    pub(super) async fn stop_aggregators(&self) {
+        let crash = Rule::Hosts(HostFault::Crash, self.cluster.plan.list_aggregators());
+        let _guard = self.cluster.network.add_rule(crash);
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    pub(super) fn check_timeline(&self, profile: Profile) {
+        let (plan, timeline) = (self.cluster.plan, self.cluster.timeline.lock());
+        let mut failures = timeline.list_early_closes(plan.round_duration);
+        if profile == Profile::CrashLoop {
+            failures.extend(
+                timeline.list_late_closes(plan.get_max_intake_time() + CLOSE_SLACK, Instant::now()),
+            );
+        }
+        (failures.iter()).for_each(|failure| self.cluster.history.record_failure(failure));
+    }
+
+    pub(super) fn check_history(&self, last_round: RoundNumber) {
+        self.phones.flush_records();
+        let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &self.scenario);
+        let mut outcomes = BTreeMap::new();
+        while let Ok(event) = self.events.lock().try_recv() {
+            // The checker reports a certificate that is invalid, or that differs from another.
+            if let Event::Document(document) = &event
+                && document.kind == DocumentKind::Outcome
+                && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&document.bytes)
+            {
+                outcomes.insert(document.round, certificate.statement);
+            }
+            checker.add_event(event);
+        }
+        checker.add_event(Event::End(RunEnd {
+            shard: Shard::WHOLE,
+            first_round: self.cluster.get_first_round(),
+            last_round,
+        }));
+        let report = checker.finish();
+        report.violations.iter().for_each(trace::record_violation);
+        outcomes
+            .values()
+            .for_each(|outcome| self.trainer.check_outcome(outcome));
+        let coverage = report.coverage;
+        trace::add_count("rounds", coverage.round_count);
+        trace::add_count(
+            "rounds published with the exact sum",
+            coverage.exact_sum_count,
+        );
+        trace::add_count("rounds aborted", coverage.abort_count);
+        trace::add_count(
+            "rounds aborted as storage_lost",
+            coverage.storage_lost_count,
+        );
+        trace::add_count("receipts checked", coverage.receipt_count);
+    }
+}
