@@ -57,6 +57,22 @@ fn tensors_join_only_a_round_with_their_model() {
 }
 
 #[test]
+fn a_task_with_models_needs_one_from_the_device_and_one_from_the_trainer() {
+    let (mut app, update) = (App::create(), generate_update(1));
+    app.fixture.trust.has_models = Some(true);
+    app.config.trust_toml = app.fixture.trust.to_toml();
+    let prepare = |announced_model, model| {
+        let round = app.find_round_with_model(ROUND, announced_model);
+        (app.launch()).prepare_integers(&round, bytemuck::cast_slice(&update), None, model)
+    };
+    let model = Some(hash_model(b"file"));
+    assert!(app.find_round(ROUND).is_awaiting_model());
+    assert_error!(prepare(ModelDigest::NONE, None), InvalidArgument);
+    assert_error!(prepare(ModelDigest::NONE, model.clone()), ModelPending);
+    app.save_upload(prepare(ModelDigest::hash_model(b"file"), model));
+}
+
+#[test]
 fn integers_can_name_a_model() {
     let (app, update) = (App::create(), generate_update(1));
     let digest = ModelDigest::hash_model(b"file");

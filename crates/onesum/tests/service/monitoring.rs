@@ -6,8 +6,8 @@ use std::path::Path;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use onesum_cluster::Backend;
-use onesum_protocol::AbortReason;
+use onesum_cluster::{Backend, InitOptions};
+use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_testing::{wait_until, wait_until_async};
 use serde_json::{Value, json};
 
@@ -61,6 +61,18 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn status_lists_closed_rounds_without_an_outcome() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&ENCLAVES[2..]);
+    service.run_operator_command("close 1");
+    service.run_operator_command("close 2");
+    let expected = "round 2     closed, no outcome yet\nround 1     closed, no outcome yet\n";
+    wait_until("the status lists both rounds", || {
+        service.run_client_command("status").contains(expected)
+    });
+}
+
 /// Lays the page out for a screen `width` pixels wide, which it must fit, and saves a screenshot
 /// under `target/tmp`.
 fn check_layout(browser: &mut Browser, width: u32, color_scheme: &str) {
@@ -109,6 +121,7 @@ async fn status_page_follows_a_live_cluster() {
     );
     browser.wait_for_text("#round", "Round 3");
     browser.wait_for_text("#members", "600");
+    browser.wait_for_text("#model", "none");
     browser.wait_for_text("#quorum.good", "3 of 4");
     browser.wait_for_text("#replicas", " MB");
     browser.wait_for_text("#stores tr:nth-child(2) .bad", "unavailable");
@@ -126,4 +139,26 @@ async fn status_page_follows_a_live_cluster() {
     service.start_nodes().await;
     browser.wait_for_text("#readiness.good", "Taking uploads");
     browser.wait_for_text("main:not(.stale) #quorum", "4 of 4");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Chromium; `make test-monitoring` runs it"]
+async fn status_page_shows_the_wait_for_a_model_and_then_the_model() {
+    let service = Service::start(InitOptions {
+        has_models: Some(true),
+        ..build_options(Backend::Local)
+    })
+    .await;
+    let profile_directory = service.workspace.resolve("browser");
+    let mut browser = Browser::open(service.get_url().as_str(), &profile_directory);
+    browser.wait_for_text("#model", "awaited");
+    browser.wait_for_text("#remaining", "paused");
+
+    service.workspace.write_file("model.bin", "weights");
+    service.run_client_command(
+        "set-model model.bin --round 1 --trainer-key task/authority/trainer.key",
+    );
+    let digest = ModelDigest::hash_model(b"weights").to_string();
+    browser.wait_for_text("#model", &digest[..12]);
+    check_layout(&mut browser, 360, "light");
 }
