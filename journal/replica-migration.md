@@ -20,3 +20,6 @@ A version 1 state is not bound to its file. So restoring backups of the version 
 They needed no release decision, so a key could leave before or after an abort that showed none. They now follow the decision and
 name its set; with the old rule, both abort scenarios of the model check fail. Version 1 rounds keep the old rule: their format
 cannot name a set, and split version 1 votes can leave the release undecidable.
+
+Release 0.3.0 replaced the pinned votes: no version 1 round is left to decide, so such a state keeps only its last outcome, and the replicas
+[generate a ratchet](ratchet-generation.md) that no backup holds. The sealing key now depends on the root secret alone, since an epoch may change any parameter.

@@ -2,11 +2,14 @@
 
 mod common;
 
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use common::*;
+use onesum_enclave::message::Registry;
 use onesum_enclave::{DurableState, MigrationError, Sealer, Secret, UnsealError};
 use onesum_protocol::AbortReason::TooFewMembers;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{EpochChain, RoundNumber, TaskParameters};
+use onesum_protocol::{EpochChain, RoundNumber, TaskParameters, v1};
 
 /// Sealed by the first release. Deployed disks hold this format, so never regenerate it.
 const SEALED_V1: &str = include_str!("fixtures/sealed-v1.hex");
@@ -48,6 +51,21 @@ fn first_round_must_follow_every_version_1_outcome() {
         next_round: OPEN_ROUND,
     };
     assert_eq!(unseal_version_1(&fixture).err(), Some(expected.into()));
+}
+
+#[test]
+fn version_2_state_opens_unless_a_version_1_round_is_unfinished() {
+    let fixture = migrate_fixture(|_| {});
+    let unseal_at = |round| create_sealer(&fixture).unseal_state(&seal_version_2(&fixture, round));
+    assert!(matches!(
+        unseal_at(OPEN_ROUND),
+        Ok((_, DurableState::Active(_)))
+    ));
+    let expected = MigrationError::UnfinishedVersion1Round {
+        first_round: OPEN_ROUND,
+        next_round: ROUND,
+    };
+    assert_eq!(unseal_at(ROUND).err(), Some(expected.into()));
 }
 
 #[test]
@@ -112,6 +130,30 @@ fn create_sealer(fixture: &Fixture) -> Sealer {
 fn unseal_version_1(fixture: &Fixture) -> Result<DurableState, UnsealError> {
     let sealed = hex::decode(SEALED_V1.trim()).unwrap();
     Ok(create_sealer(fixture).unseal_state(&sealed)?.1)
+}
+
+/// Seals a state without an outcome, a vote or a watermark, as release 0.2.0 did.
+fn seal_version_2(fixture: &Fixture, next_round: RoundNumber) -> Vec<u8> {
+    let task = &fixture.trust.task;
+    let binding = (task.digest(), task.parameters().first_round);
+    let state = (
+        next_round,
+        [7_u8; 32],
+        None::<()>,
+        0_u32,
+        Registry::default(),
+        0_u32,
+        0_u64,
+    );
+    let base_digest = v1::build_task(task.parameters()).unwrap().digest();
+    let key = Secret::from_bytes([1; 32]).derive_secret("onesum v1 sealing key", &base_digest.0);
+    let (header, nonce) = (*b"1SSS\x02", [0_u8; 24]);
+    let payload = Payload {
+        msg: &borsh::to_vec(&(binding, state)).unwrap(),
+        aad: &header,
+    };
+    let ciphertext = XChaCha20Poly1305::new(key.as_bytes().into()).encrypt(&nonce.into(), payload);
+    borsh::to_vec(&(header, nonce, ciphertext.unwrap())).unwrap()
 }
 
 fn seal_genesis(fixture: &Fixture) -> Vec<u8> {

@@ -85,8 +85,9 @@ fn can_finish_round(scenario: &Scenario, state: &State) -> bool {
     for process in &state.processes {
         ids[usize::from(replicas.get_state(process.id).index)] = process.id;
     }
-    // One pass claims incarnations, and the next registers them.
-    for index in (0..REPLICA_COUNT).cycle().take(2 * REPLICA_COUNT) {
+    // One pass gives every replica a status, which a new generation needs of all three peers. The
+    // next claims incarnations, and the last registers them.
+    for index in (0..REPLICA_COUNT).cycle().take(3 * REPLICA_COUNT) {
         if replicas.get_state(ids[index]).role != Role::Voter {
             exchange_statuses(&mut ids, index, replicas);
         }
