@@ -29,4 +29,5 @@ call carries the task digest, and the refusal carries the replica's chain, which
 An aggregator that restarted logged old exports of the ratchet again. Keeping the counts in the ledger would have added a record and a
 writer. The launcher sees each export exactly once, so it logs them, and an aggregator logs only a rise that it has watched.
 
-The exhaustive test visits STATES.
+The exhaustive test visits 1,568 states with two restarts, 11,645 with two lost disks, and 46,936 with a second process and a lost disk.
+It finds a second ratchet once every participant has lost its disk, which only the ledger can then prevent.
