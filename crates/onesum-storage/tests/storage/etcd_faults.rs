@@ -226,7 +226,8 @@ const SMALL_QUOTA: &[&str] = &["--quota-backend-bytes=16000000", "--election-tim
 #[tokio::test]
 async fn maintenance_keeps_the_database_under_its_quota() {
     let cluster = EtcdCluster::start(SMALL_QUOTA).await;
-    let ledger = cluster.open_ledger("task").await;
+    // With one member, a slow machine causes no failover, which would fail a commit.
+    let ledger = cluster.open_ledger_on_members("task", &[0]).await;
     let value = generate_content(0, 200_000);
     // 60 MB in all, against a quota of 16 MB.
     for round in 0..60 {

@@ -40,12 +40,15 @@ async fn sqlite_ledger_conforms() {
 
 #[tokio::test]
 async fn etcd_ledger_conforms() {
-    // A slow machine must not cause elections here: the suite expects no unknown outcome.
+    // The suite expects no unknown outcome, so a slow machine must cause no election and no
+    // failover. With one member each, the handles also always read through different members.
     let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
     run_suite(async |name| {
         [
-            cluster.open_ledger(name).await,
-            cluster.open_ledger(&format!("{name}/")).await,
+            cluster.open_ledger_on_members(name, &[0]).await,
+            cluster
+                .open_ledger_on_members(&format!("{name}/"), &[1])
+                .await,
         ]
     })
     .await;

@@ -21,6 +21,10 @@ const SELECTION_LIFETIME: Duration = Duration::from_secs(1);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the selected member is probed alone.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// A member is left only if its second probe takes this many times as long as another's probe.
+const SLOWNESS_FACTOR: u32 = 20;
+/// Bounds that second probe, so that a failed member of a slow cluster is left too.
+const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
@@ -66,9 +70,9 @@ impl Cluster {
                     self.selection.lock().take();
                 }
             }),
-            () = self.wait_for_failover(selection) => Err(Status::unavailable(format!(
-                "{}: the member stopped responding, or the leader changed", member.url
-            ))),
+            cause = self.wait_for_failover(selection) => {
+                Err(Status::unavailable(format!("{}: {cause}", member.url)))
+            }
         }
     }
 
@@ -92,14 +96,16 @@ impl Cluster {
             .collect()
     }
 
-    async fn wait_for_failover(&self, selection: Selection) {
+    /// Returns why a request to `selection` may never be answered.
+    async fn wait_for_failover(&self, selection: Selection) -> &'static str {
         loop {
             sleep(WATCH_INTERVAL).await;
             let current = self.select_member(Some(selection)).await;
-            if current.member_index != selection.member_index
-                || current.raft_term != selection.raft_term
-            {
-                return;
+            if current.raft_term != selection.raft_term {
+                return "the leader changed";
+            }
+            if current.member_index != selection.member_index {
+                return "the member stopped responding";
             }
         }
     }
@@ -111,17 +117,23 @@ impl Cluster {
                 if previous.is_some_and(|previous| previous.member_index != member_index) {
                     sleep(HEDGE_DELAY).await;
                 }
-                self.wait_for_quorum(member_index).await
+                let start_time = Instant::now();
+                (
+                    self.wait_for_quorum(member_index).await,
+                    start_time.elapsed(),
+                )
             })
         });
-        let (mut selection, ..) = select_all(probes).await;
+        let ((mut selection, latency), ..) = select_all(probes).await;
         // A stall of the whole cluster, or of this process, ends for all members at once. Within one
         // term, losing that race is no evidence against the previous member: it gets another probe.
+        // On loaded machines that probe gets longer, since a slow member still applies its request.
+        let time_limit = (SLOWNESS_FACTOR * latency).clamp(HEDGE_DELAY, MAX_CONFIRMATION_TIMEOUT);
         if let Some(previous) = previous
             && previous.member_index != selection.member_index
             && previous.raft_term == selection.raft_term
             && let Ok(confirmed) =
-                timeout(HEDGE_DELAY, self.wait_for_quorum(previous.member_index)).await
+                timeout(time_limit, self.wait_for_quorum(previous.member_index)).await
         {
             selection = confirmed;
         }
