@@ -18,17 +18,20 @@ from onesum_verifier.trust import Trust, parse_trust
 BINARY = Path(os.environ.get("ONESUM_BINARY", REPOSITORY / "target/debug/onesum")).resolve()
 TIMEOUT_SECONDS = 600
 
-# A round that a slow machine cannot fill is aborted, and the next length is tried.
-_ROUND_SECONDS = (8, 32, 128)
-_EXIT_ABORTED = 3
 # Unlike that of the protocol vectors, this layout has several slots and a hash of full length.
 _SCENARIO = """
 phone_count = 1020
-cluster = { dimension = 30001, aggregator_count = 1, round_seconds = %d, directory = "cluster" }
-arrivals = { paced_window_share = 0.3 }
+arrivals = { stampede_share = 1 }
 links = { median_uplink_mbit_s = 100, sigma = 0 }
 downloads = { member_share = 0 }
 generator = { reuse_segments = true }
+
+[cluster]
+directory = "cluster"
+dimension = 30001
+aggregator_count = 1
+round_seconds = 3600
+close_rounds = true
 """
 
 
@@ -78,16 +81,11 @@ def send_request(
             time.sleep(int(error.headers["Retry-After"]))
 
 
-def _simulate_round(scratch_directory: Path) -> tuple[Path, int]:
+def _simulate_round(directory: Path) -> tuple[Path, int]:
     """Returns the directory of a stopped cluster, and the round that it published."""
-    for round_seconds in _ROUND_SECONDS:
-        directory = scratch_directory / f"{round_seconds}-seconds"
-        directory.mkdir()
-        scenario, report = directory / "scenario.toml", directory / "report.json"
-        scenario.write_text(_SCENARIO % round_seconds)
-        process = run_onesum("simulate", scenario, "--report", report)
-        if process.returncode != _EXIT_ABORTED:
-            break
+    scenario, report = directory / "scenario.toml", directory / "report.json"
+    scenario.write_text(_SCENARIO)
+    process = run_onesum("simulate", scenario, "--report", report)
     assert process.returncode == 0, process.stdout + process.stderr
     return directory / "cluster", json.loads(report.read_bytes())["rounds"][0]["round"]
 

@@ -49,6 +49,8 @@ pub enum SimulationError {
         round: RoundNumber,
         cause: Box<ClientError>,
     },
+    #[error("cannot close round {round}: {reason}")]
+    Close { round: RoundNumber, reason: String },
     #[error("the run was interrupted")]
     Interrupted,
     #[error("cannot allocate upload buffers: {0}; lower generator.max_buffer_bytes")]

@@ -13,6 +13,7 @@
 
 mod audit;
 pub mod checker;
+mod closer;
 pub mod discrepancy;
 mod error;
 mod faults;

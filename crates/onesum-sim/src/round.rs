@@ -9,8 +9,10 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::audit::{Audit, audit_round};
+use crate::closer::RoundCloser;
 use crate::discrepancy::{check_phone, check_refusal};
 use crate::history::{PhoneRecord, Timestamp};
 use crate::phone::{Cohort, Fleet, run_phone};
@@ -33,6 +35,8 @@ pub(crate) struct RoundRunner {
     /// The generator's own client, which is neither paced nor recorded.
     pub observer: Client,
     pub poller: RoundPoller,
+    /// Present if the scenario has `cluster.close_rounds`.
+    pub closer: Option<RoundCloser>,
     pub monitor: Monitor,
     /// Separate from the phones' workers, so that an audit does not delay the next round.
     pub audit_workers: Workers,
@@ -129,7 +133,7 @@ impl RoundRunner {
             let audit = audit_round(fleet, &self.observer, &self.audit_workers, &outcome).await?;
             Ok::<_, SimulationError>((published_at, counters, audit))
         };
-        let run_phones = async { Ok(self.run_phones(&cohort, opening).await) };
+        let run_phones = self.run_phones(&cohort, opening);
         let (deadline, (published_at, counters_at_result, audit), records) =
             tokio::try_join!(observe_closing, observe_result, run_phones)?;
         Ok(FinishedRound {
@@ -142,7 +146,11 @@ impl RoundRunner {
         })
     }
 
-    async fn run_phones(&self, cohort: &Arc<Cohort>, opening: Opening) -> Vec<PhoneRecord> {
+    async fn run_phones(
+        &self,
+        cohort: &Arc<Cohort>,
+        opening: Opening,
+    ) -> Result<Vec<PhoneRecord>, SimulationError> {
         let (fleet, shard) = (self.fleet.clone(), self.shard);
         let draw_plans = move || {
             let mut plans = PhonePlan::draw_shard(
@@ -154,20 +162,29 @@ impl RoundRunner {
             plans.sort_by_cached_key(|plan| plan.compute_start(opening.window));
             plans
         };
-        let mut phones = JoinSet::new();
+        let (mut phones, active_phones) = (JoinSet::new(), TaskTracker::new());
         for plan in self.fleet.workers.run(draw_plans).await {
             let start = opening.seen_at + plan.compute_start(opening.window);
             if start > Instant::now() {
                 sleep_until(start).await;
             }
-            let on_submitted = self.on_phone_submitted.clone();
-            phones.spawn(run_phone(cohort.clone(), plan, start, move || {
-                on_submitted()
-            }));
+            let (activity, on_submitted) = (active_phones.token(), self.on_phone_submitted.clone());
+            phones.spawn(run_phone(
+                cohort.clone(),
+                plan,
+                start,
+                activity,
+                move || on_submitted(),
+            ));
+        }
+        if let Some(closer) = &self.closer {
+            active_phones.close();
+            active_phones.wait().await;
+            closer.close_round(opening.round).await?;
         }
         let mut records = phones.join_all().await;
         records.sort_unstable_by_key(|record| record.phone_index);
-        records
+        Ok(records)
     }
 }
 

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::audit::PlainSums;
+use crate::closer::RoundCloser;
 use crate::faults::ReplyCorruptor;
 use crate::harness::Harness;
 use crate::history::{Clock, Event};
@@ -89,13 +90,14 @@ pub async fn run_scenario(
         if let Some((key, start_round)) = target.trainer_key.as_ref().zip(options.start_round) {
             (create_trainer(&runner, key).start_earlier_rounds(start_round)).await?;
         }
-        let opening = wait_for_first_round(
-            &runner.observer,
-            &runner.poller,
-            options.start_round,
-            timeout,
-        )
-        .await?;
+        let (observer, poller) = (&runner.observer, &runner.poller);
+        let opening = match (&runner.closer, options.start_round) {
+            // The cluster's first round waits for its phones, however long the start took.
+            (Some(_), None) => fetch_opening(observer).await?,
+            (_, start_round) => {
+                wait_for_first_round(observer, poller, start_round, timeout).await?
+            }
+        };
         Ok((Arc::new(runner), harness, opening))
     };
     let (runner, harness, opening) = options
@@ -183,6 +185,12 @@ async fn create_runner(
         }
     };
     workers.run(warm_up).await?;
+    let closer = (target.get_cluster())
+        .filter(|_| scenario.cluster.close_rounds)
+        .map(|cluster| RoundCloser {
+            program: options.program.clone(),
+            config_path: cluster.get_aggregator_config_path(),
+        });
     let fleet = Fleet {
         population: Population::new(target.enrolment_key.clone(), scenario.seed),
         plain_sums: PlainSums::new(&scenario, layout),
@@ -201,6 +209,7 @@ async fn create_runner(
         shard: options.shard,
         observer,
         poller: RoundPoller::new(target.trust.clone(), &target.urls)?,
+        closer,
         monitor: Monitor::new(target.create_probe()?),
         audit_workers: Workers::start(count_cores().div_ceil(4), nice)
             .map_err(SimulationError::Threads)?,

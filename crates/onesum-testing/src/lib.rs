@@ -38,6 +38,12 @@ pub async fn wait_for_value<T>(poll: impl AsyncFnMut() -> Option<T>) -> T {
     result.expect("timed out waiting for a value")
 }
 
+/// Awaits `future`, and turns a hang into a failure.
+pub async fn apply_timeout<T>(future: impl Future<Output = T>) -> T {
+    let result = tokio::time::timeout(WAIT_TIMEOUT, future).await;
+    result.expect("timed out")
+}
+
 /// Finds a third-party program on `PATH` or in the repository's `.tools/bin`.
 pub fn find_program(name: &str) -> PathBuf {
     std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())

@@ -1,6 +1,6 @@
 //! `onesum simulate` against real processes.
 //!
-//! Every phone starts as its round opens, so a slow machine has the whole round for the load.
+//! Every phone starts as its round opens. A round that must fill lasts an hour, and is closed early.
 
 #[path = "support/cores.rs"]
 mod cores;
@@ -8,20 +8,23 @@ mod cores;
 mod program;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use onesum_cluster::{Cluster, InitOptions};
+use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
 use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
 use onesum_sim::report::{Component, Report};
+use onesum_testing::wait_until_async;
 use program::get_program;
 
 const SCENARIO: &str = r"
 phone_count = 1400
-cluster = { dimension = 101, round_seconds = 25, tls = true }
+cluster = { dimension = 101, round_seconds = 3600, close_rounds = true, tls = true }
 arrivals.stampede_share = 1.0
 downloads = { member_share = 0.1, verify_share = 0.1, window_share = 0.0 }
 generator.reuse_segments = true
@@ -44,7 +47,7 @@ heavy_repeat_count = 3
 const FAULTY_SCENARIO: &str = r"
 phone_count = 1200
 assign_models = true
-cluster = { dimension = 101, round_seconds = 20, norm_bound = 1_000_000, min_member_count = 1050 }
+cluster = { dimension = 101, round_seconds = 3600, close_rounds = true, norm_bound = 1_000_000, min_member_count = 1050 }
 arrivals.stampede_share = 1.0
 downloads = { member_share = 0.02, window_share = 0.0 }
 
@@ -84,6 +87,15 @@ fn assert_exit_code(child: Child, expected: i32) {
     let output = child.wait_with_output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(expected), "{text}");
+}
+
+fn close_round(cluster: &Cluster, round: u64) {
+    let mut command = Command::new(get_program());
+    command.args(["close", &round.to_string(), "--config"]);
+    let output = command
+        .arg(cluster.get_config_path("aggregator-0"))
+        .output();
+    assert!(output.unwrap().status.success());
 }
 
 fn read_report(directory: &Path) -> Report {
@@ -209,7 +221,7 @@ async fn corrupted_validation_replies_refuse_no_honest_phone() {
 async fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
     let _permit = cores::reserve_cores().await;
     let directory = create_directory();
-    let arguments = "scenario.toml --report report.json --set phone_count=20 --set round_count=2 --set cluster.round_seconds=5";
+    let arguments = "scenario.toml --report report.json --set phone_count=20 --set round_count=2 --set cluster.round_seconds=5 --set cluster.close_rounds=false";
     assert_exit_code(start_simulate(directory.path(), arguments), 3);
     let rounds = read_report(directory.path()).rounds;
     assert_eq!(rounds[1].round, rounds[0].round.next());
@@ -227,7 +239,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
     let directory = temporary.path();
     let options = InitOptions {
         dimension: 101,
-        round_seconds: 20,
+        round_seconds: 3600,
         ..InitOptions::default()
     };
     let mut cluster =
@@ -245,7 +257,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
         .collect();
     let target =
         format!("--trust cluster/trust.toml --enrolment-key cluster/authority/enrolment.key{urls}");
-    let shards = [0, 1].map(|index| {
+    let mut shards = [0, 1].map(|index| {
         start_simulate(
             directory,
             &format!(
@@ -253,6 +265,20 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
             ),
         )
     });
+    for shard in &mut shards {
+        let mut lines = BufReader::new(shard.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("waiting for round 2")));
+    }
+    close_round(&cluster, 1);
+    let status_url = cluster.get_aggregator_urls()[0].join(STATUS_PATH).unwrap();
+    let http_client = onesum_transport::build_client(None).unwrap();
+    wait_until_async("round 2 has members of both shards", async || {
+        let response = http_client.get(status_url.clone()).send().await.unwrap();
+        let status: Status = response.json().await.unwrap();
+        (status.open_round).is_some_and(|round| round.member_count >= 1_200)
+    })
+    .await;
+    close_round(&cluster, 2);
     shards
         .into_iter()
         .for_each(|shard| assert_exit_code(shard, 0));

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_storage::Ledger;
 use onesum_storage::testing::{CallKind, Fault};
-use onesum_testing::wait_for_value;
+use onesum_testing::{apply_timeout, wait_for_value};
 
 use super::harness::{Cluster, Phone, TestNode, get_code};
 
@@ -175,6 +175,10 @@ async fn run_finalization_scenario(
         handle.release().await;
     }
     let successor = cluster.start_node().await;
+    // A successor that finds the round open extends it, as after any restart of all nodes.
+    let admin = cluster.connect_admin();
+    let closing = admin.pass_deadlines(members[0].round);
+    apply_timeout(closing).await.unwrap();
     let outcome = cluster.assert_published(&successor, &members).await;
     handle.release().await;
     if let Some(pause) = pause {

@@ -19,6 +19,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use url::Url;
 
 pub(crate) use self::buffer::BufferPool;
@@ -62,10 +63,12 @@ pub(crate) struct Cohort {
 }
 
 /// Runs the phone that was due to start at `start`. `on_submitted` is called before its download.
+/// It holds `activity` until it has its verdict or drops out.
 pub(crate) async fn run_phone(
     cohort: Arc<Cohort>,
     plan: PhonePlan,
     start: Instant,
+    activity: TaskTrackerToken,
     on_submitted: impl FnOnce(),
 ) -> PhoneRecord {
     let fleet = &cohort.fleet;
@@ -84,7 +87,7 @@ pub(crate) async fn run_phone(
     };
 
     // Boxing keeps a phone small while it waits for the result.
-    let attempt = Box::pin(phone.submit_update(start)).await;
+    let attempt = Box::pin(phone.submit_update(start, activity)).await;
     on_submitted();
     let mut download = None;
     if let (Some(receipt), Some(plan)) = (&attempt.receipt, phone.plan.download) {

@@ -6,6 +6,7 @@ use onesum_client::{Client, ClientError, PreparedUpload};
 use onesum_protocol::{Digest, Hashable, Receipt, Round};
 use onesum_storage::BlobBuffer;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Phone;
 use super::prepare::{BodyMemory, Preparer};
@@ -30,7 +31,11 @@ pub(super) struct Attempt {
 }
 
 impl Phone {
-    pub(super) async fn submit_update(&self, start: Instant) -> Attempt {
+    pub(super) async fn submit_update(
+        &self,
+        start: Instant,
+        activity: TaskTrackerToken,
+    ) -> Attempt {
         let fleet = &self.cohort.fleet;
         let _slot = fleet.upload_slots.acquire().await;
         let mut attempt = Attempt {
@@ -50,7 +55,7 @@ impl Phone {
             sleep(timeout).await;
         };
         let result = tokio::select! {
-            result = self.follow_script(&mut attempt) => result,
+            result = self.follow_script(&mut attempt, activity) => result,
             () = expiry => Ok(AttemptResult::Failed(format!("it had no verdict {:.0} s after the round's result", timeout.as_secs_f64()))),
         };
         attempt.result = result.unwrap_or_else(|error| AttemptResult::from(&*error));
@@ -60,6 +65,7 @@ impl Phone {
     async fn follow_script(
         &self,
         attempt: &mut Attempt,
+        activity: TaskTrackerToken,
     ) -> Result<AttemptResult, Box<ClientError>> {
         let (client, link) = self.create_client(0, &self.plan.faults)?;
         let mut round = client.fetch_open_round().await?.round;
@@ -88,7 +94,7 @@ impl Phone {
             () = link.wait_for_dropout() => None,
         };
         let Some(receipt) = receipt else {
-            drop(upload);
+            drop((upload, activity));
             tokio::select! {
                 () = link.hold_silent_connection() => {}
                 _ = self.cohort.published_at.wait() => {}

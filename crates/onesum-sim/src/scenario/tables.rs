@@ -26,6 +26,10 @@ pub struct ClusterSettings {
     pub norm_bound: Option<u64>,
     /// The length of a round.
     pub round_seconds: Option<u32>,
+    /// Closes each round once every phone has its verdict or has dropped out. With a long round, a
+    /// run then passes on a machine of any speed. It is off because it skips the deadline, and so
+    /// does not measure `deadline_to_result_ms`; see `journal/test-timing.md`.
+    pub close_rounds: bool,
     /// The longest time between an aggregator's checkpoints.
     pub commit_interval_ms: Option<u64>,
     /// How many of the latest rounds keep their sum and member list.

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use onesum_client::{Client, MemoryDevice, PreparedUpload, SubmitOptions, npy};
+use onesum_client::{MemoryDevice, PreparedUpload, SubmitOptions, npy};
 use onesum_cluster::{Enroller, Role};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
@@ -76,10 +76,14 @@ impl Service {
         (0..count).map(|_| enroller.enroll_device()).collect()
     }
 
-    /// Closes `round`, and returns its summary and its sum.
-    fn publish_round(&self, round: u64) -> (Value, Vec<i64>) {
+    fn close_round(&self, round: u64) {
         self.workspace
             .expect_success(&format!("close {round} {CONFIG_ARGUMENT}"));
+    }
+
+    /// Closes `round`, and returns its summary and its sum.
+    fn publish_round(&self, round: u64) -> (Value, Vec<i64>) {
+        self.close_round(round);
         let summary = self.run_for_json(&format!("result {round} --output bundle --wait"));
         let sum = npy::read_sum(&self.workspace.resolve("bundle/sum.npy"), DIMENSION);
         (summary, sum.unwrap())
@@ -97,7 +101,7 @@ impl Service {
     /// Submits `[value; DIMENSION]` from each device, through the library.
     fn submit_cohort(&self, devices: &[Device], round: u64, value: i32, model: ModelDigest) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let client = Client::new(self.workspace.read_trust(), self.urls.clone()).unwrap();
+            let client = self.workspace.build_client(self.urls.clone());
             let options = SubmitOptions {
                 round: Some(RoundNumber(round)),
                 model,
@@ -124,7 +128,7 @@ impl Service {
     /// Uploads a body in which `device` flipped a bit before it signed, and returns the refusal.
     fn submit_faulty_update(&self, device: &Device) -> Option<ErrorCode> {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let client = Client::new(self.workspace.read_trust(), self.urls.clone()).unwrap();
+            let client = self.workspace.build_client(self.urls.clone());
             let round = client.fetch_open_round().await.unwrap().round;
             let submission = prepare_faulty_submission(
                 &round,
@@ -141,13 +145,15 @@ impl Service {
 
 #[test]
 fn a_published_round_and_an_aborted_one_are_verified_and_audited() {
-    let service = Service::start("--round-seconds 20 --tls");
+    let service = Service::start("--round-seconds 3600 --tls");
     let workspace = &service.workspace;
     let cohort = service.enroll_devices(MIN_MEMBER_COUNT - 1);
     let submit_first = service.build_submit_command(-7, "first.receipt");
     assert_eq!(service.run_for_json(&submit_first)["round"], 1);
     service.submit_cohort(&cohort, 1, i32::MAX, ModelDigest::NONE);
+    service.close_round(1);
     service.submit_cohort(&cohort, 2, 1, ModelDigest::NONE);
+    service.close_round(2);
 
     // The update of round 1 stays out of round 2, but its receipt is recovered.
     let receipt = fs::read(workspace.resolve("first.receipt")).unwrap();

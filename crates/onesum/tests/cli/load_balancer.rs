@@ -54,7 +54,7 @@ impl BalancedCluster {
         cluster.wait_until_ready(TIMEOUT).await.unwrap();
         let url = format!("https://127.0.0.1:{}", workspace.get_base_port());
         Self {
-            client: Client::new(cluster.get_trust().clone(), vec![url.parse().unwrap()]).unwrap(),
+            client: workspace.build_client(vec![url.parse().unwrap()]),
             enroller: Enroller::open(cluster.get_directory()).unwrap(),
             _haproxy: start_haproxy(&workspace, &cluster),
             workspace,
@@ -93,13 +93,14 @@ fn start_haproxy(workspace: &Workspace, cluster: &Cluster) -> ChildGuard {
 async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
     let options = InitOptions {
         dimension: 2,
-        round_seconds: 40,
+        round_seconds: 3600,
         ..InitOptions::default()
     };
     let BalancedCluster {
         client,
         enroller,
         cluster,
+        workspace,
         ..
     } = &mut BalancedCluster::start(options).await;
     let round = client.fetch_open_round().await.unwrap().round.number();
@@ -121,6 +122,7 @@ async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
         .await
         .unwrap();
 
+    workspace.expect_success("close 1 --config task/aggregator-0/config.toml");
     let audit = client.audit_round(round, receipts.first(), Wait::UntilFinal);
     let (result, _) = timeout(TIMEOUT, audit).await.unwrap().unwrap();
     assert_eq!(result.member_count(), MIN_MEMBER_COUNT);

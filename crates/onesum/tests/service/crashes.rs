@@ -9,7 +9,7 @@ use onesum_testing::wait_until;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options};
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, apply_timeout, build_options};
 use crate::phones::list_members;
 use crate::support::{is_alive, send_signal};
 
@@ -40,15 +40,18 @@ async fn killing_any_or_all_nodes_loses_no_receipted_update() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn round_with_600_receipts_survives_an_outage_past_its_deadline() {
-    let duration = Duration::from_secs(20);
     let mut service = Service::start(build_options(Backend::Local)).await;
     let client = service.build_client();
-    let (mut cohort, phones) = service.open_timed_round(duration, FLOOR).await;
-    cohort.upload_all(&client, &phones[..600]).await;
+    let mut cohort = service.fill_round(1, 600).await;
     service.kill_nodes(&AGGREGATORS);
-    sleep(duration).await;
+    let (admin, round) = (service.connect_admin().await, cohort.round.number());
+    let remaining = Duration::from_secs(2);
+    admin.set_remaining_time(round, remaining).await.unwrap();
+    sleep(2 * remaining).await;
     service.start_nodes().await;
-    cohort.upload_all(&client, &phones[600..]).await;
+    let phones = service.prepare_phones(&cohort.round, FLOOR - 600);
+    cohort.upload_all(&client, &phones).await;
+    apply_timeout(admin.pass_deadlines(round)).await.unwrap();
     cohort.assert_published(&client).await;
 }
 

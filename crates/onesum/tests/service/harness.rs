@@ -4,17 +4,17 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
 
-use onesum_aggregator::AggregatorConfig;
-use onesum_client::{Client, ClientOptions, Wait};
+use onesum_aggregator::{Admin, AggregatorConfig};
+use onesum_client::{Client, Wait};
 use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, layout, read_toml};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, Device, MIN_MEMBER_COUNT, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
+use onesum_storage::{LedgerConfig, open_ledger};
+pub use onesum_testing::apply_timeout;
 use onesum_testing::{find_program, wait_until, wait_until_async};
 use onesum_transport::{ClientTls, raise_open_file_limit};
-use tokio::time::timeout;
 use url::Url;
 
 use crate::phones::{Cohort, Phone, prepare_phones};
@@ -113,11 +113,7 @@ impl Service {
     }
 
     pub fn build_client_of(&self, urls: Vec<Url>) -> Client {
-        let options = ClientOptions {
-            retry_timeout: TIMEOUT,
-            ..ClientOptions::default()
-        };
-        Client::with_options(self.workspace.read_trust(), urls, options).unwrap()
+        self.workspace.build_client(urls)
     }
 
     /// Connects to the replicas with an aggregator's certificate.
@@ -207,22 +203,16 @@ impl Service {
         cohort
     }
 
-    /// Prepares `count` uploads for round 2, and only then opens it for `duration`. A slow machine
-    /// therefore spends none of the round on the phones' computation.
-    pub async fn open_timed_round(
-        &self,
-        duration: Duration,
-        count: usize,
-    ) -> (Cohort, Vec<Arc<Phone>>) {
-        let trust = self.cluster.get_trust();
-        let quorum = self.connect_quorum(trust.clone());
-        let announcement = quorum.fetch_announcement(RoundNumber(2)).await.unwrap();
-        let phones = self.prepare_phones(&announcement.verify(trust).unwrap(), count);
-        self.edit_aggregator_config(AGGREGATORS[0], |config| {
-            config.round_seconds = duration.as_secs() as u32;
-        });
-        self.run_operator_command("close 1");
-        (self.wait_for_round(2).await, phones)
+    /// Opens the ledger of a local backend, for a test that moves a round's clock.
+    pub async fn connect_admin(&self) -> Admin {
+        let config_path = self.cluster.get_config_path(AGGREGATORS[0]);
+        let config: AggregatorConfig = read_toml(&config_path).unwrap();
+        let LedgerConfig::Sqlite { path } = config.ledger else {
+            panic!("the ledger is not in SQLite");
+        };
+        let path = config_path.with_file_name("").join(path);
+        let ledger = open_ledger(&LedgerConfig::Sqlite { path }, None).await;
+        Admin::new(ledger.unwrap(), self.workspace.read_trust())
     }
 
     /// Closes the cohort's round, which must then publish exactly that cohort.
@@ -261,10 +251,6 @@ impl Drop for Service {
             }
         }
     }
-}
-
-pub async fn apply_timeout<T>(future: impl Future<Output = T>) -> T {
-    timeout(TIMEOUT, future).await.expect("timed out")
 }
 
 /// Leaves `directory` as a new disk would be.

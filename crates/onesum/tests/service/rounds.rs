@@ -1,16 +1,25 @@
 //! Who is a member of a round, and when it is published.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use axum::http::{Request, Response};
+use bytes::Bytes;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use onesum_client::{BodyStream, Client, HttpTransport, RequestError, Transport};
 use onesum_cluster::{Backend, InitOptions};
-use onesum_protocol::AbortReason;
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::{AbortReason, Trust};
 use onesum_testing::wait_until_async;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use url::Url;
 
 use crate::harness::{FLOOR, Service, build_options};
-use crate::phones::start_upload;
+use crate::phones::{Phone, start_upload};
+use crate::support::{build_client_options, build_http_client};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn round_of_999_is_refused_and_round_of_1000_is_published_at_dimension_1() {
@@ -73,36 +82,85 @@ async fn duplicates_at_every_node_count_once_at_a_prime_dimension() {
     service.publish_round(&cohort).await;
 }
 
+/// Every racing upload is open at its aggregator before the deadline. Only its last byte is timed.
 #[tokio::test(flavor = "multi_thread")]
 async fn uploads_that_race_the_deadline_are_wholly_in_or_wholly_out() {
     let service = Service::start(build_options(Backend::Local)).await;
-    let client = service.build_client();
-    let (mut cohort, phones) = service
-        .open_timed_round(Duration::from_secs(30), FLOOR + 300)
-        .await;
-    let (early_phones, racing_phones) = phones.split_at(FLOOR);
-    cohort.upload_all(&client, early_phones).await;
-    wait_until_async("the deadline is near", async || {
-        let open = client.fetch_open_round().await.unwrap();
-        open.round.number() > cohort.round.number() || open.remaining.as_millis() < 500
-    })
-    .await;
+    let mut cohort = service.fill_round(1, FLOOR).await;
+    let urls = service.cluster.get_aggregator_urls();
+    let (mut uploads, mut last_bytes) = (Vec::new(), Vec::new());
+    let phones = service.prepare_phones(&cohort.round, 150);
+    for (phone, url) in phones.iter().zip(urls.iter().cycle()) {
+        let transport = Arc::new(WithholdingTransport {
+            http: HttpTransport::new(None, &urls).unwrap(),
+            last_byte: CancellationToken::new(),
+        });
+        last_bytes.push(transport.last_byte.clone());
+        let (trust, options) = (service.workspace.read_trust(), build_client_options());
+        let client = Client::with_transport(trust, vec![url.clone()], transport, options);
+        uploads.push(start_upload(&client.unwrap(), phone));
+    }
+    for (phone, url) in phones.iter().zip(urls.iter().cycle()) {
+        wait_for_prefix(service.cluster.get_trust(), url, phone).await;
+    }
 
-    // The starts span three seconds, and the close is due in the second of them.
-    let (last_phone, racing_phones) = racing_phones.split_last().unwrap();
-    let mut uploads = Vec::new();
-    for phone in racing_phones {
-        uploads.push(start_upload(&client, phone));
+    // The first upload ends before the deadline and the last after the close. The others span both.
+    last_bytes[0].cancel();
+    cohort.record_upload(uploads.remove(0).await);
+    let (round, remaining) = (cohort.round.number(), Duration::from_millis(500));
+    let admin = service.connect_admin().await;
+    admin.set_remaining_time(round, remaining).await.unwrap();
+    let (latest_byte, racing_bytes) = last_bytes.split_last().unwrap();
+    for last_byte in racing_bytes {
+        last_byte.cancel();
         sleep(Duration::from_millis(10)).await;
     }
-    service.wait_for_round(3).await;
-    uploads.push(start_upload(&client, last_phone));
-    for (phone, result) in join_all(uploads).await {
+    service.wait_for_round(2).await;
+    latest_byte.cancel();
+
+    let results = join_all(uploads).await;
+    assert!(results.last().unwrap().1.is_err());
+    for (phone, result) in results {
         match result {
             Err(error) => assert_eq!(error.code(), Some(ErrorCode::RoundClosed), "{error}"),
             receipt => cohort.record_upload((phone, receipt)),
         }
     }
-    assert!(cohort.receipts.len() < phones.len());
-    cohort.assert_published(&client).await;
+    cohort.assert_published(&service.build_client()).await;
+}
+
+/// Sends all of an upload but its last byte, and that once `last_byte` is cancelled.
+struct WithholdingTransport {
+    http: HttpTransport,
+    last_byte: CancellationToken,
+}
+
+#[async_trait]
+impl Transport for WithholdingTransport {
+    async fn send(
+        &self,
+        mut request: Request<Option<BodyStream>>,
+    ) -> Result<Response<BodyStream>, RequestError> {
+        if let Some(body) = request.body_mut().take() {
+            let chunks: Vec<_> = body.try_collect().await.unwrap();
+            let mut prefix = Bytes::from(chunks.concat());
+            let suffix = prefix.split_off(prefix.len() - 1);
+            let suffix = (self.last_byte.clone().cancelled_owned()).map(|()| suffix);
+            let body = stream::iter([prefix]).chain(suffix.into_stream());
+            *request.body_mut() = Some(body.map(Ok).boxed());
+        }
+        self.http.send(request).await
+    }
+}
+
+/// Waits until the aggregator at `url` has staged a part of the phone's upload.
+async fn wait_for_prefix(trust: &Trust, url: &Url, phone: &Phone) {
+    let path = trust.build_base_path().unwrap() + &phone.upload.ticket.build_path();
+    let http_client = build_http_client(trust);
+    wait_until_async("the upload is open", async || {
+        let response = http_client.get(url.join(&path).unwrap()).send().await;
+        let problem: Problem = response.unwrap().json().await.unwrap();
+        problem.received_bytes > Some(0)
+    })
+    .await;
 }

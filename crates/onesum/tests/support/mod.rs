@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
+use onesum_client::{Client, ClientOptions};
 use onesum_cluster::{PortReservation, ProcessEntry};
 use onesum_protocol::Trust;
 use onesum_testing::wait_until;
 pub use program::get_program;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use url::Url;
 
 /// Bounds every wait, with slack for a loaded machine.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -64,6 +66,11 @@ impl Workspace {
 
     pub fn read_trust(&self) -> Trust {
         Trust::from_toml(&self.read_text("task/trust.toml")).unwrap()
+    }
+
+    /// Returns a device's client of `urls`, with the trust file as it is now.
+    pub fn build_client(&self, urls: Vec<Url>) -> Client {
+        Client::with_options(self.read_trust(), urls, build_client_options()).unwrap()
     }
 
     /// `arguments` are separated by spaces.
@@ -197,6 +204,14 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
         .collect();
     files.sort();
     files
+}
+
+/// A loaded machine can delay every reply for longer than the default `retry_timeout`.
+pub fn build_client_options() -> ClientOptions {
+    ClientOptions {
+        retry_timeout: TIMEOUT,
+        ..ClientOptions::default()
+    }
 }
 
 /// Returns an HTTP client that trusts only the deployment's authority.
