@@ -30,3 +30,9 @@ pub use tensors::{DataType, QuantizedUpdate, TensorSet, WeightedMean};
 pub use upload::{UploadInfo, UploadStatus};
 
 uniffi::setup_scaffolding!("onesum");
+
+/// Returns the library's release, such as `0.3.0`.
+#[uniffi::export]
+pub fn get_version() -> String {
+    env!("CARGO_PKG_VERSION").to_owned()
+}

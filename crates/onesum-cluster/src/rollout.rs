@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::slice::from_ref;
 
-use onesum_launcher::read_enclave_binary;
+use onesum_launcher::{read_compatible_binary, read_enclave_binary};
 use onesum_protocol::{Digest, SigningKey, Trust};
 
 use crate::files::{self, Mode, replace_files};
@@ -54,12 +54,17 @@ impl Deployment {
         self.write_trust_files()
     }
 
+    /// Whether the trust file is that of an earlier release.
+    pub fn needs_migration(&self) -> bool {
+        self.trust.has_models.is_none()
+    }
+
     /// Makes the staged `binary` that of every replica.
     pub fn activate_enclave_binary(&self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
-        if self.trust.has_models.is_none() {
+        if self.needs_migration() {
             return Err(ClusterError::MigrationRequired(self.directory.clone()));
         }
-        let contents = read_enclave_binary(binary)?;
+        let contents = read_compatible_binary(binary)?;
         let measurement = Digest::hash_bytes(&contents);
         if !self.trust.measurements.contains(&measurement) {
             return Err(ClusterError::NotStaged(format!(

@@ -38,9 +38,13 @@ pub fn find_enclave_binary() -> Result<PathBuf, LauncherError> {
 
 /// Reads an enclave binary that is about to be pinned, and fails unless it is of this release.
 pub fn read_enclave_binary(path: &Path) -> Result<Vec<u8>, LauncherError> {
-    let bytes = read_binary(path)?;
-    check_release(path, &bytes, |release| release == RELEASE)?;
-    Ok(bytes)
+    read_binary(path, |release| release == RELEASE)
+}
+
+/// Reads an enclave binary that a launcher of this release starts. Devices have pinned it, so it
+/// stays in use when a patch release is installed.
+pub fn read_compatible_binary(path: &Path) -> Result<Vec<u8>, LauncherError> {
+    read_binary(path, |release| release.starts_with(RELEASE_SERIES))
 }
 
 /// Computes the measurement that a trust file lists: the BLAKE3 digest of [`read_enclave_binary`].
@@ -56,14 +60,12 @@ pub(crate) struct MeasuredBinary {
 
 impl MeasuredBinary {
     pub fn load(path: &Path, trust: &Trust) -> Result<Self, LauncherError> {
-        let bytes = read_binary(path)?;
+        let bytes = read_compatible_binary(path)?;
         let measurement = Digest::hash_bytes(&bytes);
         if !trust.measurements.contains(&measurement) {
             let path = path.to_owned();
             return Err(LauncherError::UntrustedBinary { path, measurement });
         }
-        // Devices have pinned the binary, so it stays in use when a patch release is installed.
-        check_release(path, &bytes, |release| release.starts_with(RELEASE_SERIES))?;
         let image = create_sealed_image(&bytes).map_err(LauncherError::Process)?;
         Ok(Self { image, measurement })
     }
@@ -74,17 +76,10 @@ impl MeasuredBinary {
     }
 }
 
-fn read_binary(path: &Path) -> Result<Vec<u8>, LauncherError> {
-    fs::read(path).map_err(map_file_error("read the enclave binary", path))
-}
-
-fn check_release(
-    path: &Path,
-    bytes: &[u8],
-    is_accepted: impl Fn(&str) -> bool,
-) -> Result<(), LauncherError> {
-    match find_release(bytes) {
-        Some(release) if is_accepted(release) => Ok(()),
+fn read_binary(path: &Path, is_accepted: impl Fn(&str) -> bool) -> Result<Vec<u8>, LauncherError> {
+    let bytes = fs::read(path).map_err(map_file_error("read the enclave binary", path))?;
+    match find_release(&bytes) {
+        Some(release) if is_accepted(release) => Ok(bytes),
         release => Err(LauncherError::WrongRelease {
             path: path.to_owned(),
             release: release.unwrap_or("0.2.0 or earlier").to_owned(),

@@ -48,8 +48,12 @@ pub fn run_enclave_upgrade(arguments: UpgradeArguments) -> anyhow::Result<ExitCo
         let next_step = "restart the enclaves one at a time";
         return report_step(&deployment.activate_enclave_binary(&binary)?, next_step);
     }
-    let next_step = "give trust.toml to every device, restart the aggregators and enclaves one at \
-                     a time, and run this command with --activate";
+    let next_step = if deployment.needs_migration() {
+        "give trust.toml to every device, stop every node, and run `onesum migrate`"
+    } else {
+        "give trust.toml to every device, restart the aggregators and enclaves one at a time, and \
+         run this command with --activate"
+    };
     report_step(&deployment.stage_enclave_binary(&binary)?, next_step)
 }
 
