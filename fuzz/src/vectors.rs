@@ -36,6 +36,14 @@ pub fn list_published_documents(field: &str) -> [Vec<u8>; 2] {
         .map(|vectors| decode_hex(&vectors["published"][field]))
 }
 
+/// Returns `field` of each case in the list `list_name` of the epoch vectors.
+pub fn list_epoch_documents(list_name: &str, field: &str) -> Vec<Vec<u8>> {
+    let vectors: Value =
+        serde_json::from_str(include_str!("../../test-vectors/epochs.json")).unwrap();
+    let cases = vectors[list_name].as_array().unwrap();
+    cases.iter().map(|case| decode_hex(&case[field])).collect()
+}
+
 /// Returns the bytes of a hexadecimal field.
 pub fn decode_hex(field: &Value) -> Vec<u8> {
     hex::decode(field.as_str().unwrap()).unwrap()

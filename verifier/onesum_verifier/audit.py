@@ -1,6 +1,6 @@
 """The four parts of docs/protocol.md#verifying-a-result, with their checks in that order.
 
-`task` is the trust file's. Parts 2 to 4 take an `Outcome` that `verify_outcome` returned.
+`task` is that of the latest epoch. Parts 2 to 4 take an `Outcome` that `verify_outcome` returned.
 """
 
 from collections.abc import Iterable, Sequence
@@ -58,7 +58,7 @@ def verify_certificate(
 def verify_outcome(
     task: Task, document: bytes, expected_round: int, previous_document: bytes | None
 ) -> Outcome:
-    """Part 1. Without `previous_document`, the chain is checked only in round 1."""
+    """Part 1. Without `previous_document`, the chain is checked only where it starts."""
     outcome = _decode_certified_outcome(task, document)
     round_number = outcome.descriptor.round
     require(
@@ -78,7 +78,11 @@ def verify_outcome(
         _verify_released_set(task, outcome, outcome.verdict)
     if round_number == 1:
         require(outcome.previous_digest == bytes(32), "chain", "round 1 has a previous_digest")
-    elif previous_document is not None:
+        return outcome
+    if epoch := task.find_started_epoch(round_number):
+        is_linked = outcome.previous_digest == epoch.digest
+        require(is_linked, "chain", "the first outcome of an epoch does not name that epoch")
+    if previous_document is not None:
         _verify_chain(task, outcome, previous_document)
     return outcome
 
@@ -228,9 +232,15 @@ def _verify_chain(task: Task, outcome: Outcome, previous_document: bytes) -> Non
         previous = _decode_certified_outcome(task, previous_document)
     except VerificationError as error:
         raise VerificationError("chain", f"the previous outcome fails {error}") from error
+    previous_round = previous.descriptor.round
+    successor = (previous_round + 1, previous.digest)
+    if epoch := task.find_started_epoch(outcome.descriptor.round):
+        is_in_gap = epoch.gap_start <= previous_round < epoch.first_round
+        is_linked = is_in_gap or successor == (epoch.gap_start, epoch.last_outcome_digest)
+    else:
+        is_linked = successor == (outcome.descriptor.round, outcome.previous_digest)
     require(
-        previous.descriptor.round == outcome.descriptor.round - 1
-        and previous.digest == outcome.previous_digest,
+        is_linked,
         "chain",
-        f"the outcome does not follow the supplied outcome of round {previous.descriptor.round}",
+        f"the outcome does not follow the supplied outcome of round {previous_round}",
     )

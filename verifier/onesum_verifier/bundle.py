@@ -4,7 +4,7 @@ import json
 import stat
 from pathlib import Path
 
-from . import audit
+from . import audit, epochs
 from .codec import encode_sum
 from .errors import VerificationError, require
 from .layout import select_layout
@@ -13,7 +13,7 @@ from .npy import MAX_HEADER_BYTES, decode_npy
 from .result import compute_opening_size_limit
 from .trust import Trust
 
-# The limit on a trust file, a manifest, a certificate or a receipt.
+# The limit on a trust file, a manifest, an epoch chain, a certificate or a receipt.
 MAX_SMALL_FILE_BYTES = 1 << 20
 
 _MANIFEST = "bundle.json"
@@ -21,13 +21,16 @@ _MANIFEST = "bundle.json"
 
 def audit_bundle(directory: Path, trust: Trust, receipt_document: bytes | None = None) -> Outcome:
     """Runs the full audit, and returns the verified outcome, whether published or aborted."""
-    task = trust.task
     version, round_number = _parse_manifest(read_file(directory / _MANIFEST))
+    if (epochs_path := directory / "epochs.bin").exists():
+        trust = epochs.verify_chain(trust, epochs.decode_chain(read_file(epochs_path)))
+    task = trust.task.get_round_task(round_number)
+    has_previous = round_number > 1 and task.find_started_epoch(round_number) is None
     outcome = audit.verify_outcome(
-        task,
+        trust.task,
         read_file(directory / "outcome.bin"),
         round_number,
-        read_file(directory / "previous-outcome.bin") if round_number > 1 else None,
+        read_file(directory / "previous-outcome.bin") if has_previous else None,
     )
     require(
         version == outcome.version,

@@ -115,7 +115,7 @@ class Outcome:
 def decode_outcome(document: bytes) -> Certificate[Outcome]:
     """Decodes an outcome certificate."""
     return decode_document(
-        document, b"1SOC", "the outcome", lambda reader: read_certificate(reader, _read_outcome)
+        document, b"1SOC", "the outcome", lambda reader: read_certificate(reader, read_outcome)
     )
 
 
@@ -169,6 +169,21 @@ def read_entry(reader: Reader) -> Entry:
     )
 
 
+def read_outcome(reader: Reader) -> Outcome:
+    """Reads an `Outcome` of the version `reader.version`."""
+    start = reader.offset
+    return Outcome(
+        version=reader.version,
+        descriptor=read_descriptor(reader),
+        previous_digest=reader.read_bytes(32),
+        members=_read_member_set(reader),
+        list_digest=reader.read_bytes(32),
+        model_digest=reader.read_bytes(32) if reader.version == 2 else b"",
+        verdict=_read_verdict(reader),
+        digest=reader.hash_since(start, f"onesum v{reader.version} outcome"),
+    )
+
+
 def _read_member_list(reader: Reader) -> list[Entry]:
     entries: dict[bytes, Entry] = {}
     for _ in range(reader.read_integer(4)):
@@ -196,20 +211,6 @@ def _read_inclusion_proof(reader: Reader) -> InclusionProof:
         index=reader.read_integer(4),
         entry=read_entry(reader),
         path=[reader.read_bytes(32) for _ in range(reader.read_integer(4))],
-    )
-
-
-def _read_outcome(reader: Reader) -> Outcome:
-    start = reader.offset
-    return Outcome(
-        version=reader.version,
-        descriptor=read_descriptor(reader),
-        previous_digest=reader.read_bytes(32),
-        members=_read_member_set(reader),
-        list_digest=reader.read_bytes(32),
-        model_digest=reader.read_bytes(32) if reader.version == 2 else b"",
-        verdict=_read_verdict(reader),
-        digest=reader.hash_since(start, f"onesum v{reader.version} outcome"),
     )
 
 

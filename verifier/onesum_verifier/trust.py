@@ -22,8 +22,21 @@ _CHECK = "trust file"
 
 
 @dataclass(frozen=True)
+class Epoch:
+    """What begins a task that follows the trust file's."""
+
+    previous_digest: bytes
+    recovery_count: int
+    first_round: int
+    gap_start: int
+    last_outcome_digest: bytes
+    absent_replica: int | None
+    digest: bytes
+
+
+@dataclass(frozen=True)
 class Task:
-    """The part of the trust file that signatures cover."""
+    """The part of the trust file that signatures cover, or the task of a later epoch."""
 
     version: int
     parameters: Parameters
@@ -33,6 +46,9 @@ class Task:
     voting_keys: list[bytes]
     min_member_count: int = MIN_MEMBER_COUNT
     first_round: int = 1
+    # Both are None in epoch 0.
+    epoch: Epoch | None = None
+    predecessor: "Task | None" = None
 
     def encode(self) -> bytes:
         """Returns the encoding of the `Task` structure."""
@@ -49,12 +65,26 @@ class Task:
     @cached_property
     def digest(self) -> bytes:
         """The task digest."""
+        if self.epoch is not None:
+            return self.epoch.digest
         return derive_key(f"onesum v{self.version} task", self.encode())
+
+    @property
+    def recovery_count(self) -> int:
+        """That of the epoch, or 0 in epoch 0."""
+        return 0 if self.epoch is None else self.epoch.recovery_count
+
+    def find_started_epoch(self, round_number: int) -> Epoch | None:
+        """Returns the epoch whose first round is `round_number`, if there is one."""
+        task = self.get_round_task(round_number)
+        return task.epoch if task.first_round == round_number else None
 
     def get_round_task(self, round_number: int) -> "Task":
         """Returns the task of a round (docs/protocol.md#the-task-of-a-round)."""
         if self.first_round == 1 or round_number >= self.first_round:
             return self
+        if self.predecessor is not None:
+            return self.predecessor.get_round_task(round_number)
         parameters = replace(self.parameters, norm_bound=None)
         return replace(
             self, version=1, parameters=parameters, min_member_count=MIN_MEMBER_COUNT, first_round=1

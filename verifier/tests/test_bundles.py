@@ -12,7 +12,17 @@ from pathlib import Path
 
 import pytest
 from live_cluster import TIMEOUT_SECONDS, run_onesum, save_live_round
-from vectors import OPENING, PROTOCOL, REPOSITORY, TRUST, find_result, get_bytes, migrate_trust
+from vectors import (
+    EPOCHS,
+    OPENING,
+    PROTOCOL,
+    REPOSITORY,
+    TRUST,
+    Case,
+    find_result,
+    get_bytes,
+    migrate_trust,
+)
 
 from onesum_verifier.layout import select_layout
 from onesum_verifier.ring import N
@@ -79,8 +89,8 @@ def encode_npy(data_type: str = "<i8", shape: str = "(7,)", version: int = 1) ->
     return b"\x93NUMPY" + bytes([version, 0]) + length + header + data
 
 
-def write_vector_bundle(directory: Path, case_name: str) -> Inputs:
-    case, inputs = find_result(case_name), Inputs(directory)
+def write_vector_bundle(directory: Path, case: Case) -> Inputs:
+    inputs = Inputs(directory)
     inputs.write_files(
         {
             "trust.toml": PROTOCOL["trust"].encode(),
@@ -95,13 +105,13 @@ def write_vector_bundle(directory: Path, case_name: str) -> Inputs:
 @pytest.fixture
 def aborted(tmp_path: Path) -> Inputs:
     """Round 1 of the test vectors."""
-    return write_vector_bundle(tmp_path, "audit of three members")
+    return write_vector_bundle(tmp_path, find_result("audit of three members"))
 
 
 @pytest.fixture
 def published(tmp_path: Path) -> Inputs:
     """Round 2 of the test vectors."""
-    inputs = write_vector_bundle(tmp_path, "audit of a published round")
+    inputs = write_vector_bundle(tmp_path, find_result("audit of a published round"))
     previous = get_bytes(find_result("first round"), "outcome")
     inputs.write_files({"bundle/previous-outcome.bin": previous, "bundle/sum.npy": encode_npy()})
     inputs.write_files({"bundle/opening.bin": OPENING})
@@ -171,6 +181,23 @@ def test_version_1_round_under_a_migrated_trust_file(released: Inputs) -> None:
     released.assert_audit(1, "certificate: ")
 
 
+def test_round_of_a_later_epoch_under_the_first_trust_file(tmp_path: Path) -> None:
+    case = EPOCHS["results"][0]
+    inputs = write_vector_bundle(tmp_path, case)
+    inputs.write_files({"receipt.bin": get_bytes(case, "receipt")})
+    inputs.assert_audit(1, "previous-outcome.bin: No such file")
+    for chain in [get_bytes(EPOCHS, "chain"), get_bytes(case, "epochs")]:
+        inputs.write_files({"bundle/epochs.bin": chain})
+        inputs.assert_audit(3, "round 1000001, with 1 members, was aborted")
+    inputs.edit_file("bundle/epochs.bin", flip_bit(-10))
+    inputs.assert_audit(1, "epoch_signature: ")
+
+
+def test_round_in_a_gap_keeps_its_certificate(published: Inputs) -> None:
+    published.write_files({"bundle/epochs.bin": get_bytes(EPOCHS, "chain")})
+    published.assert_audit(0, "round 2, with 1000 members, published")
+
+
 def test_opening_of_an_aborted_round_is_rejected(aborted: Inputs) -> None:
     aborted.write_files({"bundle/opening.bin": OPENING})
     aborted.assert_audit(1, "opening.bin does not belong")
@@ -181,7 +208,7 @@ def test_aborted_round(aborted: Inputs) -> None:
 
 
 def test_omitted_receipt_fails_an_aborted_round(tmp_path: Path) -> None:
-    inputs = write_vector_bundle(tmp_path, "receipted device is not listed")
+    inputs = write_vector_bundle(tmp_path, find_result("receipted device is not listed"))
     receipt = get_bytes(find_result("receipted device is not listed"), "receipt")
     inputs.write_files({"receipt.bin": receipt})
     inputs.assert_audit(1, "receipted_entry: ")

@@ -7,9 +7,8 @@ import device
 import pytest
 from vectors import OPENING, PROTOCOL, PROTOCOL_V1, TRUST, Case, get_bytes, get_name, migrate_trust
 
-from onesum_verifier import audit, codec, commitment_v1, entries, merkle, messages
+from onesum_verifier import audit, codec, entries, merkle, messages
 from onesum_verifier.blake3 import derive_key, hash_bytes
-from onesum_verifier.curve import GROUP_ORDER
 from onesum_verifier.ed25519 import is_valid_signature
 from onesum_verifier.errors import VerificationError
 from onesum_verifier.trust import Trust, parse_task, parse_trust

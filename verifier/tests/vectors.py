@@ -26,6 +26,7 @@ def read_vectors(name: str) -> Any:
 
 PROTOCOL: Case = read_vectors("protocol.json")
 PROTOCOL_V1: Case = read_vectors("v1/protocol.json")
+EPOCHS: Case = read_vectors("epochs.json")
 OPENING = (REPOSITORY / "test-vectors/protocol-opening.bin").read_bytes()
 TRUST = parse_trust(PROTOCOL["trust"].encode())
 

@@ -84,12 +84,12 @@ impl ResultFiles {
             .map(|receipt| check_receipt(trust, round, receipt))
             .transpose()?;
         let outcome = verify_outcome(&trust.task, round, &self.outcome)?;
-        let previous = match (round.previous(), &self.previous_outcome) {
+        let previous = match (find_previous_round(&outcome), &self.previous_outcome) {
             (Some(previous_round), Some(bytes)) => {
                 Some(verify_outcome(&trust.task, previous_round, bytes)?)
             }
-            _ if outcome.starts_chain() => None,
-            _ => return Err(ClientError::MissingFile("previous outcome")),
+            (Some(_), None) => return Err(ClientError::MissingFile("previous outcome")),
+            (None, _) => None,
         };
         outcome.verify_chain(previous.as_ref())?;
         let sum = match (&self.sum, get_abort_reason(&outcome)) {

@@ -43,6 +43,12 @@ pub enum Step {
     InclusionProof,
     ReceiptedEntry,
     Model,
+    EpochCount,
+    EpochLink,
+    EpochSignature,
+    EpochRange,
+    EpochTask,
+    EpochSuccessor,
 }
 
 /// The input of one verification procedure.

@@ -6,6 +6,7 @@ mod announcements;
 mod case;
 mod encapsulation;
 mod entries;
+mod epoch_vectors;
 mod epochs;
 mod forgery;
 mod fuzzing;

@@ -125,7 +125,7 @@ impl Input for ResultInput {
                 &trust.task,
                 round,
             )?))?;
-        } else if self.round == RoundNumber::FIRST {
+        } else if outcome.starts_chain() {
             outcome.verify_chain(None)?;
         }
         if let Some(sum) = &self.sum {

@@ -61,7 +61,7 @@ fn the_files_are_current_and_each_case_fails_at_its_step() {
 }
 
 /// Returns the stored file, which must equal `expected` unless regeneration is requested.
-fn synchronize_file(name: &str, expected: &[u8]) -> Vec<u8> {
+pub fn synchronize_file(name: &str, expected: &[u8]) -> Vec<u8> {
     let path: PathBuf = [env!("CARGO_MANIFEST_DIR"), "../../test-vectors", name]
         .iter()
         .collect();

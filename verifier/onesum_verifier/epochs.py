@@ -1,0 +1,113 @@
+"""The epoch chain (docs/protocol.md#epochs): its decoder and its checks, in their order."""
+
+from dataclasses import dataclass, replace
+
+from .codec import Reader, decode_document
+from .ed25519 import is_strong_key, is_valid_signature
+from .errors import VerificationError, require
+from .trust import REPLICA_COUNT, Epoch, Task, Trust, parse_task
+
+MAX_EPOCH_COUNT = 64
+SIGNER_COUNT = 2
+
+
+@dataclass(frozen=True)
+class SignedEpoch:
+    """One unverified link of a chain."""
+
+    epoch: Epoch
+    task_fields: dict[str, object]  # As the `[task]` table of a trust file has them.
+    signatures: list[tuple[bytes, bytes]]  # Each is a signer and a signature.
+
+
+def decode_chain(document: bytes) -> list[SignedEpoch]:
+    """Decodes an epoch chain."""
+    return decode_document(document, b"1SEC", "the epoch chain", read_chain)
+
+
+def read_chain(reader: Reader) -> list[SignedEpoch]:
+    """Reads an `EpochChain`."""
+    return [_read_signed_epoch(reader) for _ in range(reader.read_integer(4))]
+
+
+def verify_chain(trust: Trust, chain: list[SignedEpoch]) -> Trust:
+    """Returns the trust file `trust` with the last epoch of `chain` as its task."""
+    require(
+        len(chain) <= MAX_EPOCH_COUNT,
+        "epoch_count",
+        f"the chain has {len(chain)} epochs; the limit is {MAX_EPOCH_COUNT}",
+    )
+    task = trust.task
+    for number, link in enumerate(chain, 1):
+        task = _verify_link(task, link, trust.owner_keys, f"epoch {number}")
+    return replace(trust, task=task)
+
+
+def _verify_link(previous: Task, link: SignedEpoch, owner_keys: list[bytes], name: str) -> Task:
+    epoch = link.epoch
+    require(
+        previous.version == 2 and epoch.previous_digest == previous.digest,
+        "epoch_link",
+        f"{name} does not follow the version 2 task {previous.digest.hex()}",
+    )
+    signers = [signer for signer, _ in link.signatures]
+    require(
+        signers == sorted(set(signers))
+        and all(
+            signer in owner_keys and is_valid_signature(signer, epoch.digest, signature)
+            for signer, signature in link.signatures
+        ),
+        "epoch_signature",
+        f"{name} is not signed by {SIGNER_COUNT} of the trust file's owner_keys, in ascending order",
+    )
+    require(
+        epoch.recovery_count > previous.recovery_count
+        and epoch.first_round > previous.first_round
+        and 1 <= epoch.gap_start <= epoch.first_round
+        and (epoch.absent_replica or 0) < REPLICA_COUNT,
+        "epoch_range",
+        f"recovery_count, first_round, gap_start or absent_replica of {name} is out of range",
+    )
+    try:
+        task = parse_task(link.task_fields, version=2)
+    except VerificationError as error:
+        raise VerificationError("epoch_task", f"in {name}, {error.detail}") from error
+    for key in [task.enrolment_key, *task.voting_keys]:
+        require(is_strong_key(key), "epoch_task", f"{key.hex()} in {name} is not a strong key")
+    return replace(task, epoch=epoch, predecessor=previous)
+
+
+def _read_signed_epoch(reader: Reader) -> SignedEpoch:
+    start = reader.offset
+    previous_digest, recovery_count = reader.read_bytes(32), reader.read_integer(8)
+    task_fields, first_round = _read_task_fields(reader)
+    gap_start, last_outcome_digest = reader.read_integer(8), reader.read_bytes(32)
+    absent_replica = reader.read_integer(1) if reader.read_tag("absent_replica tag", 2) else None
+    reader.read_bytes(32)  # Only the digest depends on the nonce.
+    epoch = Epoch(
+        previous_digest=previous_digest,
+        recovery_count=recovery_count,
+        first_round=first_round,
+        gap_start=gap_start,
+        last_outcome_digest=last_outcome_digest,
+        absent_replica=absent_replica,
+        digest=reader.hash_since(start, "onesum v2 epoch"),
+    )
+    reader.read_tag("authorization", 1)
+    signatures = [(reader.read_bytes(32), reader.read_bytes(64)) for _ in range(SIGNER_COUNT)]
+    return SignedEpoch(epoch, task_fields, signatures)
+
+
+def _read_task_fields(reader: Reader) -> tuple[dict[str, object], int]:
+    """Reads a `Task`, and returns its fields and its `first_round`."""
+    names = ["dimension", "value_bits", "max_clients", "selection_ppm"]
+    fields: dict[str, object] = {name: reader.read_integer(4) for name in names}
+    if reader.read_tag("schema_digest tag", 2):
+        fields["schema_digest"] = reader.read_bytes(32).hex()
+    fields["enrolment_key"] = reader.read_bytes(32).hex()
+    fields["voting_keys"] = [reader.read_bytes(32).hex() for _ in range(REPLICA_COUNT)]
+    fields["min_member_count"] = reader.read_integer(4)
+    if reader.read_tag("norm_bound tag", 2):
+        fields["norm_bound"] = reader.read_integer(8)
+    fields["first_round"] = first_round = reader.read_integer(8)
+    return fields, first_round
