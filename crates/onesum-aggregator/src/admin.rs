@@ -1,6 +1,5 @@
 //! An operator's commands. Each is a ledger write that the running aggregators act on.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use onesum_protocol::{
     generate_secret,
 };
 use onesum_quorum::SharedMembers;
-use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, open_ledger};
+use onesum_storage::{CommitStatus, Ledger, open_ledger};
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
@@ -72,19 +71,6 @@ impl Admin {
             let _read_back = self.ledger.commit(close).await?;
         }
         Ok(())
-    }
-
-    /// Refuses the devices' uploads from now on. Updates that are already receipted stay.
-    pub async fn revoke_devices(&self, device_ids: &[DeviceId]) -> Result<(), AggregatorError> {
-        self.edit_revocations(device_ids, |transaction, key| {
-            transaction.put(key, Bytes::new())
-        })
-        .await
-    }
-
-    /// Undoes [`Self::revoke_devices`].
-    pub async fn reinstate_devices(&self, device_ids: &[DeviceId]) -> Result<(), AggregatorError> {
-        self.edit_revocations(device_ids, Transaction::delete).await
     }
 
     /// Returns the revoked devices, in ascending order.
@@ -177,35 +163,5 @@ impl Admin {
                 result => return Ok((trust, result?)),
             }
         }
-    }
-
-    async fn edit_revocations(
-        &self,
-        device_ids: &[DeviceId],
-        edit: impl Fn(Transaction, String) -> Transaction,
-    ) -> Result<(), AggregatorError> {
-        self.read_head().await?;
-        // A transaction may not write a key twice.
-        let mut device_ids = device_ids.to_vec();
-        device_ids.sort_unstable();
-        device_ids.dedup();
-        // Each device takes up to two operations: its own key and its shard's.
-        for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
-            let version_keys: BTreeSet<_> = (group.iter().copied())
-                .map(keys::build_revocation_shard_key)
-                .chain([keys::REVOCATIONS.into()])
-                .collect();
-            let notification = (version_keys.into_iter())
-                .fold(Transaction::new(), |transaction, key| {
-                    transaction.put(key, Bytes::new())
-                });
-            let transaction = group
-                .iter()
-                .copied()
-                .map(keys::build_revocation_key)
-                .fold(notification, &edit);
-            let _unconditional = self.ledger.commit(transaction).await?;
-        }
-        Ok(())
     }
 }

@@ -36,6 +36,16 @@ pub enum AggregatorError {
         "the trust file is from an earlier release and lacks has_models; stop the deployment and run `onesum migrate`"
     )]
     HasModelsMissing,
+    #[error(transparent)]
+    LedgerMismatch(#[from] LedgerMismatch),
+    #[error(
+        "the ledger lacks the last {0} acknowledged revoke command(s); restore a later backup, or repeat them and then run this command with --accept-lost-revocations"
+    )]
+    RevocationsLost(u64),
+    #[error("the ledger has the change, but the enclave replicas have not recorded it: {0}")]
+    RevocationUnconfirmed(Box<AggregatorError>),
+    #[error("other writers kept replacing the ledger mark of enclave replica {0}")]
+    MarkContended(u8),
     #[error("the ledger record {key} is unusable: {reason}")]
     CorruptRecord { key: String, reason: String },
     #[error("this node has not read round {0} from the ledger")]
@@ -96,6 +106,24 @@ pub enum AggregatorError {
     Shared(#[from] Arc<AggregatorError>),
 }
 
+/// A difference between the ledger and the replicas' mark of it that only an operator can resolve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum LedgerMismatch {
+    #[error(
+        "the enclave replicas name another ledger, so this one is new, a copy, or superseded; correct the `ledger` setting or mount its disk, or run `onesum restore` to adopt this ledger"
+    )]
+    OtherLedger,
+    #[error(
+        "the ledger was restored, and has lost {0} revoke command(s); run `onesum restore` with the latest backup"
+    )]
+    LostRevocations(u64),
+    #[error(
+        "the ledger was restored, and has another model for round {0} than the enclave replicas recorded; run `onesum restore` to keep the ledger's"
+    )]
+    OtherModel(RoundNumber),
+}
+
 impl AggregatorError {
     /// Whether retrying in this process is useless or unsafe.
     pub(crate) fn is_fatal(&self) -> bool {
@@ -103,6 +131,8 @@ impl AggregatorError {
             self,
             Self::WrongTask { .. }
                 | Self::LedgerRewound
+                | Self::LedgerMismatch(_)
+                | Self::Ledger(LedgerError::Replaced(_))
                 | Self::EpochChanged(_)
                 | Self::Epoch(_)
                 | Self::CorruptRecord { .. }

@@ -37,6 +37,8 @@ mod http;
 mod ingest;
 mod jitter;
 mod ledger;
+mod ledger_admin;
+mod ledger_checks;
 mod lifecycle;
 mod maintenance;
 mod memory;
@@ -63,8 +65,10 @@ pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
     INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig,
 };
-pub use error::AggregatorError;
+pub use error::{AggregatorError, LedgerMismatch};
+pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
 pub use migration::LedgerSnapshot;
+pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
-pub use storage_admin::{BackupReport, RepairMode, StorageAdmin};
+pub use storage_admin::{BackupReport, RepairMode, RestoreReport, ResultRetention, StorageAdmin};

@@ -4,8 +4,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use onesum_protocol::api::ErrorCode;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::error::LedgerMismatch;
 use crate::request_error::RequestError;
 
 #[derive(Default)]
@@ -13,6 +15,8 @@ pub(crate) struct Lifecycle {
     /// Cancelled when the process is asked to stop.
     pub draining: CancellationToken,
     is_started: AtomicBool,
+    /// Why the process does not finish starting, if its ledger is the cause.
+    pub ledger_mismatch: Mutex<Option<LedgerMismatch>>,
 }
 
 impl Lifecycle {
@@ -37,9 +41,11 @@ pub(crate) enum Unready {
     LedgerUnreachable,
     #[error("the aggregator has yet to check the ledger against the enclave replicas")]
     LedgerUnchecked,
+    #[error(transparent)]
+    LedgerMismatch(LedgerMismatch),
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
-    #[error("the aggregator reaches fewer than two working enclave replicas")]
+    #[error("the aggregator reaches fewer than three working enclave replicas")]
     ReplicasUnreachable,
     #[error(
         "the task is halted: {0} of the 4 enclave replicas have no state, because their disks were lost, or restored from a copy; put the original disks back, or run `onesum recover`"

@@ -4,34 +4,38 @@ use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
+use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::ledger::LedgerView;
+use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::readiness::Readiness;
+use crate::recovery::LedgerMarks;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 
 /// How many rounds after the open one can have a model. Every node reads these with each poll.
-const MAX_LEAD_ROUND_COUNT: u64 = 64;
+pub(crate) const MAX_LEAD_ROUND_COUNT: u64 = 64;
 
 pub(crate) struct Models {
     pub trust: Trust,
     pub view: Arc<LedgerView>,
+    pub ledger_checks: Arc<LedgerChecks>,
+    pub marks: Arc<LedgerMarks>,
     pub readiness: Arc<Readiness>,
 }
 
 impl Models {
-    /// Returns once the round durably has the assigned model. It can be repeated.
+    /// Returns once the ledger and three replicas hold the assignment. It can be repeated.
     pub async fn assign_model(&self, signed: &Signed<ModelAssignment>) -> RequestResult<()> {
         let assignment = signed
             .verify_assignment(&self.trust)
             .map_err(Problem::from)?;
         let (round, model) = (assignment.round, assignment.model_digest);
         self.readiness.check_started()?;
-        apply_storage_timeout(self.view.refresh()).await??;
-        // A restored ledger can show a round as open that has its outcome.
-        let open_round = apply_storage_timeout(self.view.wait_until_reconciled())
-            .await?
-            .open_round();
+        // A restored ledger can lack the round's outcome, or its model.
+        let check = (self.ledger_checks).wait_for_check(Absence::Record, Instant::now());
+        self.readiness.apply_timeout(check).await?;
+        let open_round = (apply_storage_timeout(self.view.refresh()).await??).open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(
                 "round {round} is over {MAX_LEAD_ROUND_COUNT} rounds after the open round, {open_round}"
@@ -39,7 +43,11 @@ impl Models {
             return Err(RequestError::new(ErrorCode::RoundNotOpen, detail));
         }
         match apply_storage_timeout(self.get_or_set_model(round, model)).await?? {
-            Some(stored) if stored == model => Ok(()),
+            Some(stored) if stored == model => {
+                // The view never goes back, so its head has the model or the round's outcome.
+                let head = self.view.wait_for(|_| true).await;
+                Ok((self.readiness.apply_timeout(self.marks.persist_head(&head))).await??)
+            }
             Some(stored) => Err(RequestError::new(
                 ErrorCode::ModelConflict,
                 format!(

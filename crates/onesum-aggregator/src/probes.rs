@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::{ReplicaStatus, StoreStatus};
-use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, RoundNumber};
+use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
 use onesum_storage::BlobStore;
 use parking_lot::Mutex;
@@ -60,8 +60,6 @@ pub(crate) struct ReplicaReport {
     pub started_at: Instant,
     /// By replica index.
     pub states: Vec<Result<ReplicaState, ReplicaError>>,
-    /// The latest outcome that this node has seen anywhere.
-    pub last_outcome: Option<Certificate<Outcome>>,
 }
 
 impl ReplicaProbe {
@@ -83,8 +81,7 @@ impl ReplicaProbe {
             .expect("the sender is alive and has a report")
     }
 
-    /// Never returns. A probe follows each outcome, since that changes every replica's `next_round`,
-    /// and each gap in the reads of the ledger, which may hide a restore.
+    /// Never returns. A probe follows each outcome, since that changes every replica's `next_round`.
     pub async fn run(
         &self,
         quorum: &Quorum,
@@ -100,7 +97,6 @@ impl ReplicaProbe {
             let report = Arc::new(ReplicaReport {
                 started_at,
                 states: quorum.probe_replicas().await,
-                last_outcome: quorum.get_last_outcome(),
             });
             for (index, state) in report.states.iter().enumerate() {
                 if let Err(error) = state {
@@ -119,10 +115,7 @@ impl ReplicaProbe {
                 PROBE_INTERVAL
             };
             let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
-            let is_due = |head: &Head| {
-                head.pending_round() > pending_round || head.connected_at > started_at
-            };
-            let _ = timeout(delay, view.wait_for(is_due)).await;
+            let _ = timeout(delay, view.wait_for_outcome(pending_round)).await;
         }
     }
 }

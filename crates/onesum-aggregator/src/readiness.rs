@@ -7,10 +7,11 @@ use onesum_protocol::QUORUM_SIZE;
 use onesum_quorum::ReplicaError;
 
 use crate::announcements::Announcements;
-use crate::commit::{CommitProgress, RECEIPT_REPLICA_COUNT};
+use crate::commit::CommitProgress;
 use crate::ledger::LedgerView;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
+use crate::request_error::{RequestResult, apply_storage_timeout};
 
 /// A view older than this turns uploads away. It outlasts an etcd election.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
@@ -34,6 +35,15 @@ impl Readiness {
         }
     }
 
+    /// Bounds an `operation` that waits for the replicas too. If they are the cause of a timeout, the
+    /// error names them.
+    pub async fn apply_timeout<T>(&self, operation: impl Future<Output = T>) -> RequestResult<T> {
+        (apply_storage_timeout(operation).await).map_err(|error| match self.check_readiness() {
+            Err(reason @ (Unready::ReplicasUnreachable | Unready::QuorumLost(_))) => reason.into(),
+            _ => error,
+        })
+    }
+
     pub fn check_readiness(&self) -> Result<(), Unready> {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);
@@ -54,11 +64,12 @@ impl Readiness {
         if waiting_count > 0 && replicas.count_working_replicas() == 0 {
             return Err(Unready::AwaitingRatchet);
         }
-        if replicas.count_working_replicas() < RECEIPT_REPLICA_COUNT {
+        if replicas.count_working_replicas() < QUORUM_SIZE {
             return Err(Unready::ReplicasUnreachable);
         }
         if !self.lifecycle.is_started() {
-            return Err(Unready::Starting);
+            let mismatch = *self.lifecycle.ledger_mismatch.lock();
+            return Err(mismatch.map_or(Unready::Starting, Unready::LedgerMismatch));
         }
         let head = (self.view.head())
             .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)

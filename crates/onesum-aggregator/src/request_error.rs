@@ -51,10 +51,13 @@ impl From<AggregatorError> for RequestError {
         if let AggregatorError::RoundInGap { .. } = error {
             return Self::new(ErrorCode::RoundInGap, error);
         }
-        let problem = Problem::new(
-            ErrorCode::Unavailable,
-            "the aggregator's storage is unreachable or busy; retry here or at another node",
-        );
+        let detail = match error {
+            AggregatorError::Quorum(_) => {
+                "too few enclave replicas answered the aggregator; retry here or at another node"
+            }
+            _ => "the aggregator's storage is unreachable or busy; retry here or at another node",
+        };
+        let problem = Problem::new(ErrorCode::Unavailable, detail);
         Self {
             cause: Some(Arc::new(error)),
             ..problem.into()

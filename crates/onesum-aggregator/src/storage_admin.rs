@@ -1,11 +1,12 @@
 //! An operator's work on the blob stores: repair, backup and restore.
 //!
-//! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the retained
+//! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the
 //! results and the revocations. It holds no secret and nothing of a round without an outcome.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DeviceId, Digest, Document, RoundNumber, Task};
@@ -18,6 +19,8 @@ use crate::blobs::{
 };
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
+use crate::ledger_admin::LedgerAdmin;
+use crate::recovery::LostRevocations;
 
 const MANIFEST_FILE: &str = "backup.bin";
 const BLOB_DIRECTORY: &str = "blobs";
@@ -26,6 +29,8 @@ const BLOB_DIRECTORY: &str = "blobs";
 /// repeated after an error, and continues where it stopped.
 pub struct StorageAdmin {
     admin: Admin,
+    ledger_admin: LedgerAdmin,
+    round_duration: Duration,
     blobs: BlobStore,
     task: Task,
     retained_rounds: u64,
@@ -38,6 +43,24 @@ pub enum RepairMode {
     List,
     /// Reads every copy, which also finds corrupt ones.
     Scrub,
+}
+
+/// Which sums and member lists [`StorageAdmin::write_backup`] leaves in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResultRetention {
+    /// All that it has ever copied there.
+    All,
+    /// Those of the last `retained_rounds`.
+    RetainedRounds,
+}
+
+/// What a restore did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RestoreReport {
+    /// What it copied, if it had a backup.
+    pub backup: Option<BackupReport>,
+    /// Whether the ledger became the task's.
+    pub is_ledger_adopted: bool,
 }
 
 /// What a backup or a restore copied.
@@ -59,11 +82,36 @@ pub(crate) struct BackupManifest {
     /// The first round without an outcome when the backup began.
     pub pending_round: RoundNumber,
     pub revoked_devices: Vec<DeviceId>,
+    /// How many revoke commands `revoked_devices` includes.
+    pub revocation_count: u64,
 }
 
 impl Document for BackupManifest {
     const NAME: &'static str = "backup manifest";
     const MAGIC: [u8; 4] = *b"1SBK";
+    const VERSION: u8 = 2;
+}
+
+/// The fields of [`BackupManifest`] before `revocation_count`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BackupManifestV1(Digest, RoundNumber, Vec<DeviceId>);
+
+impl Document for BackupManifestV1 {
+    const NAME: &'static str = BackupManifest::NAME;
+    const MAGIC: [u8; 4] = BackupManifest::MAGIC;
+}
+
+impl From<BackupManifestV1> for BackupManifest {
+    fn from(
+        BackupManifestV1(task_digest, pending_round, revoked_devices): BackupManifestV1,
+    ) -> Self {
+        Self {
+            task_digest,
+            pending_round,
+            revoked_devices,
+            revocation_count: 0,
+        }
+    }
 }
 
 impl StorageAdmin {
@@ -72,7 +120,14 @@ impl StorageAdmin {
         let mut trust = config.load_trust()?;
         let dependencies = config.open_dependencies(&mut trust).await?;
         Ok(Self {
-            admin: Admin::new(dependencies.ledger, trust.clone()),
+            admin: Admin::new(dependencies.ledger.clone(), trust.clone()),
+            ledger_admin: LedgerAdmin::new(
+                dependencies.ledger,
+                dependencies.quorum,
+                trust.clone(),
+                config.load_receipt_key(&trust)?,
+            ),
+            round_duration: Duration::from_secs(config.round_seconds.into()),
             blobs: dependencies.blobs,
             task: trust.task,
             retained_rounds: config.retained_rounds,
@@ -105,18 +160,25 @@ impl StorageAdmin {
     }
 
     /// Creates a backup in `directory`, or brings the one there up to date. It is safe during a round.
-    pub async fn write_backup(&self, directory: &Path) -> Result<BackupReport> {
+    pub async fn write_backup(
+        &self,
+        directory: &Path,
+        retention: ResultRetention,
+    ) -> Result<BackupReport> {
         let head = self.admin.read_head().await?;
         let head = head.ok_or(AggregatorError::EmptyLedger)?;
         let manifest = BackupManifest {
             task_digest: self.task.root().digest(),
             pending_round: head.pending_round(),
             revoked_devices: self.admin.list_revoked_devices().await?,
+            revocation_count: head.get_lineage().revocation_count,
         };
         if directory.join(MANIFEST_FILE).exists() {
             let previous = self.read_manifest(directory)?;
             // Reinstating a device leaves a version, so a ledger without one has lost its records.
-            if head.revocations_version.is_none() && !previous.revoked_devices.is_empty() {
+            if previous.revocation_count > manifest.revocation_count
+                || (head.revocations_version.is_none() && !previous.revoked_devices.is_empty())
+            {
                 let reason = "it has revocations that the ledger lost; restore it first";
                 return Err(describe_backup_error(directory, reason));
             }
@@ -128,30 +190,61 @@ impl StorageAdmin {
             let content = certificate.to_bytes().into();
             backup.put(&round_directory, content).await?;
         }
-        let report = copy_archive(&self.blobs, &backup, &manifest).await?;
+        let report = copy_archive(&self.blobs, &backup, &manifest, |_| true).await?;
         write_manifest(directory, &manifest)
             .map_err(|error| describe_backup_error(directory, error))?;
-        for name in backup.list(RESULTS).await? {
-            if parse_round(&name).is_some_and(|round| {
-                round.advance_by(self.retained_rounds) < manifest.pending_round
-            }) {
-                backup.delete(&name).await?;
+        if retention == ResultRetention::RetainedRounds {
+            for name in backup.list(RESULTS).await? {
+                if self.is_expired(&name, &manifest) {
+                    backup.delete(&name).await?;
+                }
             }
         }
         Ok(report)
     }
 
-    /// Adds the blobs and revocations of the backup in `directory` to the stores and the ledger.
-    pub async fn restore_backup(&self, directory: &Path) -> Result<BackupReport> {
-        let manifest = self.read_manifest(directory)?;
-        self.admin.revoke_devices(&manifest.revoked_devices).await?;
-        copy_archive(&open_backup(directory)?, &self.blobs, &manifest).await
+    /// Adds the blobs and revocations of the backup in `directory`, if there is one, to the stores and
+    /// the ledger. Then makes that ledger the task's, as [`LedgerAdmin::adopt_ledger`] does.
+    pub async fn restore_storage(
+        &self,
+        directory: Option<&Path>,
+        lost_revocations: LostRevocations,
+    ) -> Result<RestoreReport> {
+        let (mut backup, mut revoked_devices, mut revocation_count) = (None, Vec::new(), 0);
+        if let Some(directory) = directory {
+            let manifest = self.read_manifest(directory)?;
+            let (source, is_retained) = (open_backup(directory)?, |name: &_| {
+                !self.is_expired(name, &manifest)
+            });
+            backup = Some(copy_archive(&source, &self.blobs, &manifest, is_retained).await?);
+            (revoked_devices, revocation_count) =
+                (manifest.revoked_devices, manifest.revocation_count);
+        }
+        let adoption = self.ledger_admin.restore_ledger(
+            &revoked_devices,
+            revocation_count,
+            self.round_duration,
+            lost_revocations,
+        );
+        Ok(RestoreReport {
+            backup,
+            is_ledger_adopted: adoption.await?,
+        })
+    }
+
+    /// Whether `name` is a result that had passed `retained_rounds` when the backup began.
+    fn is_expired(&self, name: &BlobName, manifest: &BackupManifest) -> bool {
+        name.directory.starts_with(RESULTS)
+            && parse_round(name).is_some_and(|round| {
+                round.advance_by(self.retained_rounds) < manifest.pending_round
+            })
     }
 
     fn read_manifest(&self, directory: &Path) -> Result<BackupManifest> {
         let path = directory.join(MANIFEST_FILE);
         let bytes = std::fs::read(&path).map_err(|error| describe_backup_error(&path, error))?;
-        let manifest = BackupManifest::from_bytes(&bytes)
+        let manifest = (BackupManifestV1::from_bytes(&bytes).map(BackupManifest::from))
+            .or_else(|_| BackupManifest::from_bytes(&bytes))
             .map_err(|error| describe_backup_error(&path, error))?;
         if !self.task.descends_from(manifest.task_digest) {
             let reason = format!(
@@ -175,12 +268,13 @@ async fn copy_archive(
     source: &BlobStore,
     destination: &BlobStore,
     manifest: &BackupManifest,
+    should_copy: impl Fn(&BlobName) -> bool,
 ) -> Result<BackupReport> {
     let (mut copied_count, mut unreadable) = (0, Vec::new());
     for directory in list_archive_directories(manifest.pending_round) {
         let present: BTreeSet<_> = destination.list(&directory).await?.into_iter().collect();
         for name in source.list(&directory).await? {
-            if present.contains(&name) {
+            if present.contains(&name) || !should_copy(&name) {
                 continue;
             }
             match source.get(&name).await {

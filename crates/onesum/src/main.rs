@@ -61,9 +61,9 @@ enum Command {
     /// Copy every blob to each store that lacks it
     Repair(commands::repair::Arguments),
     /// Copy the certificates, results and revocations to a directory
-    Backup(commands::backup::Arguments),
-    /// Copy a backup into the stores and the ledger
-    Restore(commands::backup::Arguments),
+    Backup(commands::backup::BackupArguments),
+    /// Make a restored or new ledger the task's, and copy a backup into it and the stores
+    Restore(commands::backup::RestoreArguments),
     /// Run one aggregator
     Aggregator(commands::node::ConfinedArguments),
     /// Run one enclave replica under its launcher

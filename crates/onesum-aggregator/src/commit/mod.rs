@@ -15,4 +15,4 @@ pub(crate) use progress::CommitProgress;
 pub(crate) use queue::{CommitQueue, ProvenBody};
 pub(crate) use receipts::{Membership, Receipts};
 pub(crate) use running_sum::SPARE_SUM_COUNT;
-pub(crate) use watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks, is_authentic};
+pub(crate) use watermarks::{Coverage, Watermarks, is_authentic};

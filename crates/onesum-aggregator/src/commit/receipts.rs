@@ -6,20 +6,24 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{
     DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
+use tokio::time::Instant;
 
-use super::watermarks::{Coverage, RECEIPT_REPLICA_COUNT, Watermarks};
+use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, LedgerView, RoundLog};
+use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::results::Archive;
 
 pub(crate) struct Receipts {
     pub task: Task,
     pub receipt_key: SigningKey,
     pub view: Arc<LedgerView>,
+    pub ledger_checks: Arc<LedgerChecks>,
     pub watermarks: Arc<Watermarks>,
     pub archive: Arc<Archive>,
 }
@@ -68,7 +72,8 @@ impl Receipts {
         }
     }
 
-    /// Like [`Self::find_membership`], but reads the ledger before it gives an answer that is not final.
+    /// Like [`Self::find_membership`], but gives an answer that is not final only after it has
+    /// read the ledger, and compared it with the replicas.
     pub async fn find_current_membership(
         &self,
         round: RoundNumber,
@@ -76,8 +81,8 @@ impl Receipts {
     ) -> Result<Membership> {
         match self.find_membership(round, device_id).await? {
             Membership::Undecided | Membership::NotOpen => {
-                self.view.refresh().await?;
-                self.view.wait_until_reconciled().await;
+                let check = (self.ledger_checks).wait_for_check(Absence::Record, Instant::now());
+                tokio::try_join!(self.view.refresh(), check.map(Ok))?;
                 self.find_membership(round, device_id).await
             }
             decided => Ok(decided),
@@ -117,11 +122,7 @@ impl Receipts {
         let watermarks = &self.watermarks;
         let coverage = match member {
             Some((index, _)) => watermarks.persist_member_prefix(log, index + 1).await,
-            None if was_complete => {
-                watermarks
-                    .persist_complete_list(log, RECEIPT_REPLICA_COUNT)
-                    .await
-            }
+            None if was_complete => watermarks.persist_complete_list(log).await,
             None if member_count >= self.task.parameters().max_clients => {
                 watermarks.persist_member_prefix(log, member_count).await
             }

@@ -4,6 +4,7 @@
 //! A batch is added to a working copy, which is rebuilt from `committed` if the batch is void.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_crypto::parallel::check_batch;
 use onesum_crypto::{RoundParameters, UploadError};
@@ -15,12 +16,15 @@ use tokio::time::Instant;
 use super::queue::{ProvenBody, QueuedUpload};
 use crate::blobs::{build_checkpoint_directory, build_checkpoint_name, delete_in_background};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Checkpoint, MIN_RESTORE_TIME, ProcessId};
+use crate::ledger::{Checkpoint, ProcessId};
 
 type Sum = onesum_crypto::RunningSum;
 
 /// Retired sums kept for reuse, since fresh memory costs a page fault per 4 KiB.
 pub(crate) const SPARE_SUM_COUNT: usize = 2;
+
+/// After this time since its write, a checkpoint is also checked before each attempt to append it.
+const CHECKPOINT_RECHECK_DELAY: Duration = Duration::from_secs(1);
 
 /// The result of checking a batch and adding what passed.
 pub(super) struct CheckedBatch {
@@ -131,14 +135,21 @@ impl RunningSum {
     /// leaves no trace in the ledger, which would then name a checkpoint that no store has.
     pub async fn repair_checkpoint(&self, sum: &StoredSum) -> Result<()> {
         let name = build_checkpoint_name(self.round, sum.checkpoint);
-        if sum.write_started_at.elapsed() >= MIN_RESTORE_TIME
-            && !self.blobs.list(&name.directory).await?.contains(&name)
-        {
+        if !self.blobs.list(&name.directory).await?.contains(&name) {
             self.blobs
                 .put_transient(&name.directory, sum.buffer.share_bytes())
                 .await?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::repair_checkpoint`], but only for a delayed commit. The check after the append
+    /// is lost if this process exits, which the restore that caused the delay makes likely.
+    pub async fn repair_delayed_checkpoint(&self, sum: &StoredSum) -> Result<()> {
+        if sum.write_started_at.elapsed() < CHECKPOINT_RECHECK_DELAY {
+            return Ok(());
+        }
+        self.repair_checkpoint(sum).await
     }
 
     /// Makes `sum`, which the log now names, the committed sum.

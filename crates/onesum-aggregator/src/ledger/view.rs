@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Document, ModelDigest, RoundNumber, Task};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, Task};
 use onesum_storage::Ledger;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,14 +15,9 @@ use tokio::time::Instant;
 
 use super::epochs::build_epoch_start;
 use super::head::Head;
-use super::keys;
-use super::records::{Clock, RoundModel};
+use super::records::Clock;
 use super::round_log::RoundLog;
 use crate::error::{AggregatorError, Result};
-
-/// A restore stops the ledger for at least this long. So only after such a gap between two reads can
-/// the ledger have lost writes that this process never saw.
-pub(crate) const MIN_RESTORE_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct LedgerView {
     ledger: Arc<dyn Ledger>,
@@ -34,8 +29,6 @@ pub(crate) struct LedgerView {
     /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
     /// by every read.
     pending_round: watch::Sender<RoundNumber>,
-    /// The start of the latest probe of the replicas with which recovery has made the ledger agree.
-    reconciled_at: watch::Sender<Option<Instant>>,
     logs: Mutex<BTreeMap<RoundNumber, Arc<RoundLog>>>,
 }
 
@@ -48,7 +41,6 @@ impl LedgerView {
             refresh_lock: Default::default(),
             head: Default::default(),
             pending_round: watch::Sender::new(RoundNumber::FIRST),
-            reconciled_at: Default::default(),
             logs: Default::default(),
         }
     }
@@ -124,43 +116,18 @@ impl LedgerView {
     ) -> Result<Option<ModelDigest>> {
         let mut head = self.wait_for(|_| true).await;
         while round >= head.open_round() && !head.models.contains_key(&round) {
-            let key = keys::build_model_key(round);
-            let put = (head.require_open_round().require_absent(&key))
-                .put(key, RoundModel(model).to_bytes());
+            let put = Head::put_model(head.require_open_round(), round, model);
             let _read_back = self.ledger.commit(put).await?;
             head = self.refresh().await?;
         }
         Ok(head.find_model(round))
     }
 
-    /// Notes that the latest head shows all that the replicas held at `probed_at`.
-    pub fn mark_reconciled(&self, probed_at: Instant) {
-        self.reconciled_at.send_replace(Some(probed_at));
-    }
-
-    /// Returns the latest head, once recovery has checked the ledger since the last gap in the reads.
-    pub async fn wait_until_reconciled(&self) -> Arc<Head> {
-        let mut receiver = self.reconciled_at.subscribe();
-        loop {
-            let reconciled_at = *receiver.borrow_and_update();
-            match self.head() {
-                Some(head) if reconciled_at >= Some(head.connected_at) => return head,
-                _ => receiver.changed().await.expect("the sender is alive"),
-            }
-        }
-    }
-
     async fn read_head(&self, previous: Option<&Head>) -> Result<Head> {
         loop {
-            match (self.read_migrated_head().await?, previous) {
+            match (Head::read(&*self.ledger, &self.task).await?, previous) {
                 (Some(head), Some(previous)) if head.is_behind(previous) => {
                     return Err(AggregatorError::LedgerRewound);
-                }
-                (Some(head), Some(previous)) if previous.read_at.elapsed() < MIN_RESTORE_TIME => {
-                    return Ok(Head {
-                        connected_at: previous.connected_at,
-                        ..head
-                    });
                 }
                 (Some(head), _) => return Ok(head),
                 (None, Some(_)) => return Err(AggregatorError::LedgerRewound),
@@ -173,26 +140,6 @@ impl LedgerView {
                 }
             }
         }
-    }
-
-    /// Reads the head, after moving a ledger of protocol version 1 to the migrated task.
-    async fn read_migrated_head(&self) -> Result<Option<Head>> {
-        let old_task = self.task.for_round(RoundNumber::FIRST);
-        let head = Head::read(&*self.ledger, &self.task).await;
-        if !matches!(head, Err(AggregatorError::WrongTask { ledger, .. }) if ledger == old_task.digest())
-        {
-            return head;
-        }
-        match Head::read(&*self.ledger, old_task).await {
-            Ok(Some(old)) if old.open_round() < self.task.parameters().first_round => {
-                let migration = old.build_migration(&self.task, Clock::start(self.round_duration));
-                let _read_back = self.ledger.commit(migration).await?;
-            }
-            // Another node has migrated it, or else the next read reports the mismatch.
-            Ok(_) | Err(AggregatorError::WrongTask { .. }) => {}
-            Err(error) => return Err(error),
-        }
-        Head::read(&*self.ledger, &self.task).await
     }
 
     /// Reads the logs that `head` names, and returns a head under which all closed ones are complete.

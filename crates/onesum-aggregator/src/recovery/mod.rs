@@ -1,15 +1,18 @@
-//! Brings a restored or emptied ledger up to what the replicas hold, and halts an epoch whose
-//! replicas were restored too.
+//! Brings a restored ledger up to what the replicas hold, keeps nodes off any other ledger, and halts
+//! an epoch whose replicas were restored too.
 //!
 //! No promise depends on how soon this happens: receipts and outcomes check the watermarks
 //! themselves. Recovery ends the affected rounds, so that devices get a round that can be published.
 
 mod epoch;
+mod marks;
 mod plan;
 mod reconciler;
-mod stored_watermarks;
+mod summary;
 mod witnesses;
 
 pub(crate) use epoch::{KnownState, plan_epoch};
+pub(crate) use marks::LedgerMarks;
+pub use marks::LostRevocations;
 pub(crate) use reconciler::Reconciler;
 pub(crate) use witnesses::WitnessChecker;

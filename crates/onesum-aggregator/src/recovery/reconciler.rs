@@ -1,28 +1,37 @@
-//! Compares the ledger with each probe of the replicas, and applies the resulting plan.
+//! Compares the ledger with what the replicas report, and applies the resulting plan.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_protocol::{Certificate, Outcome, Trust};
-use onesum_quorum::{SharedMembers, Watermark};
-use onesum_storage::{BlobStore, CommitStatus, Ledger};
+use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
+use onesum_quorum::{Quorum, ReplicaError, ReplicaState, SharedMembers, Watermark};
+use onesum_storage::{CommitStatus, Ledger};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::marks::{HeldMarks, LedgerMarks, collect_marks};
 use super::plan::{Progress, plan_recovery};
-use super::stored_watermarks::read_stored_watermarks;
-use crate::commit::{RECEIPT_REPLICA_COUNT, is_authentic};
-use crate::error::Result;
-use crate::ledger::{Clock, Head, LedgerView, keys};
+use crate::commit::is_authentic;
+use crate::error::{AggregatorError, Result};
+use crate::ledger::{Clock, Head, LedgerView, build_epoch_start, keys};
+use crate::ledger_checks::{Absence, LedgerChecks};
+use crate::lifecycle::Lifecycle;
 use crate::probes::{ReplicaProbe, ReplicaReport};
 use crate::results::Archive;
-use crate::retry::FailureLog;
+use crate::retry::{FailureLog, RETRY_INTERVAL};
+
+/// The shortest time between two comparisons for one kind of request. It bounds the replicas' load.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Reconciler {
     pub trust: Trust,
     pub round_duration: Duration,
     pub ledger: Arc<dyn Ledger>,
-    pub blobs: BlobStore,
+    pub quorum: Quorum,
     pub view: Arc<LedgerView>,
+    pub ledger_checks: Arc<LedgerChecks>,
+    pub marks: Arc<LedgerMarks>,
+    pub lifecycle: Arc<Lifecycle>,
     pub archive: Arc<Archive>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub failures: FailureLog,
@@ -32,70 +41,145 @@ pub(crate) struct Reconciler {
 struct Evidence {
     last_outcome: Option<Certificate<Outcome>>,
     watermarks: Vec<Watermark>,
+    marks: HeldMarks,
 }
 
 impl Reconciler {
-    /// Returns once the ledger agrees with the stores and with enough replicas for a receipt.
+    /// Returns once the ledger agrees with a quorum of replicas, and a quorum holds its mark.
     pub async fn reconcile_at_start(&self) -> Result<()> {
-        let read_watermarks = || read_stored_watermarks(&self.blobs, self.trust.task.digest());
-        let evidence = Evidence {
-            last_outcome: None,
-            watermarks: self
-                .failures
-                .retry_step("reconcile", read_watermarks)
-                .await?,
-        };
-        self.reconcile_ledger(&evidence).await?;
-        self.follow_probes(|report| report.count_working_replicas() >= RECEIPT_REPLICA_COUNT)
-            .await
-    }
-
-    /// Runs until a fatal error.
-    pub async fn run(&self) -> Result<()> {
-        self.follow_probes(|_| false).await
-    }
-
-    async fn follow_probes(&self, is_last: impl Fn(&ReplicaReport) -> bool) -> Result<()> {
         let mut report = self.replica_probe.wait_for_report(None).await;
         loop {
-            self.reconcile_ledger(&self.collect_evidence(&report))
-                .await?;
-            if report.count_working_replicas() >= RECEIPT_REPLICA_COUNT {
-                self.view.mark_reconciled(report.started_at);
-            }
-            if is_last(&report) {
-                return Ok(());
+            let attempt = async {
+                let (_, head) = self.reconcile_report(&report).await?;
+                if report.count_working_replicas() < QUORUM_SIZE {
+                    return Ok(false);
+                }
+                self.marks.persist_head(&head).await.map(|()| true)
+            };
+            match attempt.await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) => self.handle_failure(error).await?,
             }
             report = self.replica_probe.wait_for_report(Some(&report)).await;
         }
     }
 
-    fn collect_evidence(&self, report: &ReplicaReport) -> Evidence {
-        let watermarks = (report.states.iter().flatten())
-            .flat_map(|state| &state.watermarks)
-            .filter(|signed| is_authentic(signed, &self.trust));
-        Evidence {
-            last_outcome: report.last_outcome.clone(),
-            watermarks: watermarks.map(|signed| signed.statement).collect(),
+    /// Follows the periodic probes, until a fatal error.
+    pub async fn run(&self) -> Result<()> {
+        let mut report = self.replica_probe.wait_for_report(None).await;
+        loop {
+            let attempt = async {
+                let (evidence, head) = self.reconcile_report(&report).await?;
+                self.marks.repair_marks(&evidence.marks, &head).await
+            };
+            if let Err(error) = attempt.await {
+                self.handle_failure(error).await?;
+            }
+            report = self.replica_probe.wait_for_report(Some(&report)).await;
         }
     }
 
-    async fn reconcile_ledger(&self, evidence: &Evidence) -> Result<()> {
+    /// Makes the comparisons for which requests wait, until a fatal error.
+    pub async fn serve_checks(self) -> Result<()> {
+        let [outcomes, records] =
+            [Absence::Outcome, Absence::Record].map(|kind| self.serve_kind(kind));
+        tokio::try_join!(biased; outcomes, records).map(drop)
+    }
+
+    async fn serve_kind(&self, absence: Absence) -> Result<()> {
+        loop {
+            self.ledger_checks.wait_for_request(absence).await;
+            let started_at = Instant::now();
+            let attempt = async {
+                let states = self
+                    .quorum
+                    .fetch_replica_states(absence.get_replica_count())
+                    .await?;
+                let states = states.iter().map(|(index, state)| (*index, state));
+                self.reconcile_ledger(&self.collect_evidence(states)).await
+            };
+            match attempt.await {
+                Ok(_) => self.ledger_checks.complete_check(absence, started_at),
+                Err(error) => self.handle_failure(error).await?,
+            }
+            sleep_until(started_at + MIN_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// A process that has started exits on a mismatch, which stops its finalizer and its watermarks.
+    /// One that has not waits for the operator.
+    async fn handle_failure(&self, error: AggregatorError) -> Result<()> {
+        match error {
+            AggregatorError::LedgerMismatch(mismatch) if !self.lifecycle.is_started() => {
+                *self.lifecycle.ledger_mismatch.lock() = Some(mismatch);
+                self.failures.report_failure("reconcile", &error);
+                sleep(RETRY_INTERVAL).await;
+                Ok(())
+            }
+            error => self.failures.back_off("reconcile", error).await,
+        }
+    }
+
+    async fn reconcile_report(&self, report: &ReplicaReport) -> Result<(Evidence, Arc<Head>)> {
+        self.join_later_epoch(report).await?;
+        let states = (0..).zip(&report.states);
+        let evidence = self.collect_evidence(
+            states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
+        );
+        let head = self.reconcile_ledger(&evidence).await?;
+        Ok((evidence, head))
+    }
+
+    /// Moves a ledger that has lost the start of an epoch to that epoch, which ends this process.
+    async fn join_later_epoch(&self, report: &ReplicaReport) -> Result<()> {
+        let later_tasks = report.states.iter().filter_map(|state| match state {
+            Err(ReplicaError::LaterEpoch(chain)) => Some(self.trust.advance_to(chain).ok()?.task),
+            _ => None,
+        });
+        if let Some(task) = later_tasks.max_by_key(|task| task.recovery_count()) {
+            let head = self.view.refresh().await?;
+            let start = build_epoch_start(Some(&head), &task, Clock::start(self.round_duration));
+            let _read_back = self.ledger.commit(start).await?;
+            self.view.refresh().await?;
+        }
+        Ok(())
+    }
+
+    fn collect_evidence<'a>(
+        &self,
+        states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
+    ) -> Evidence {
+        let watermarks = (states.clone().flat_map(|(_, state)| &state.watermarks))
+            .filter(|signed| is_authentic(signed, &self.trust));
+        Evidence {
+            last_outcome: self.quorum.get_last_outcome(),
+            watermarks: watermarks.map(|signed| signed.statement).collect(),
+            marks: collect_marks(states),
+        }
+    }
+
+    /// Returns a head of the view that holds all of `evidence`.
+    async fn reconcile_ledger(&self, evidence: &Evidence) -> Result<Arc<Head>> {
         // The view may be older than the evidence, so it can show that nothing is lost, but only a
         // new read can show a loss.
-        if (self.view.head()).is_some_and(|head| self.find_plan(&head, evidence).is_none()) {
-            return Ok(());
+        if let Some(head) = self.view.head()
+            && self.marks.is_included_in(&evidence.marks, &head).await?
+            && self.find_plan(&head, evidence).is_none()
+        {
+            return Ok(head);
         }
-        let apply_plans = || async {
-            loop {
-                let head = self.view.refresh().await?;
-                let Some(plan) = self.find_plan(&head, evidence) else {
-                    return Ok(());
-                };
+        loop {
+            let head = self.view.refresh().await?;
+            // The marks come first, since no plan may be applied to another ledger.
+            if !self.marks.is_included_in(&evidence.marks, &head).await? {
+                self.marks.reconcile_ledger(&evidence.marks).await?;
+            } else if let Some(plan) = self.find_plan(&head, evidence) {
                 self.apply_plan(&head, &plan, evidence).await?;
+            } else {
+                return Ok(head);
             }
-        };
-        self.failures.retry_step("reconcile", apply_plans).await
+        }
     }
 
     /// Returns the progress that the ledger must reach, unless `head` has it.

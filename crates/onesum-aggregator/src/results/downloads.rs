@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::archive::{Archive, is_recent};
 use super::pins::DownloadPins;
 use crate::ledger::{Head, LedgerView};
+use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult};
 
@@ -21,6 +22,7 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Downloads {
     pub view: Arc<LedgerView>,
+    pub ledger_checks: Arc<LedgerChecks>,
     pub archive: Arc<Archive>,
     pub lifecycle: Arc<Lifecycle>,
     pub pins: DownloadPins,
@@ -126,8 +128,8 @@ impl Downloads {
         Ok(FinishedRound { head, verified })
     }
 
-    /// Another node may have served the outcome before this call. So only a read that began during
-    /// the call, of a ledger that recovery has checked, shows that the round is pending.
+    /// Another node may have served the outcome before this call. So only a read of the ledger and
+    /// a comparison with the replicas that began during the call show that the round is pending.
     async fn wait_until_finished(
         &self,
         round: RoundNumber,
@@ -143,8 +145,9 @@ impl Downloads {
         let head = timeout_at(deadline, self.view.read_since(requested_at));
         let mut head = head.await.map_err(|_| Unready::LedgerUnreachable)??;
         if round >= head.pending_round() {
-            let reconciled = timeout_at(deadline, self.view.wait_until_reconciled());
-            head = reconciled.await.map_err(|_| Unready::LedgerUnchecked)?;
+            let check = (self.ledger_checks).wait_for_check(Absence::Outcome, requested_at);
+            (timeout_at(deadline, check).await).map_err(|_| Unready::LedgerUnchecked)?;
+            head = self.view.head().unwrap_or(head);
         }
         if round >= head.pending_round() {
             let detail = format!("round {round} has no outcome yet");

@@ -11,7 +11,7 @@ use super::harness::{Cluster, TestNode, crash};
 use crate::ledger::keys;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_without_the_enclave_reads_announcements_from_the_ledger() {
+async fn a_new_leader_reads_announcements_from_the_ledger() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.close_round().await;
@@ -19,7 +19,6 @@ async fn a_leader_without_the_enclave_reads_announcements_from_the_ledger() {
     cluster.fetch_open_round(&node).await;
     cluster.wait_for_announcement(RoundNumber(2)).await;
     crash(node).await;
-    (0..2).for_each(|index| cluster.enclave.replicas[index].stop());
 
     let old_leader = cluster.read_head().await.clock.value.leader;
     let node = cluster.spawn_node().await;
@@ -35,6 +34,11 @@ async fn a_leader_without_the_enclave_reads_announcements_from_the_ledger() {
         .await;
     reads.release().await;
     cluster.fill_round(&node, 1).await;
+    let (calls, key) = (
+        node.faults.take_calls(),
+        keys::build_announcement_key(RoundNumber(2)),
+    );
+    assert!(!(calls.iter()).any(|call| call.matches(CallKind::Commit, &key)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

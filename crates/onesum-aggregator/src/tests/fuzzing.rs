@@ -52,6 +52,7 @@ fn mutated_documents_are_refused_or_round_trip() {
         uploads: vec![refusal; 2],
     });
     fuzz_document(&BackupManifest {
+        revocation_count: 2,
         task_digest: fixture.trust.task.digest(),
         pending_round: ROUND,
         revoked_devices: vec![DeviceId([1; 16]); 3],

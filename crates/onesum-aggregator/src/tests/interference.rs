@@ -8,7 +8,6 @@ use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, get_code};
-use crate::Admin;
 
 /// Waits until the leader has written the clock `tick_count` more times, at least 0.5 s apart.
 async fn wait_for_ticks(cluster: &Cluster, tick_count: u64) {
@@ -28,7 +27,7 @@ async fn a_slow_read_of_revocations_stalls_nothing_and_covers_only_the_changed_s
         call.matches(CallKind::Scan, "revoked/")
     });
     node.faults.take_calls();
-    let admin = Admin::new(Arc::new(cluster.ledger.clone()), cluster.trust().clone());
+    let admin = cluster.connect_ledger_admin();
     admin.revoke_devices(&[revoked.device.id()]).await.unwrap();
     scan.wait_until_triggered().await;
 

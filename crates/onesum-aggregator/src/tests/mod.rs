@@ -25,4 +25,5 @@ mod staging;
 mod stale_view;
 mod store_faults;
 mod validation;
+mod watermark_quorums;
 mod witnesses;

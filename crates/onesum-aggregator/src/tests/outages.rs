@@ -124,11 +124,14 @@ async fn a_store_outage_stops_the_clock_and_keeps_the_staged_upload() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rounds_take_uploads_while_the_enclave_is_down_and_finalize_in_order() {
+async fn rounds_take_uploads_while_finalization_fails_and_finalize_in_order() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.wait_for_announcement(RoundNumber(3)).await;
-    (0..2).for_each(|index| cluster.enclave.replicas[index].stop());
+    cluster.enclave.replicas[0].stop();
+    let result_writes = node.faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
     let mut rounds = Vec::new();
     for _ in 0..3 {
         rounds.push(cluster.fill_round(&node, 1_000).await);
@@ -139,7 +142,7 @@ async fn rounds_take_uploads_while_the_enclave_is_down_and_finalize_in_order() {
         Some(ErrorCode::OutcomePending)
     );
 
-    cluster.enclave.replicas[0].restart();
+    result_writes.release().await;
     let mut previous = None;
     for phones in &rounds {
         let outcome = cluster.assert_published(&node, phones).await;

@@ -6,7 +6,6 @@ use onesum_quorum::testing::TestReplicas;
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, get_code, send};
-use crate::Admin;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bad_input_gets_a_specific_error_and_changes_nothing() {
@@ -187,10 +186,7 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
     let cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let member = cluster.fill_round(&node, 1).await.remove(0);
-    let admin = Admin::new(
-        std::sync::Arc::new(cluster.ledger.clone()),
-        cluster.trust().clone(),
-    );
+    let admin = cluster.connect_ledger_admin();
     admin
         .revoke_devices(&[member.device.id(); 2])
         .await

@@ -3,7 +3,7 @@
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, MemberSet, RoundNumber, Signed};
 use onesum_quorum::Watermark;
-use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
+use onesum_storage::testing::{CallKind, Fault, MemoryBackend, MemoryLedger};
 use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
@@ -12,7 +12,7 @@ use crate::AggregatorError;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let (first, second) = (cluster.start_node().await, cluster.start_node().await);
     cluster.fill_round(&first, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
@@ -20,7 +20,7 @@ async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
     cluster.fill_round(&second, 1).await;
     tokio::join!(crash(first), crash(second));
 
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
@@ -30,13 +30,13 @@ async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_ledger_that_lost_nothing_publishes() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
     crash(node).await;
 
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     let node = cluster.start_node().await;
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
@@ -44,7 +44,7 @@ async fn a_restored_ledger_that_lost_nothing_publishes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
     for _ in 0..12 {
@@ -56,7 +56,7 @@ async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
     cluster.fill_round(&node, 1).await;
     crash(node).await;
 
-    cluster.ledger = MemoryLedger::new();
+    cluster.ledger.restore_snapshot(&MemoryLedger::new());
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 13, AbortReason::StorageLost)
@@ -70,7 +70,7 @@ async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
 
 /// Returns a cluster whose stores are empty, and whose ledger shows the certified round 1 as open.
 async fn lose_ledger_and_stores() -> Cluster {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let backup = cluster.ledger.create_snapshot();
     cluster.close_round().await;
@@ -85,7 +85,7 @@ async fn lose_ledger_and_stores() -> Cluster {
     cluster.fill_round(&node, 1).await;
     crash(node).await;
 
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     cluster.stores.iter().for_each(MemoryBackend::clear);
     cluster
 }
@@ -117,7 +117,7 @@ async fn an_old_ledger_takes_no_upload_while_the_enclave_hangs() {
     let node = cluster.spawn_node().await;
     wait_for_value(async || {
         let problem = node.get(api::CURRENT_ROUND_PATH).await.unwrap_err();
-        problem.detail.contains("fewer than two").then_some(())
+        problem.detail.contains("fewer than three").then_some(())
     })
     .await;
     set_paused(false);
@@ -126,7 +126,7 @@ async fn an_old_ledger_takes_no_upload_while_the_enclave_hangs() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
     let record = node
@@ -141,7 +141,7 @@ async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
         .iter()
         .for_each(|replica| replica.restart());
 
-    cluster.ledger = MemoryLedger::new();
+    cluster.ledger.restore_snapshot(&MemoryLedger::new());
     let node = cluster.start_node().await;
     cluster.assert_published(&node, &phones).await;
     cluster.assert_next_round_publishes(&node).await;
@@ -149,7 +149,7 @@ async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.fill_round(&node, 1_000).await;
     // The outcome is proposed only once the result's files are stored.
@@ -180,7 +180,7 @@ async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
         replica.set_disk_full(false);
     }
 
-    cluster.ledger = MemoryLedger::new();
+    cluster.ledger.restore_snapshot(&MemoryLedger::new());
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
@@ -213,7 +213,7 @@ async fn a_ledger_of_another_task_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let (first, second) = (cluster.start_node().await, cluster.start_node().await);
     cluster.fill_round(&first, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
@@ -231,7 +231,7 @@ async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
     crash(first).await;
 
     // The replicas may have released 1,001 members, and then never vote for the backup's 1,000.
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
@@ -240,7 +240,7 @@ async fn a_released_round_that_lost_an_unreceipted_batch_is_aborted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_the_ledger_lost_gets_no_final_refusal() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let backup = cluster.ledger.create_snapshot();
     let phones = cluster.fill_round(&node, 1_000).await;
@@ -249,7 +249,7 @@ async fn a_member_that_the_ledger_lost_gets_no_final_refusal() {
     crash(node).await;
 
     (0..4).for_each(|index| cluster.enclave.replicas[index].stop());
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     cluster.close_round().await;
     let node = cluster.spawn_node().await;
     let path = phones[0].build_path();
@@ -289,12 +289,12 @@ async fn a_running_node_stops_when_old_records_return_with_higher_versions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_and_stores_that_are_emptied_in_the_first_round_abort_it() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.fill_round(&node, 5).await;
     crash(node).await;
 
-    cluster.ledger = MemoryLedger::new();
+    cluster.ledger.restore_snapshot(&MemoryLedger::new());
     cluster.stores.iter().for_each(MemoryBackend::clear);
     cluster
         .enclave
@@ -309,7 +309,7 @@ async fn a_ledger_and_stores_that_are_emptied_in_the_first_round_abort_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_batch_without_a_watermark_has_no_receipt_and_spares_the_previous_checkpoint() {
-    let mut cluster = Cluster::new(2);
+    let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
@@ -329,7 +329,7 @@ async fn a_batch_without_a_watermark_has_no_receipt_and_spares_the_previous_chec
     );
     crash(node).await;
 
-    cluster.ledger = backup;
+    cluster.ledger.restore_snapshot(&backup);
     cluster
         .enclave
         .replicas
@@ -363,25 +363,6 @@ async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
     cluster.enclave.replicas[3].stop();
     cluster.assert_next_round_publishes(&node).await;
     assert_eq!(cluster.read_head().await.open_round(), RoundNumber(2));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_version_1_watermark_in_the_stores_reveals_a_restored_ledger() {
-    let cluster = Cluster::new(2);
-    let watermark = [
-        &b"1SWM\x01"[..],
-        &1u64.to_le_bytes(),
-        &5u32.to_le_bytes(),
-        &[7; 32],
-    ]
-    .concat();
-    let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
-    blobs.put("watermarks/1", watermark.into()).await.unwrap();
-    let node = cluster.start_node().await;
-    cluster
-        .assert_aborted(&node, 1, AbortReason::StorageLost)
-        .await;
-    wait_for_value(async || (cluster.count_blobs("watermarks").await == 0).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -428,7 +409,6 @@ async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again(
     let append = node.faults.inject_once(Fault::BlockBefore, is_append);
     tokio::join!(cluster.upload_all(&node, &last_phone), async {
         append.wait_until_triggered().await;
-        tokio::time::sleep(crate::ledger::MIN_RESTORE_TIME).await;
         cluster.stores.iter().for_each(MemoryBackend::clear);
         append.release().await;
     });

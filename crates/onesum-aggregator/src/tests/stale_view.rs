@@ -4,10 +4,8 @@ use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
-use tokio::time::sleep;
 
 use super::harness::{Cluster, crash, get_code, is_outcome_write};
-use crate::ledger::MIN_RESTORE_TIME;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_finished_round_is_never_reported_as_pending() {
@@ -46,7 +44,6 @@ async fn a_node_that_missed_an_outcome_and_its_rollback_does_not_report_it_as_pe
     cluster.fetch_outcome(&current, RoundNumber::FIRST).await;
     crash(current).await;
     cluster.ledger.restore_snapshot(&backup);
-    sleep(MIN_RESTORE_TIME).await;
 
     let recovery = stale
         .faults
@@ -93,7 +90,6 @@ async fn a_node_that_missed_a_receipt_and_its_rollback_does_not_deny_it() {
     cluster.ledger.restore_snapshot(&backup);
 
     let restore = async {
-        sleep(MIN_RESTORE_TIME).await;
         let recovery = stale.faults.inject_once(Fault::FailBefore, |call| {
             call.matches(CallKind::Commit, "head/lost/")
         });

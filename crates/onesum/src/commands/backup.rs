@@ -4,44 +4,92 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use onesum_aggregator::{AggregatorError, BackupReport, StorageAdmin};
+use onesum_aggregator::{
+    AggregatorError, BackupReport, LostRevocations, ResultRetention, StorageAdmin,
+};
 
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct BackupArguments {
     /// The backup's directory
     #[arg(value_name = "BACKUP_DIR")]
     directory: PathBuf,
+    /// Delete the backup's sums and member lists that have passed retained_rounds
+    #[arg(long)]
+    prune: bool,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
 
-pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    run_copy(arguments, StorageAdmin::write_backup)
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// The backup's directory; without one, only the ledger is adopted
+    #[arg(value_name = "BACKUP_DIR")]
+    directory: Option<PathBuf>,
+    /// Adopt the ledger even if it and the backup lack the latest revoke commands
+    #[arg(long)]
+    accept_lost_revocations: bool,
+    #[command(flatten)]
+    aggregator: super::node::Arguments,
 }
 
-pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    run_copy(arguments, StorageAdmin::restore_backup)
+pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<ExitCode> {
+    let directory = resolve_directory(&arguments.directory)?;
+    let retention = match arguments.prune {
+        true => ResultRetention::RetainedRounds,
+        false => ResultRetention::All,
+    };
+    let write = async |admin: &StorageAdmin| admin.write_backup(&directory, retention).await;
+    print_report(&run_copy(&arguments.aggregator, write)?)
 }
 
-fn run_copy(
-    arguments: Arguments,
-    copy: impl AsyncFnOnce(&StorageAdmin, &Path) -> Result<BackupReport, AggregatorError>,
-) -> anyhow::Result<ExitCode> {
-    // Loading the config changes the working directory.
-    let directory =
-        path::absolute(&arguments.directory).context("cannot read the working directory")?;
-    let config = arguments.aggregator.load_config()?;
+pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
+    let directory = arguments
+        .directory
+        .as_deref()
+        .map(resolve_directory)
+        .transpose()?;
+    let lost_revocations = match arguments.accept_lost_revocations {
+        true => LostRevocations::Accept,
+        false => LostRevocations::Refuse,
+    };
+    let report = run_copy(&arguments.aggregator, async |admin| {
+        admin
+            .restore_storage(directory.as_deref(), lost_revocations)
+            .await
+    })?;
+    print_line(match report.is_ledger_adopted {
+        true => "ledger: adopted; aggregators on any other ledger stop",
+        false => "ledger: already the task's",
+    })?;
+    report
+        .backup
+        .as_ref()
+        .map_or(Ok(ExitCode::SUCCESS), print_report)
+}
+
+/// Loading the config changes the working directory.
+fn resolve_directory(directory: &Path) -> anyhow::Result<PathBuf> {
+    path::absolute(directory).context("cannot read the working directory")
+}
+
+fn run_copy<T>(
+    aggregator: &super::node::Arguments,
+    copy: impl AsyncFnOnce(&StorageAdmin) -> Result<T, AggregatorError>,
+) -> anyhow::Result<T> {
+    let config = aggregator.load_config()?;
     let display = ProgressDisplay::start();
     display.show_step("copying blobs".into());
-    let report = runtime::block_on(async {
-        Ok(copy(&StorageAdmin::connect(&config).await?, &directory).await?)
-    })?;
+    let report =
+        runtime::block_on(async { Ok(copy(&StorageAdmin::connect(&config).await?).await?) })?;
     display.finish();
+    Ok(report)
+}
 
+fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
     print_line(format_args!(
         "last round: {}\nblobs copied: {}\nrevoked devices: {}",
         report

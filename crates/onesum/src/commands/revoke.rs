@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::ArgGroup;
-use onesum_aggregator::Admin;
+use onesum_aggregator::{Admin, LedgerAdmin};
 use onesum_client::read_text_file;
 use onesum_protocol::DeviceId;
 
@@ -43,11 +43,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     device_ids.dedup();
     let config = arguments.aggregator.load_config()?;
     runtime::block_on(async {
-        let admin = Admin::connect(&config).await?;
         if arguments.list {
-            let revoked = admin.list_revoked_devices().await?;
-            revoked.into_iter().try_for_each(print_line)
-        } else if arguments.undo {
+            let revoked = Admin::connect(&config)
+                .await?
+                .list_revoked_devices()
+                .await?;
+            return revoked.into_iter().try_for_each(print_line);
+        }
+        let admin = LedgerAdmin::connect(&config).await?;
+        if arguments.undo {
             admin.reinstate_devices(&device_ids).await?;
             print_line(format_args!("devices reinstated: {}", device_ids.len()))
         } else {

@@ -2,14 +2,13 @@
 //!
 //! In each test, round 2 has receipts that the copy lacks. It must be aborted, never reopened.
 
-use std::fs;
-
 use onesum_cluster::Backend;
 use onesum_protocol::AbortReason;
 
-use crate::harness::{
-    AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
-    restore_etcd_snapshot, run_etcdctl,
+use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
+use crate::ledger_copies::{
+    replace_etcd_ledger, replace_sqlite_ledger, save_etcd_ledger, save_sqlite_ledger,
+    wait_until_unready,
 };
 use crate::support::{Workspace, list_files};
 
@@ -43,8 +42,10 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
     service.kill_nodes(&AGGREGATORS);
     empty_directory(&service.workspace.resolve("task/storage"));
     service.expect_operator_failure("backup saved", "the ledger is empty");
-    service.start_nodes().await;
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
     service.expect_operator_failure("backup saved", "restore it first");
+    service.expect_operator_failure("restore", "--accept-lost-revocations");
     service.expect_operator_failure("restore missing", "cannot use the backup");
     let saved = service.workspace.resolve("saved");
     Workspace::with_deployment("").expect_failure(
@@ -99,38 +100,43 @@ async fn check_ledger_recovery(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn aggregators_recover_from_an_old_sqlite_backup() {
-    let ledger_path = "task/storage/ledger/ledger.sqlite";
-    let save = |service: &Service| {
-        let ledger = rusqlite::Connection::open(service.workspace.resolve(ledger_path)).unwrap();
-        let saved_path = service.workspace.resolve("saved.sqlite");
-        ledger
-            .execute("VACUUM INTO ?1", [saved_path.to_str()])
-            .unwrap();
-    };
+    let save =
+        |service: &Service| save_sqlite_ledger(service, &service.workspace.resolve("saved.sqlite"));
     let restore = |service: &mut Service| {
-        let path = service.workspace.resolve(ledger_path);
-        empty_directory(path.parent().unwrap());
-        fs::copy(service.workspace.resolve("saved.sqlite"), path).unwrap();
+        replace_sqlite_ledger(service, &service.workspace.resolve("saved.sqlite"));
+        service.run_operator_command("restore");
     };
     check_ledger_recovery(Backend::Local, save, restore).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn aggregators_recover_from_an_old_etcd_snapshot() {
-    let save = |service: &Service| {
-        run_etcdctl(
-            service.cluster.get_directory(),
-            "etcd-0",
-            "snapshot save ../saved.db",
-        )
-        .unwrap();
+    check_ledger_recovery(Backend::Cluster, save_etcd_ledger, replace_etcd_ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_keeps_expired_results_unless_it_is_pruned() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service
+        .publish_round(&service.fill_round(1, FLOOR).await)
+        .await;
+    service.run_operator_command("backup saved");
+    for name in AGGREGATORS {
+        service.edit_aggregator_config(name, |config| config.retained_rounds = 1);
+    }
+    service.restart_in_turn(&AGGREGATORS).await;
+    for round in 2..=3 {
+        service.run_operator_command(&format!("close {round}"));
+        service.wait_for_outcome(round).await;
+    }
+
+    let saved = service.workspace.resolve("saved");
+    let count_first_results = || {
+        let paths = list_files(&saved).into_iter();
+        (paths.filter(|path| path.starts_with(saved.join("blobs/results/1")))).count()
     };
-    let restore = |service: &mut Service| {
-        service.kill_nodes(&ETCD_MEMBERS);
-        for name in ETCD_MEMBERS {
-            fs::remove_dir_all(service.cluster.get_data_directory(name)).unwrap();
-        }
-        restore_etcd_snapshot(service.cluster.get_directory());
-    };
-    check_ledger_recovery(Backend::Cluster, save, restore).await;
+    service.run_operator_command("backup saved");
+    assert_eq!(count_first_results(), 2);
+    service.run_operator_command("backup saved --prune");
+    assert_eq!(count_first_results(), 0);
 }

@@ -287,6 +287,7 @@ pub fn restore_etcd_snapshot(host_directory: &Path) {
             "name",
             "data-dir",
             "initial-cluster",
+            "initial-cluster-token",
             "initial-advertise-peer-urls",
         ];
         let options =

@@ -7,6 +7,7 @@ mod browser;
 mod copies;
 mod crashes;
 mod harness;
+mod ledger_copies;
 mod limits;
 mod migration;
 mod models;

@@ -1,23 +1,31 @@
 //! Directories that return to an earlier copy, or are emptied, while their nodes are stopped.
 //!
-//! A round that lost receipts must end in a public abort without an operator's command, and a round
+//! A round that lost receipts must end in a public abort, and a round
 //! that has an outcome must get neither another receipt nor another outcome.
 
 use std::fs;
+use std::net::TcpListener;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_aggregator::AggregatorConfig;
 use onesum_client::Wait;
-use onesum_cluster::{Backend, Role, layout};
-use onesum_protocol::{AbortReason, Digest, RoundNumber};
-use onesum_testing::{wait_for_value, wait_until};
+use onesum_cluster::{Backend, Role, layout, read_toml};
+use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_protocol::{AbortReason, Digest, REPLICA_COUNT, RoundNumber};
+use onesum_testing::{wait_for_value, wait_until, wait_until_async};
 use tokio::time::timeout;
+use url::Url;
 
-use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
-use crate::phones::{Cohort, Phone, list_members};
-use crate::support::TIMEOUT;
+use crate::harness::{
+    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
+};
+use crate::phones::{Cohort, Phone, list_members, start_upload};
+use crate::support::build_http_client;
 
 /// How long a request that must not succeed is retried. A node that starts answers within 3 s.
 const REFUSAL_DURATION: Duration = Duration::from_secs(10);
@@ -73,6 +81,48 @@ async fn storage_that_is_emptied_in_round_1_aborts_the_round() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_replicas_that_missed_a_receipt_do_not_deny_it_after_a_restore() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let partition = Partition::new(&service);
+    let (snapshot, phone) = issue_receipt_at_fewest_replicas(&mut service, &partition, 0).await;
+    snapshot.restore(&mut service);
+    partition.restart_aggregators(&mut service, 2..4);
+
+    let base_path = service.cluster.get_trust().build_base_path().unwrap();
+    let url = (service.get_url()).join(&(base_path + &phone.upload.ticket.build_path()));
+    let (url, http) = (url.unwrap(), build_http_client(service.cluster.get_trust()));
+    let wait_for_other_answer = wait_for_value(async || {
+        let reply = http.get(url.clone()).send().await.ok()?;
+        let problem: Problem = serde_json::from_slice(&reply.bytes().await.ok()?).unwrap();
+        (problem.code != ErrorCode::Unavailable).then_some(problem)
+    });
+    let answer = timeout(REFUSAL_DURATION, wait_for_other_answer).await;
+    assert!(answer.is_err(), "{answer:?}");
+    wait_until_async("the error names the replicas", async || {
+        service.fetch_text(url.path()).await.contains("replicas")
+    })
+    .await;
+    partition.restart_aggregators(&mut service, 0..4);
+    assert_only_round_1_is_lost(&mut service).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_storage_aborts_the_round_although_two_replicas_lost_its_watermark() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let partition = Partition::new(&service);
+    let (snapshot, _) = issue_receipt_at_fewest_replicas(&mut service, &partition, FLOOR).await;
+    snapshot.restore(&mut service);
+    service.kill_nodes(&ENCLAVES[..2]);
+    for name in &ENCLAVES[..2] {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
+    partition.restart_aggregators(&mut service, 0..4);
+    start_on_restored_ledger(&mut service).await;
+    service.run_operator_command("close 1");
+    assert_only_round_1_is_lost(&mut service).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn finished_round_gets_no_receipt_while_the_replicas_are_stopped() {
     check_start_without_replicas(|service, name| service.kill_nodes(&[name])).await;
 }
@@ -106,6 +156,30 @@ async fn restored_deployment_directory_gives_no_receipt_and_no_second_outcome() 
     });
 }
 
+/// Takes a snapshot of the storage with `member_count` members. Then one more device gets a receipt
+/// from replicas 0 and 1 or, if those do not suffice, from replicas 0 to 2.
+async fn issue_receipt_at_fewest_replicas(
+    service: &mut Service,
+    partition: &Partition,
+    member_count: usize,
+) -> (Snapshot, Arc<Phone>) {
+    let cohort = service.fill_round(1, member_count).await;
+    let directories = list_storage_directories(service, Backend::Local);
+    let snapshot = Snapshot::take(service, STORAGE_ROLES, directories).await;
+    partition.restart_aggregators(service, 0..2);
+    let phone = service.prepare_phones(&cohort.round, 1).remove(0);
+    let mut upload = pin!(start_upload(&service.build_client(), &phone));
+    let (_, receipt) = match timeout(REFUSAL_DURATION, &mut upload).await {
+        Ok(result) => result,
+        Err(_) => {
+            partition.restart_aggregators(service, 0..3);
+            upload.await
+        }
+    };
+    receipt.unwrap();
+    (snapshot, phone)
+}
+
 async fn check_restored_storage(backend: Backend, stopped_roles: &'static [Role]) {
     let mut service = Service::start(build_options(backend)).await;
     service.fill_round(1, FLOOR).await;
@@ -132,7 +206,7 @@ async fn check_start_without_replicas(disable_replica: impl Fn(&mut Service, &st
         service.cluster.start(name).unwrap();
         service.cluster.resume(name).unwrap();
     }
-    service.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    start_on_restored_ledger(&mut service).await;
     assert_no_receipt(&service, &late_phone).await;
     // The result's files were lost with the stores, but the replicas hold its certificate.
     let outcome = wait_for_value(async || {
@@ -163,8 +237,19 @@ async fn publish_and_restore(
     (cohort, late_phone)
 }
 
-async fn assert_only_round_1_is_lost(service: &mut Service) {
+/// Starts every node. A copy of a SQLite file is another ledger, which the operator must adopt.
+async fn start_on_restored_ledger(service: &mut Service) {
+    service.cluster.start_all().unwrap();
+    let command = format!("restore {CONFIG_ARGUMENT}");
+    wait_until("enough replicas answer the command", || {
+        let output = service.workspace.build_command(&command).output();
+        output.unwrap().status.success()
+    });
     service.start_nodes().await;
+}
+
+async fn assert_only_round_1_is_lost(service: &mut Service) {
+    start_on_restored_ledger(service).await;
     service.expect_abort(1, AbortReason::StorageLost).await;
     let cohort = service.fill_round(2, FLOOR).await;
     service.publish_round(&cohort).await;
@@ -177,6 +262,35 @@ async fn assert_no_receipt(service: &Service, phone: &Phone) {
         !matches!(result, Ok(Ok(_))),
         "a finished round gave a receipt"
     );
+}
+
+/// Makes running replicas unreachable for the aggregators, which get a listener that never replies.
+struct Partition {
+    enclave_urls: [Url; REPLICA_COUNT],
+    listener: TcpListener,
+}
+
+impl Partition {
+    fn new(service: &Service) -> Self {
+        let path = service.cluster.get_config_path(AGGREGATORS[0]);
+        Self {
+            enclave_urls: read_toml::<AggregatorConfig>(&path).unwrap().enclave_urls,
+            listener: TcpListener::bind("127.0.0.1:0").unwrap(),
+        }
+    }
+
+    fn restart_aggregators(&self, service: &mut Service, reachable_indexes: Range<usize>) {
+        let silent_url = format!("https://{}", self.listener.local_addr().unwrap());
+        let urls = std::array::from_fn(|index| match reachable_indexes.contains(&index) {
+            true => self.enclave_urls[index].clone(),
+            false => silent_url.parse().unwrap(),
+        });
+        service.kill_nodes(&AGGREGATORS);
+        for name in AGGREGATORS {
+            service.edit_aggregator_config(name, |config| config.enclave_urls = urls.clone());
+            service.cluster.start(name).unwrap();
+        }
+    }
 }
 
 /// Copies of directories, taken and restored while the nodes of `stopped_roles` are stopped.

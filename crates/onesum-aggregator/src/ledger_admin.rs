@@ -1,0 +1,160 @@
+//! An operator's commands whose effect must outlast a restore of the ledger. Each returns only once
+//! three replicas hold a mark of it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use onesum_protocol::{DeviceId, SigningKey, Trust};
+use onesum_quorum::Quorum;
+use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction};
+
+use crate::config::AggregatorConfig;
+use crate::error::{AggregatorError, Result};
+use crate::ledger::{Clock, Head, Lineage, build_epoch_start, keys, read_revoked_devices};
+use crate::recovery::{LedgerMarks, LostRevocations};
+
+/// An operator's connection to the ledger and the replicas. Every command can be repeated after an error.
+pub struct LedgerAdmin {
+    ledger: Arc<dyn Ledger>,
+    trust: Trust,
+    marks: LedgerMarks,
+}
+
+impl LedgerAdmin {
+    /// Connects with an aggregator's configuration.
+    pub async fn connect(config: &AggregatorConfig) -> Result<Self> {
+        let mut trust = config.load_trust()?;
+        let dependencies = config.open_dependencies(&mut trust).await?;
+        let receipt_key = config.load_receipt_key(&trust)?;
+        Ok(Self::new(
+            dependencies.ledger,
+            dependencies.quorum,
+            trust,
+            receipt_key,
+        ))
+    }
+
+    /// Uses parts that the caller opened. `trust` and `quorum` must be in the ledger's epoch.
+    pub fn new(
+        ledger: Arc<dyn Ledger>,
+        quorum: Quorum,
+        trust: Trust,
+        receipt_key: SigningKey,
+    ) -> Self {
+        Self {
+            marks: LedgerMarks::new(trust.clone(), receipt_key, quorum, ledger.clone()),
+            ledger,
+            trust,
+        }
+    }
+
+    /// Refuses the devices' uploads from now on. Updates that are already receipted stay.
+    pub async fn revoke_devices(&self, device_ids: &[DeviceId]) -> Result<()> {
+        self.set_revoked(device_ids, true).await
+    }
+
+    /// Undoes [`Self::revoke_devices`].
+    pub async fn reinstate_devices(&self, device_ids: &[DeviceId]) -> Result<()> {
+        self.set_revoked(device_ids, false).await
+    }
+
+    /// Makes this ledger the task's, and returns whether it was not. Aggregators on it become ready,
+    /// and those on any other stop. An empty ledger's first round lasts `round_duration`.
+    pub async fn adopt_ledger(
+        &self,
+        round_duration: Duration,
+        lost_revocations: LostRevocations,
+    ) -> Result<bool> {
+        self.restore_ledger(&[], 0, round_duration, lost_revocations)
+            .await
+    }
+
+    /// Like [`Self::adopt_ledger`], after adding the devices that `revocation_count` commands revoked.
+    pub(crate) async fn restore_ledger(
+        &self,
+        revoked_devices: &[DeviceId],
+        revocation_count: u64,
+        round_duration: Duration,
+        lost_revocations: LostRevocations,
+    ) -> Result<bool> {
+        if self.read_head().await?.is_none() {
+            let start = build_epoch_start(None, &self.trust.task, Clock::start(round_duration));
+            let _read_back = self.ledger.commit(start).await?;
+        }
+        self.write_revocations(revoked_devices, true).await?;
+        self.marks
+            .adopt_ledger(revocation_count, lost_revocations)
+            .await
+    }
+
+    async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
+        self.read_head().await?;
+        loop {
+            self.write_revocations(device_ids, is_revoked).await?;
+            let confirmation = self.confirm_revocations(device_ids, is_revoked).await;
+            if confirmation.map_err(|error| AggregatorError::RevocationUnconfirmed(error.into()))? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Counts one more command, in the ledger and then at the replicas. Returns `false` if another
+    /// command, or a restore, came between.
+    async fn confirm_revocations(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<bool> {
+        // Counting on a ledger that has lost a command would hide that loss.
+        let marks = self.marks.fetch_marks().await?;
+        let head = self.marks.reconcile_ledger(&marks).await?;
+        let revoked = read_revoked_devices(&*self.ledger, "").await?;
+        if (device_ids.iter()).any(|id| revoked.binary_search(id).is_ok() != is_revoked) {
+            return Ok(false);
+        }
+        let lineage = Lineage {
+            revocation_count: head.get_lineage().revocation_count.saturating_add(1),
+            ..head.get_lineage()
+        };
+        if self
+            .ledger
+            .commit(head.build_lineage_change(lineage))
+            .await?
+            == CommitStatus::Conflict
+        {
+            return Ok(false);
+        }
+        match self.read_head().await? {
+            Some(head) if head.get_lineage().revocation_count >= lineage.revocation_count => {
+                self.marks.persist_head(&head).await.map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    async fn write_revocations(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
+        // A transaction may not write a key twice.
+        let mut device_ids = device_ids.to_vec();
+        device_ids.sort_unstable();
+        device_ids.dedup();
+        let put = |transaction: Transaction, key: String| transaction.put(key, Bytes::new());
+        // Each device takes up to two operations: its own key and its shard's.
+        for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
+            let version_keys: BTreeSet<_> = (group.iter().copied())
+                .map(keys::build_revocation_shard_key)
+                .chain([keys::REVOCATIONS.into()])
+                .collect();
+            let notification = version_keys.into_iter().fold(Transaction::new(), put);
+            let device_keys = group.iter().copied().map(keys::build_revocation_key);
+            let transaction = match is_revoked {
+                true => device_keys.fold(notification, put),
+                false => device_keys.fold(notification, Transaction::delete),
+            };
+            let _unconditional = self.ledger.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the ledger belongs to another task.
+    async fn read_head(&self) -> Result<Option<Head>> {
+        Head::read(&*self.ledger, &self.trust.task).await
+    }
+}

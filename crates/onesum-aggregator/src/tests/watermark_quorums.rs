@@ -1,0 +1,165 @@
+//! The sets of replicas that store a watermark, and those that are asked for it.
+
+use std::time::Duration;
+
+use onesum_protocol::api::{self, ErrorCode};
+use onesum_protocol::{AbortReason, RoundNumber, SigningKey};
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::{wait_for_value, wait_until_async};
+use tokio::time::sleep;
+
+use super::harness::{Cluster, crash, get_code, is_append};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_waits_for_three_replicas() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let replicas = &cluster.enclave.replicas;
+    // The upload is admitted and validated while every replica works.
+    let append = (node.faults).inject_once(Fault::BlockAfter, is_append);
+    let upload = node.spawn_upload(&phones[0]);
+    append.wait_until_triggered().await;
+    replicas[2..].iter().for_each(|replica| replica.stop());
+    append.release().await;
+
+    let problem = upload.await.unwrap().unwrap_err();
+    assert_eq!(problem.code, ErrorCode::Unavailable);
+    assert!(problem.detail.contains("replicas"), "{problem}");
+    replicas[2].restart();
+    cluster.upload_all(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn round_closed_waits_for_three_replicas() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let replicas = &cluster.enclave.replicas;
+    replicas[2..].iter().for_each(|replica| replica.stop());
+    cluster.close_round().await;
+
+    let path = phones[0].build_path();
+    let problem = node.get(&path).await.unwrap_err();
+    assert_eq!(problem.code, ErrorCode::Unavailable);
+    assert!(problem.detail.contains("replicas"), "{problem}");
+    replicas[2].restart();
+    wait_until_async("the lookup gets round_closed", async || {
+        get_code(node.get(&path).await) == Some(ErrorCode::RoundClosed)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_release_waits_for_three_final_watermarks() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let replicas = &cluster.enclave.replicas;
+    replicas[2..].iter().for_each(|replica| replica.stop());
+    cluster.close_round().await;
+
+    let step_failures = node.state.upgrade().unwrap().metrics.step_failures.clone();
+    wait_until_async("a finalization attempt has failed", async || {
+        step_failures.with_label_values(&["finalize"]).get() > 0
+    })
+    .await;
+    // The member list is stored concurrently with the request for the release.
+    let calls = node.faults.take_calls();
+    assert!(!(calls.iter()).any(|call| call.matches(CallKind::PutBlob, "results/")));
+    replicas[2].restart();
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_is_detected_after_two_of_its_three_replicas_lose_their_state() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    let backup = cluster.ledger.create_snapshot();
+    let replicas = &cluster.enclave.replicas;
+    replicas[3].stop();
+    let second = cluster.start_node().await;
+    cluster.fill_round(&second, 5).await;
+    tokio::join!(crash(node), crash(second));
+
+    cluster.ledger.restore_snapshot(&backup);
+    replicas[..2].iter().for_each(|replica| replica.wipe());
+    replicas[3].restart();
+    let quorum = cluster.enclave.connect();
+    wait_until_async("every replica votes", async || {
+        quorum.probe_replicas().await.iter().all(Result::is_ok)
+    })
+    .await;
+    replicas[2].stop();
+    let node = cluster.start_node().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_lacks_the_new_receipt_key_does_not_lower_a_watermark() {
+    let mut cluster = Cluster::new(2);
+    let old_node = cluster.start_node().await;
+    cluster.settings.receipt_key = SigningKey::generate();
+    let public_key = cluster.settings.receipt_key.public_key();
+    cluster.settings.trust.receipt_keys.push(public_key);
+    let new_node = cluster.start_node().await;
+    let phones = cluster.fill_round(&new_node, 1).await;
+    let view = old_node.state.upgrade().unwrap().view.clone();
+    view.refresh().await.unwrap();
+    let reads =
+        (old_node.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    reads.wait_until_triggered().await;
+    cluster.fill_round(&new_node, 2).await;
+
+    let _reply = old_node.get(&phones[0].build_path()).await;
+    let states = cluster.enclave.connect().probe_replicas().await;
+    let holders = (states.iter().flatten().flat_map(|state| &state.watermarks))
+        .filter(|watermark| watermark.statement.members.count == 3);
+    assert!(holders.count() >= 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_ledger_and_a_paused_replica_fail_no_lookup() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    cluster.fill_round(&node, 1).await;
+    cluster.enclave.replicas[3].set_paused(true);
+    let delay_reads = async {
+        let block_reads = || {
+            (node.faults).inject_always(Fault::BlockAfter, |call| {
+                call.matches(CallKind::Scan, "head/")
+            })
+        };
+        let mut reads = block_reads();
+        loop {
+            sleep(Duration::from_millis(1_200)).await;
+            std::mem::replace(&mut reads, block_reads()).release().await;
+        }
+    };
+    let look_up = async {
+        for _ in 0..3 {
+            let reply = node.get(&phones[0].build_path()).await;
+            assert_eq!(get_code(reply), Some(ErrorCode::NoReceipt));
+        }
+    };
+    tokio::select! {
+        () = delay_reads => {}
+        () = look_up => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_is_reported_as_pending_while_two_replicas_are_stopped() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    (cluster.enclave.replicas[2..].iter()).for_each(|replica| replica.stop());
+    let path = api::build_outcome_path(RoundNumber::FIRST);
+    wait_for_value(async || {
+        (get_code(node.get(&path).await) == Some(ErrorCode::OutcomePending)).then_some(())
+    })
+    .await;
+}

@@ -1,0 +1,173 @@
+//! Aggregators on a ledger that is not the task's, or that lacks acknowledged commands.
+
+use std::fs;
+use std::path::Path;
+
+use onesum_cluster::{Backend, InitOptions};
+use onesum_protocol::RoundNumber;
+use onesum_storage::LedgerConfig;
+use onesum_testing::{wait_until, wait_until_async};
+
+use crate::harness::{
+    AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
+    restore_etcd_snapshot, run_etcdctl,
+};
+use crate::support::build_http_client;
+
+const LEDGER_PATH: &str = "task/storage/ledger/ledger.sqlite";
+const DEVICE_ID: &str = "00112233445566778899aabbccddeeff";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_sqlite_file_stops_its_aggregators_and_aborts_no_round() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    save_sqlite_ledger(&service, &service.workspace.resolve("saved.sqlite"));
+    replace_sqlite_ledger(&service, &service.workspace.resolve("saved.sqlite"));
+    for name in AGGREGATORS {
+        wait_until("the node has exited", || !service.cluster.is_running(name));
+    }
+
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
+    assert!(service.run_operator_command("restore").contains("adopted"));
+    assert!(!service.run_operator_command("restore").contains("adopted"));
+    service.start_nodes().await;
+    service.publish_round(&cohort).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let mut cohort = service.fill_round(1, FLOOR).await;
+    for (index, directory) in [(1, "empty"), (2, "copy")] {
+        let path = service.workspace.resolve(directory).join("ledger.sqlite");
+        fs::create_dir(service.workspace.resolve(directory)).unwrap();
+        if directory == "copy" {
+            save_sqlite_ledger(&service, &path);
+        }
+        let name = AGGREGATORS[index];
+        service.kill_nodes(&[name]);
+        service
+            .edit_aggregator_config(name, |config| config.ledger = LedgerConfig::Sqlite { path });
+        service.cluster.start(name).unwrap();
+        wait_until_unready(&service, index, "onesum restore").await;
+    }
+    (service.workspace).expect_success("close 1 --config task/aggregator-2/config.toml");
+
+    let client = service.build_client_of(vec![service.get_url()]);
+    let phones = service.prepare_phones(&cohort.round, 5);
+    cohort.upload_all(&service.build_client(), &phones).await;
+    service.run_operator_command("close 1");
+    cohort.assert_published(&client).await;
+
+    // Adopting the other ledger stops the aggregators of the first.
+    (service.workspace).expect_success("restore --config task/aggregator-1/config.toml");
+    wait_until("the node has exited", || {
+        !service.cluster.is_running(AGGREGATORS[0])
+    });
+    let client = service.build_client_of(vec![service.cluster.get_aggregator_urls().remove(1)]);
+    let open_round = client.fetch_open_round().await.unwrap().round;
+    assert_eq!(open_round.number(), RoundNumber(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_etcd_that_lost_a_revocation_takes_no_upload() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    save_etcd_ledger(&service);
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    replace_etcd_ledger(&mut service);
+    wait_until_unready(&service, 0, "lost 1 revoke command").await;
+
+    service.expect_operator_failure("restore", "--accept-lost-revocations");
+    service.expect_operator_failure(&format!("revoke {DEVICE_ID}"), "the ledger has the change");
+    service.run_operator_command("restore --accept-lost-revocations");
+    service.start_nodes().await;
+    assert_eq!(
+        service.run_operator_command("revoke --list").trim(),
+        DEVICE_ID
+    );
+    service.fill_round(1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn model_assignment_survives_a_restore_of_etcd() {
+    check_model_survives(Backend::Cluster, save_etcd_ledger, replace_etcd_ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn model_assignment_survives_the_loss_of_the_ledger_and_all_stores() {
+    let restore = |service: &mut Service| {
+        service.kill_nodes(&AGGREGATORS);
+        empty_directory(&service.workspace.resolve("task/storage"));
+        service.run_operator_command("restore");
+    };
+    check_model_survives(Backend::Local, |_| {}, restore).await;
+}
+
+async fn check_model_survives(
+    backend: Backend,
+    save: impl FnOnce(&Service),
+    restore: impl FnOnce(&mut Service),
+) {
+    let mut service = Service::start(InitOptions {
+        has_models: Some(true),
+        ..build_options(backend)
+    })
+    .await;
+    save(&service);
+    let assignment = "set-model model.bin --round 1 --trainer-key task/authority/trainer.key";
+    service.workspace.write_file("model.bin", "first");
+    let acknowledgement = service.run_client_command(assignment);
+    restore(&mut service);
+    service.start_nodes().await;
+
+    service.workspace.write_file("model.bin", "second");
+    let command = format!(
+        "{assignment} --trust task/trust.toml --url {}",
+        service.get_url()
+    );
+    let (_, model) = acknowledgement.trim().rsplit_once(' ').unwrap();
+    (service.workspace).expect_failure(&command, 1, &format!("already has model {model}"));
+}
+
+pub fn save_sqlite_ledger(service: &Service, destination: &Path) {
+    let ledger = rusqlite::Connection::open(service.workspace.resolve(LEDGER_PATH)).unwrap();
+    (ledger.execute("VACUUM INTO ?1", [destination.to_str()])).unwrap();
+}
+
+pub fn replace_sqlite_ledger(service: &Service, source: &Path) {
+    let path = service.workspace.resolve(LEDGER_PATH);
+    empty_directory(path.parent().unwrap());
+    fs::copy(source, path).unwrap();
+}
+
+pub fn save_etcd_ledger(service: &Service) {
+    let directory = service.cluster.get_directory();
+    run_etcdctl(directory, "etcd-0", "snapshot save ../saved.db").unwrap();
+}
+
+/// Restarts etcd from the snapshot, and the aggregators.
+pub fn replace_etcd_ledger(service: &mut Service) {
+    service.kill_nodes(&[AGGREGATORS, ETCD_MEMBERS].concat());
+    for name in ETCD_MEMBERS {
+        fs::remove_dir_all(service.cluster.get_data_directory(name)).unwrap();
+    }
+    restore_etcd_snapshot(service.cluster.get_directory());
+    service.cluster.start_all().unwrap();
+}
+
+/// Waits until the readiness check of an aggregator fails with `expected_message`.
+pub async fn wait_until_unready(service: &Service, index: usize, expected_message: &str) {
+    let url = service.cluster.get_aggregator_urls()[index]
+        .join("/readyz")
+        .unwrap();
+    let http = build_http_client(service.cluster.get_trust());
+    wait_until_async("the aggregator says why it is not ready", async || {
+        let Ok(reply) = http.get(url.clone()).send().await else {
+            return false;
+        };
+        assert!(!reply.status().is_success(), "the aggregator is ready");
+        (reply.text().await).is_ok_and(|text| text.contains(expected_message))
+    })
+    .await;
+}
