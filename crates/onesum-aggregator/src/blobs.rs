@@ -7,15 +7,13 @@ use crate::ledger::{Checkpoint, ProcessId};
 
 /// Running sums of rounds without an outcome.
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
-/// The watermarks of format version 1. They are read, and deleted with their round, but not written.
-pub(crate) const WATERMARKS: &str = "watermarks";
 /// Sums and member lists, kept for `retained_rounds`.
 pub(crate) const RESULTS: &str = "results";
 
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
 pub(crate) const OUTCOME_GROUP_SIZE: u64 = 1_000;
 
-/// Names the directory of `round` under [`CHECKPOINTS`], [`WATERMARKS`] or [`RESULTS`].
+/// Names the directory of `round` under [`CHECKPOINTS`] or [`RESULTS`].
 pub(crate) fn build_round_directory(kind: &str, round: RoundNumber) -> String {
     format!("{kind}/{round}")
 }

@@ -1,23 +1,24 @@
 //! The leader's periodic work on storage: garbage collection, repair, scrubbing and compaction.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
-use onesum_storage::{BlobStore, Ledger};
+use onesum_storage::{BlobName, BlobStore, Ledger, Transaction};
 use prometheus::IntCounter;
 use tokio::time::{sleep, timeout};
 
 use crate::blobs::{
-    CHECKPOINTS, RESULTS, WATERMARKS, build_outcome_directory, build_outcome_group_directory,
+    CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
     build_round_directory, list_outcome_groups, parse_round,
 };
 use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
-use crate::ledger::{Head, LedgerView, ProcessId};
+use crate::ledger::{Head, LedgerView, ProcessId, keys};
 use crate::probes::StoreProbe;
 use crate::results::Archive;
 use crate::retry::FailureLog;
@@ -129,12 +130,14 @@ impl Maintenance {
 
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {
         // Listing finds what a crash, a paused writer or an absent store left behind.
-        for directory in [CHECKPOINTS, WATERMARKS] {
-            self.delete_rounds(directory, |round| round < head.pending_round())
-                .await?;
-        }
-        self.delete_rounds(RESULTS, |round| self.archive.is_expired(&head, round))
+        let checkpoints = self.list_blobs(CHECKPOINTS, |round| round < head.pending_round());
+        self.delete_blobs(&checkpoints.await?).await?;
+        let results =
+            (self.list_blobs(RESULTS, |round| self.archive.is_expired(&head, round))).await?;
+        // Every round has a member list, so the listing also names the rounds whose refusals expire.
+        self.delete_refusals(results.iter().filter_map(parse_round).collect())
             .await?;
+        self.delete_blobs(&results).await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         let mut older_groups = list_outcome_groups(&self.task, head.pending_round());
@@ -153,16 +156,26 @@ impl Maintenance {
         Ok(())
     }
 
-    async fn delete_rounds(
+    async fn list_blobs(
         &self,
         directory: &str,
-        is_obsolete: impl Fn(RoundNumber) -> bool,
-    ) -> Result<()> {
-        let names = self.blobs.list(directory).await?;
-        let obsolete_names = names
-            .iter()
-            .filter(|name| parse_round(name).is_some_and(&is_obsolete));
-        let deletions: Vec<_> = obsolete_names.map(|name| self.blobs.delete(name)).collect();
+        is_selected: impl Fn(RoundNumber) -> bool,
+    ) -> Result<Vec<BlobName>> {
+        let mut names = self.blobs.list(directory).await?;
+        names.retain(|name| parse_round(name).is_some_and(&is_selected));
+        Ok(names)
+    }
+
+    async fn delete_refusals(&self, rounds: BTreeSet<RoundNumber>) -> Result<()> {
+        for round in rounds {
+            let deletion = Transaction::new().delete_prefix(keys::build_refusals_prefix(round));
+            let _unconditional = self.ledger.commit(deletion).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_blobs(&self, names: &[BlobName]) -> Result<()> {
+        let deletions: Vec<_> = names.iter().map(|name| self.blobs.delete(name)).collect();
         futures::stream::iter(deletions)
             .buffer_unordered(CONCURRENT_DELETE_COUNT)
             .try_collect::<()>()

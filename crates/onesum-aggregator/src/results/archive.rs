@@ -89,7 +89,7 @@ impl Archive {
     }
 
     /// Returns the round whose retention ends with the outcome of `round`.
-    pub fn find_expiring_round(&self, round: RoundNumber) -> Option<RoundNumber> {
+    fn find_expiring_round(&self, round: RoundNumber) -> Option<RoundNumber> {
         self.task.count_back(round, self.retained_rounds)
     }
 
