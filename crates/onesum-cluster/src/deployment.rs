@@ -57,6 +57,10 @@ impl Deployment {
         let placement = spec.topology.add_node(Role::Aggregator, location)?;
         let receipt_key =
             files::read_key(&self.authority_directory.join(layout::RECEIPT_KEY_FILE))?;
+        let challenge_key = (self
+            .find_challenge_key_path()
+            .map(|path| files::read_key(&path)))
+        .transpose()?;
         let mut writer = NodeWriter {
             directory: &self.directory,
             spec: &spec,
@@ -64,7 +68,7 @@ impl Deployment {
             tls_authority: &self.tls_authority,
             route: &mut |link| link.address,
         };
-        writer.write_aggregator(&placement, &receipt_key)?;
+        writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
 
         let host_directory = placement.host.resolve_directory(&self.directory);
         let node = spec.describe_node(&placement)?;

@@ -160,6 +160,7 @@ struct Plan {
     ceremony: Ceremony,
     enrolment_key: SigningKey,
     receipt_key: SigningKey,
+    challenge_key: SigningKey,
     task_keys: TaskKeys,
     tls_authority: Authority,
     enclave_binary: PathBuf,
@@ -223,6 +224,7 @@ impl Plan {
             ceremony,
             enrolment_key,
             receipt_key,
+            challenge_key: SigningKey::generate(),
             task_keys,
             tls_authority,
             enclave_binary,
@@ -243,6 +245,10 @@ impl Plan {
             &self.enrolment_key.to_file_bytes(),
         )?;
         write_secret(layout::RECEIPT_KEY_FILE, &self.receipt_key.to_file_bytes())?;
+        write_secret(
+            layout::CHALLENGE_KEY_FILE,
+            &self.challenge_key.to_file_bytes(),
+        )?;
         write_secret(
             layout::TLS_AUTHORITY_KEY_FILE,
             self.tls_authority.private_key_pem().as_bytes(),
@@ -271,7 +277,11 @@ impl Plan {
         let mut nodes = Vec::new();
         for placement in &self.spec.topology.nodes {
             match placement.role {
-                Role::Aggregator => writer.write_aggregator(placement, &self.receipt_key)?,
+                Role::Aggregator => writer.write_aggregator(
+                    placement,
+                    &self.receipt_key,
+                    Some(&self.challenge_key),
+                )?,
                 Role::Enclave => {
                     writer.write_enclave(placement, &self.ceremony, &self.enclave_binary)?
                 }

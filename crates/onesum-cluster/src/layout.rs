@@ -46,6 +46,9 @@ pub const TRAINER_KEY_FILE: &str = "trainer.key";
 pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.key", "owner-2.key"];
 /// In the authority's and each aggregator's directory: the key that signs receipts.
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
+/// In the authority's and each aggregator's directory: the key from which challenges are derived.
+/// A deployment from before release 0.3 has none.
+pub const CHALLENGE_KEY_FILE: &str = "challenge.key";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 

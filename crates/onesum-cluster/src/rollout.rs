@@ -30,7 +30,7 @@ impl Deployment {
     }
 
     /// Makes the staged receipt key that of every aggregator. The trust file keeps the old public
-    /// key, so old receipts stay valid.
+    /// key, so old receipts stay valid. The challenge key, which the same hosts held, is replaced too.
     pub fn activate_receipt_key(&mut self) -> Result<Vec<PathBuf>, ClusterError> {
         let staged_path = self.get_staged_key_path();
         let key = staged_path.exists().then(|| files::read_key(&staged_path));
@@ -38,8 +38,18 @@ impl Deployment {
             .transpose()?
             .filter(|key| self.trust.receipt_keys.contains(&key.public_key()))
             .ok_or_else(|| ClusterError::NotStaged("a new receipt key".into()))?;
-        let paths = self.list_node_paths(Role::Aggregator, layout::RECEIPT_KEY_FILE);
+        let mut paths = self.list_node_paths(Role::Aggregator, layout::RECEIPT_KEY_FILE);
         replace_files(&paths, &key.to_file_bytes(), Mode::Secret)?;
+        if let Some(authority_path) = self.find_challenge_key_path() {
+            let node_paths = self.list_node_paths(Role::Aggregator, layout::CHALLENGE_KEY_FILE);
+            let all_paths = [&node_paths[..], &[authority_path]].concat();
+            replace_files(
+                &all_paths,
+                &SigningKey::generate().to_file_bytes(),
+                Mode::Secret,
+            )?;
+            paths.extend(node_paths);
+        }
         let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
         fs::rename(&staged_path, active_path)
             .map_err(files::map_io_error("rename", &staged_path))?;
@@ -122,6 +132,10 @@ impl Deployment {
         nodes
             .map(|node| node.resolve_directory(&self.directory).join(file_name))
             .collect()
+    }
+
+    pub(crate) fn find_challenge_key_path(&self) -> Option<PathBuf> {
+        Some(self.authority_directory.join(layout::CHALLENGE_KEY_FILE)).filter(|path| path.exists())
     }
 
     fn get_staged_key_path(&self) -> PathBuf {

@@ -26,7 +26,7 @@ type IndexedReply = (u8, ValidationReply);
 
 pub(crate) struct Validation {
     quorum: Quorum,
-    receipt_key: SigningKey,
+    challenge_key: SigningKey,
     faulty_reply_counts: IntCounterVec,
     failures: FailureLog,
     last_challenge: Mutex<Option<(RoundNumber, RoundChallenge)>>,
@@ -48,13 +48,13 @@ struct StartedQuery {
 impl Validation {
     pub fn new(
         quorum: Quorum,
-        receipt_key: SigningKey,
+        challenge_key: SigningKey,
         faulty_reply_counts: IntCounterVec,
         failures: FailureLog,
     ) -> Self {
         Self {
             quorum,
-            receipt_key,
+            challenge_key,
             faulty_reply_counts,
             failures,
             last_challenge: Mutex::default(),
@@ -76,7 +76,7 @@ impl Validation {
 
     /// All nodes derive the same challenge, so that a replica prepares for only one per round.
     fn derive_challenge(&self, round: &Round) -> RoundChallenge {
-        let input = Zeroizing::new([*self.receipt_key.to_seed(), round.descriptor_digest().0]);
+        let input = Zeroizing::new([*self.challenge_key.to_seed(), round.descriptor_digest().0]);
         let seed = Zeroizing::new(blake3::derive_key(
             CHALLENGE_SEED_CONTEXT,
             input.as_flattened(),

@@ -20,11 +20,11 @@ fn create_hosts() -> Workspace {
 }
 
 #[test]
-fn hosts_share_no_secret_but_the_aggregators_receipt_key() {
+fn hosts_share_no_secret_but_the_aggregators_receipt_and_challenge_keys() {
     let workspace = create_hosts();
     let mut secrets = BTreeSet::new();
     for path in list_files(&workspace.resolve("task")) {
-        if path.ends_with("receipt.key") {
+        if path.ends_with("receipt.key") || path.ends_with("challenge.key") {
             let owner = path
                 .parent()
                 .unwrap()

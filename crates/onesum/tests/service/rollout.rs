@@ -98,17 +98,19 @@ fn rollout_on_separate_hosts_writes_only_the_files_to_copy() {
             "upgrade-enclave task --binary new-enclave {suffix}"
         ));
     }
-    for (host, copy, original) in [
-        (
-            "host-a",
-            "aggregator-0/receipt.key",
-            "task/authority/receipt.key",
-        ),
-        ("host-d", "enclave-0/onesum-enclave", "new-enclave"),
+    let aggregator_files = [
+        ("aggregator-0/challenge.key", "task/authority/challenge.key"),
+        ("aggregator-0/receipt.key", "task/authority/receipt.key"),
+    ];
+    let enclave_files = [("enclave-0/onesum-enclave", "new-enclave")];
+    for (host, files) in [
+        ("host-a", &aggregator_files[..]),
+        ("host-d", &enclave_files),
     ] {
         let host = workspace.resolve("task/hosts").join(host);
-        let expected = [(copy, original), ("trust.toml", "task/trust.toml")];
-        assert_eq!(list_files(&host), expected.map(|(path, _)| host.join(path)));
+        let expected = [files, &[("trust.toml", "task/trust.toml")]].concat();
+        let paths: Vec<_> = expected.iter().map(|(path, _)| host.join(path)).collect();
+        assert_eq!(list_files(&host), paths);
         for (copy, original) in expected {
             let original = fs::read(workspace.resolve(original)).unwrap();
             assert!(fs::read(host.join(copy)).unwrap() == original, "{copy}");
