@@ -4,10 +4,10 @@
 //! stored receipt is never replaced. The body is deleted only after the record says it is not needed.
 
 use onesum_client::{
-    ClientError, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
+    ClientError, DeviceStore, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
 };
 use onesum_crypto::is_body_intact;
-use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update};
+use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update, v1};
 use zeroize::Zeroizing;
 
 use crate::buffer::copy_elements;
@@ -285,7 +285,7 @@ impl Participant {
     /// The upload stays pending after that error, since an earlier request may still get a receipt.
     fn resend_body(&self, cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
         let (round, layout) = (ticket.round, self.trust.task.layout());
-        if round < self.trust.task.parameters().first_round {
+        if self.is_version_1_upload(ticket)? {
             return Err(OnesumError::RoundClosed(format!(
                 "round {round} closed when the task was migrated to protocol version 2"
             )));
@@ -307,6 +307,15 @@ impl Participant {
         // `interpret_reply` limits the offset to the upload's size.
         self.store.write(round, &kind, &body[offset as usize..])?;
         Ok(self.request_upload(cursor, ticket, &kind, offset))
+    }
+
+    /// Version 2 may have taken over the round's number, so only the history shows the version.
+    fn is_version_1_upload(&self, ticket: &UploadTicket) -> Result<bool> {
+        let old_task = v1::build_task(self.trust.task.parameters()).ok();
+        let expected = (old_task.map(|task| task.digest()), ticket.entry.digest());
+        let history = self.open_device()?.load_history()?;
+        Ok((history.attempts().iter())
+            .any(|attempt| (Some(attempt.task_digest), attempt.entry_digest) == expected))
     }
 
     /// The file of `kind` holds the body from `offset` on.

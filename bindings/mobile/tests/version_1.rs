@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 #[test]
 fn uploads_and_the_result_verify_with_either_trust_file() {
-    let (directory, old_trust, migrated) = extract_directory();
+    let (directory, old_trust, migrated) = extract_directory(3);
     for trust in [old_trust, migrated.trust] {
         let participant = open_participant(&directory, &trust);
         let uploads = participant.list_uploads().unwrap();
@@ -39,7 +39,7 @@ fn uploads_and_the_result_verify_with_either_trust_file() {
 
 #[test]
 fn pending_upload_recovers_its_receipt() {
-    let (directory, _, migrated) = extract_directory();
+    let (directory, _, migrated) = extract_directory(3);
     let participant = open_participant(&directory, &migrated.trust);
     let lookup = expect_request(participant.resume_upload(2));
     let receipt = migrated.sign_receipt(RoundNumber(2), &get_entry(&lookup));
@@ -49,7 +49,14 @@ fn pending_upload_recovers_its_receipt() {
 
 #[test]
 fn unsent_upload_is_never_sent_and_its_update_stays_used() {
-    let (directory, _, migrated) = extract_directory();
+    // Version 2 takes over an open round that has no receipts.
+    for first_round in [2, 3] {
+        check_unsent_upload(first_round);
+    }
+}
+
+fn check_unsent_upload(first_round: u64) {
+    let (directory, _, migrated) = extract_directory(first_round);
     let participant = open_participant(&directory, &migrated.trust);
     let lookup = expect_request(participant.resume_upload(2));
     let problem = Problem::new(ErrorCode::NoReceipt, "the device has no receipt");
@@ -71,7 +78,7 @@ fn unsent_upload_is_never_sent_and_its_update_stays_used() {
 
 #[test]
 fn transfer_with_the_old_trust_file_names_the_migration() {
-    let (directory, old_trust, _) = extract_directory();
+    let (directory, old_trust, _) = extract_directory(3);
     let participant = open_participant(&directory, &old_trust);
     let request = expect_request::<()>(Ok(participant.find_round()));
     let step = participant.handle_reply(&request.id, build_reply(404, ""));
@@ -81,14 +88,14 @@ fn transfer_with_the_old_trust_file_names_the_migration() {
     );
 }
 
-/// Returns the files, their trust file, and the task after a migration in round 2, with an extra
+/// Returns the files, their trust file, and the task after a migration at `first_round`, with an extra
 /// receipt key that the tests hold.
-fn extract_directory() -> (TempDir, Trust, Fixture) {
+fn extract_directory(first_round: u64) -> (TempDir, Trust, Fixture) {
     let (directory, mut migrated) = (TempDir::new().unwrap(), Fixture::new(1));
     extract_fixture("v1/local", directory.path());
     let old_trust = read_trust_file(directory.path().join("task/trust.toml")).unwrap();
     let parameters = TaskParameters {
-        first_round: RoundNumber(3),
+        first_round: RoundNumber(first_round),
         ..old_trust.task.parameters().clone()
     };
     migrated.trust.task = Task::new(parameters).unwrap();

@@ -9,7 +9,7 @@ use super::records::{Clock, NodeRecord, ProcessId, Schedule};
 pub(super) struct ScheduleV1 {
     task_digest: Digest,
     open_round: RoundNumber,
-    /// Not migrated: the stores' watermarks show which earlier rounds lack members.
+    /// Not migrated: `onesum migrate` leaves no earlier round to finalize.
     first_intact_round: RoundNumber,
 }
 
