@@ -166,7 +166,7 @@ impl RunningSum {
     }
 
     /// Undoes the last [`Self::add_uploads`].
-    pub fn discard_batch(&mut self) {
+    fn discard_batch(&mut self) {
         self.working = None;
     }
 
