@@ -43,6 +43,19 @@ itself took that long. It did so when the previous leader had only just rejoined
 Leaving a paused or isolated follower takes 0.66 s. The test for it restricts the endpoints to the
 followers, because the leader answers probes first and so is usually the selected member.
 
+### A slow member is not a failed one
+
+On a loaded machine the conformance suite failed with "the member stopped responding, or the leader changed", which read like an
+election. With the two causes reported apart, the one failure seen was the first: the member had lost both probes.
+
+| Limit of the second probe | Failures, with ten copies of the suite at once on one core |
+|---|---|
+| 250 ms | 6 of 10, and 5 of 10 |
+| 20 times the winner's latency, from 250 ms to 2 s | 1 of 10 |
+
+Leaving a paused follower of a fast cluster still takes 0.66 s. No limit can tell every slow member from a paused one, and callers
+handle an unknown outcome. So the suite, which expects none, now gives each handle one member.
+
 ## What etcd's source showed
 
 - A transaction with conditions but no operations counts as serializable, and is answered from the

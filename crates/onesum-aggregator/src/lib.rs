@@ -57,6 +57,8 @@ mod service;
 mod status;
 mod storage_admin;
 mod submission;
+#[cfg(any(test, feature = "testing"))]
+mod testing;
 #[cfg(test)]
 mod tests;
 

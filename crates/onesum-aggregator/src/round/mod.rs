@@ -8,8 +8,6 @@ mod intake_time;
 mod lease;
 mod machine;
 mod scheduler;
-#[cfg(any(test, feature = "testing"))]
-mod testing;
 #[cfg(test)]
 mod tests;
 mod timer;

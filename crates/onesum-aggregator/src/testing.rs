@@ -5,9 +5,10 @@ use std::time::Duration;
 use onesum_protocol::{Document, RoundNumber};
 use onesum_storage::CommitStatus;
 
-use super::get_deadline_ms;
+use crate::admin::Admin;
+use crate::error::AggregatorError;
 use crate::ledger::{Clock, Head, keys};
-use crate::{Admin, AggregatorError};
+use crate::round::get_deadline_ms;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
