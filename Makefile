@@ -30,8 +30,10 @@ demo: build
 	$(TARGET_DIRECTORY)/release/onesum simulate scenarios/demo.toml --report $(TARGET_DIRECTORY)/demo-report.json
 
 # Runs every test, against real etcd, S3 and HAProxy servers. A suite that fails skips no other.
-test:
-	$(MAKE) --keep-going test-rust test-verifier test-python
+test: test-rust test-verifier test-python
+ifneq ($(filter test,$(MAKECMDGOALS)),)
+MAKEFLAGS += --keep-going
+endif
 
 # Every test target uses this selection of packages and features, so nothing is compiled twice.
 build-tests:
