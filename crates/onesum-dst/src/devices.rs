@@ -7,11 +7,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use http::{Request, Response, StatusCode};
 use onesum_client::{
-    BodyStream, Client, ClientError, MemoryDevice, RequestError, SubmitOptions, Transport, Wait,
-    WitnessStore,
+    BodyStream, Client, ClientError, DeviceStore, MemoryDevice, RequestError, SubmitOptions,
+    Transport, Wait, WitnessStore,
 };
 use onesum_protocol::api::WITNESS_PATH;
-use onesum_protocol::{Receipt, RoundNumber};
+use onesum_protocol::{DeviceId, Receipt, RoundNumber};
 use onesum_sim::Population;
 use onesum_sim::history::Timestamp;
 use tokio::sync::watch;
@@ -45,6 +45,10 @@ impl LongLivedDevice {
         let population = Population::new(cluster.enrolment_key.clone(), rand::random());
         let store = Arc::new(MemoryDevice::new(population.derive_device(0)));
         Self::connect(cluster, store)
+    }
+
+    pub fn get_id(&self) -> DeviceId {
+        self.store.device().id()
     }
 
     /// Returns the device as a new process that has delivered no witness yet.
@@ -137,7 +141,7 @@ impl Transport for WitnessTransport {
         let response = self.inner.send(request).await?;
         if is_witness
             && response.status() == StatusCode::NO_CONTENT
-            && let Ok(open_round) = self.cluster.admin.read_open_round().await
+            && let Ok(open_round) = self.cluster.get_admin().read_open_round().await
         {
             trace::add_count("witnesses delivered", 1);
             let time = self.cluster.clock.read();

@@ -11,7 +11,7 @@
 //! | `timeline` | Checks how long each round stayed open. No I/O. |
 //! | `cluster` | The product's nodes on that network. |
 //! | `client` | The product's client on that network. |
-//! | `phones`, `devices`, `trainer`, `observer`, `faults` | The parties that act on the cluster. |
+//! | `phones`, `devices`, `trainer`, `observer`, `operator`, `faults` | The parties that act on the cluster. |
 //! | `simulation` | One seed, from its plan to the checker's verdict. |
 //! | `process` | The operating system processes that run seeds. |
 
@@ -21,6 +21,7 @@ mod devices;
 mod faults;
 mod network;
 mod observer;
+mod operator;
 mod phones;
 mod plan;
 mod process;

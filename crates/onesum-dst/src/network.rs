@@ -31,6 +31,7 @@ pub enum Host {
     Replica(usize),
     Phone,
     RivalProposer,
+    Operator,
 }
 
 /// A fault of one host.

@@ -165,27 +165,16 @@ impl Phones {
         }
     }
 
-    /// No watermark covers an assignment or a refusal, so a rollback of the ledger can undo either
-    /// without an abort. The checker would hold the replies that rested on it against the outcome.
+    /// No watermark covers a refusal, so a rollback of the ledger can undo it without an abort. The
+    /// device's valid upload can then join.
     fn remove_lost_refusals(&self, record: &mut PhoneRecord) {
-        let rollbacks = &self.cluster.rollbacks;
-        for exchange in &mut record.exchanges {
-            exchange.reply.take_if(|reply| match reply {
-                Reply::Problem(ErrorCode::WrongModel) => {
-                    rollbacks.may_have_lost_write(&(exchange.start..=exchange.end))
-                        || rollbacks.may_have_lacked_model(
-                            record.round,
-                            record.model_digest,
-                            exchange.start,
-                        )
-                }
-                Reply::Problem(ErrorCode::InvalidUpload)
-                    if record.behavior == Behavior::RacesInvalidUpload =>
-                {
-                    rollbacks.may_have_lost_log(record.round)
-                }
-                _ => false,
-            });
+        if record.behavior == Behavior::RacesInvalidUpload
+            && self.cluster.rollbacks.may_have_lost_log(record.round)
+        {
+            for exchange in &mut record.exchanges {
+                (exchange.reply)
+                    .take_if(|reply| *reply == Reply::Problem(ErrorCode::InvalidUpload));
+            }
         }
     }
 

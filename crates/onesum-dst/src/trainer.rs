@@ -1,12 +1,10 @@
 //! Assigns models with the real client, and checks the outcomes against what it was told.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, ModelDigest, Outcome, RoundNumber};
-use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -28,8 +26,6 @@ pub struct Trainer {
 struct Assignment {
     round: RoundNumber,
     model: ModelDigest,
-    /// From the first request to the final reply.
-    interval: RangeInclusive<Timestamp>,
     reply: AssignmentReply,
 }
 
@@ -73,7 +69,7 @@ impl Trainer {
         if !cluster.plan.has_models {
             return;
         }
-        let (model, start) = (ModelDigest(rand::random()), cluster.clock.read());
+        let model = ModelDigest(rand::random());
         self.requested_models.lock().push((round, model));
         let client = create_client(cluster, PhonePlan::RELIABLE, None);
         let result = client
@@ -95,12 +91,9 @@ impl Trainer {
         };
         trace::record_event(format_args!("model {model} for round {round}: {reply}"));
         trace::add_count(format!("model assignments: {reply}"), 1);
-        let interval = start..=cluster.clock.read();
-        cluster.rollbacks.record_assignment(round, model, &interval);
         self.assignments.lock().push(Assignment {
             round,
             model,
-            interval,
             reply,
         });
     }
@@ -110,7 +103,7 @@ impl Trainer {
         (self.assignments.lock().last()).map_or(ModelDigest::NONE, |assignment| assignment.model)
     }
 
-    /// Requires `outcome` to certify the accepted model and no other, unless a rollback lost it.
+    /// Requires `outcome` to certify the accepted model and no other.
     pub fn check_outcome(&self, outcome: &Outcome) {
         let (round, certified) = (outcome.round(), outcome.model_digest);
         let report = |detail: &str| {
@@ -131,11 +124,8 @@ impl Trainer {
                 (AssignmentReply::Accepted, true) if rollbacks.may_have_lost_log(round) => {
                     trace::add_count("model assignments kept across a rollback", 1)
                 }
-                (AssignmentReply::Accepted, false)
-                    if is_lost || rollbacks.may_have_lost_write(&assignment.interval) =>
-                {
-                    trace::add_count("model assignments lost in a rollback", 1)
-                }
+                // Such an abort lists nobody, so no update was trained on what it certifies.
+                (AssignmentReply::Accepted, false) if is_lost => {}
                 (AssignmentReply::Accepted, false) => report("but the trainer assigned another"),
                 // A late request can reach a restored ledger after the trainer was refused.
                 (AssignmentReply::ModelConflict, true) if !rollbacks.includes_ledger() => {

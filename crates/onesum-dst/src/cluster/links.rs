@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_aggregator::Dependencies;
+use onesum_aggregator::{Dependencies, LedgerAdmin};
 use onesum_protocol::Trust;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
@@ -28,6 +28,15 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout of a silent store, as in the client of a store server.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const FULL_DISK_MESSAGE: &str = "no space left on device";
+
+/// Connects an operator's command to the ledger and the replicas.
+pub fn connect_ledger_admin(cluster: &Arc<Cluster>) -> LedgerAdmin {
+    let process = Process::new(cluster.network.clone(), Host::Operator);
+    let trust = (*cluster.get_trust()).clone();
+    let Dependencies { ledger, quorum, .. } =
+        connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
+    LedgerAdmin::new(ledger, quorum, trust, cluster.receipt_key.clone())
+}
 
 pub(super) fn connect_dependencies(
     cluster: &Arc<Cluster>,

@@ -1,4 +1,4 @@
-//! One start of one aggregator. Its tasks, request handlers and calls all pass through it, so that
+//! One start of one aggregator, or an operator's command. Its tasks, request handlers and calls all pass through it, so that
 //! a pause suspends them and a crash ends them.
 
 use std::future::pending;
@@ -27,12 +27,12 @@ pub(super) struct Listener {
 }
 
 impl Process {
-    pub fn new(network: Network, index: usize) -> Self {
+    pub fn new(network: Network, host: Host) -> Self {
         Self {
-            host: Host::Aggregator(index),
+            host,
             exited: CancellationToken::new(),
             network,
-            span: tracing::info_span!("aggregator", index),
+            span: tracing::info_span!("process", ?host),
         }
     }
 

@@ -3,8 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use onesum_protocol::{ModelDigest, RoundNumber};
-use onesum_sim::history::Timestamp;
+use onesum_protocol::RoundNumber;
 use parking_lot::Mutex;
 
 use crate::plan::StorageScope;
@@ -14,16 +13,13 @@ pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
     has_forked_ledger: AtomicBool,
-    /// Each trainer's call that overlaps lost writes, with the interval from the rollback to its end.
-    repeated_assignments: Mutex<Vec<(RoundNumber, ModelDigest, RangeInclusive<Timestamp>)>>,
+    has_adopted_ledger: AtomicBool,
 }
 
 pub struct Rollback {
     pub scope: StorageScope,
     /// The rounds whose members or results it may have lost.
     pub rounds: RangeInclusive<RoundNumber>,
-    /// From the snapshot to the restore.
-    pub lost_interval: RangeInclusive<Timestamp>,
 }
 
 impl Rollbacks {
@@ -40,33 +36,13 @@ impl Rollbacks {
             || (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
     }
 
-    /// Whether the ledger may have lost a write that was made during `interval`.
-    pub fn may_have_lost_write(&self, interval: &RangeInclusive<Timestamp>) -> bool {
-        self.find_loss_time(interval).is_some()
+    pub fn record_adoption(&self) {
+        self.has_adopted_ledger.store(true, Ordering::Relaxed);
     }
 
-    /// Records a trainer's call that lasted for `interval`.
-    pub fn record_assignment(
-        &self,
-        round: RoundNumber,
-        model: ModelDigest,
-        interval: &RangeInclusive<Timestamp>,
-    ) {
-        if let Some(loss_time) = self.find_loss_time(interval) {
-            (self.repeated_assignments.lock()).push((round, model, loss_time..=*interval.end()));
-        }
-    }
-
-    /// Whether, at `time`, the trainer was still repeating an assignment that the ledger may have lost.
-    pub fn may_have_lacked_model(
-        &self,
-        round: RoundNumber,
-        model: ModelDigest,
-        time: Timestamp,
-    ) -> bool {
-        (self.repeated_assignments.lock().iter()).any(|(call_round, call_model, interval)| {
-            (*call_round, *call_model) == (round, model) && interval.contains(&time)
-        })
+    /// Whether the service has failed closed, and the operator has then accepted the ledger as it was.
+    pub fn has_adopted_ledger(&self) -> bool {
+        self.has_adopted_ledger.load(Ordering::Relaxed)
     }
 
     /// Whether the ledger may have lost records of `round`.
@@ -93,15 +69,6 @@ impl Rollbacks {
             || scopes
                 .windows(2)
                 .any(|pair| pair == [LedgerAndStores, Ledger])
-    }
-
-    /// The time of the first rollback that may have lost a write that was made during `interval`.
-    fn find_loss_time(&self, interval: &RangeInclusive<Timestamp>) -> Option<Timestamp> {
-        (self.rollbacks.lock().iter())
-            .filter(|rollback| rollback.scope.includes_ledger())
-            .map(|rollback| &rollback.lost_interval)
-            .find(|lost| lost.start() <= interval.end() && interval.start() <= lost.end())
-            .map(|lost| *lost.end())
     }
 
     fn list_scopes(&self, round: RoundNumber) -> Vec<StorageScope> {

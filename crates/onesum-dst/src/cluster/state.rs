@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use onesum_aggregator::Admin;
 use onesum_protocol::{
-    ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey, Trust,
+    DeviceId, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey, Trust,
 };
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
@@ -38,19 +38,20 @@ pub struct Cluster {
     /// The aggregators' URLs, by index. Nothing resolves them.
     pub urls: Arc<[Url]>,
     pub network: Network,
-    pub ledger: MemoryLedger,
+    /// The ledger that the configuration names.
+    ledger: Mutex<MemoryLedger>,
     /// An aggregator that opens another ledger when it starts, with that ledger.
     pub ledger_fork: Mutex<Option<(Host, MemoryLedger)>>,
     pub stores: [MemoryBackend; STORE_COUNT],
     pub replicas: [ReplicaHost; REPLICA_COUNT],
     /// The listener of each aggregator that takes new requests.
     pub(super) listeners: Vec<Mutex<Option<Listener>>>,
-    /// The operator's connection to the ledger. No fault affects it.
-    pub admin: Admin,
     pub clock: Clock,
     pub history: EventLog,
     pub timeline: Mutex<Timeline>,
     pub rollbacks: Rollbacks,
+    /// Those of every acknowledged `revoke` command.
+    pub revoked_devices: Mutex<Vec<DeviceId>>,
     last_round: watch::Sender<RoundNumber>,
 }
 
@@ -66,13 +67,11 @@ impl Cluster {
             ..fixture.trust
         };
         let [owner_keys @ .., _] = fixture.owner_keys;
-        let ledger = MemoryLedger::new();
         let build_url = |index| {
             Url::parse(&format!("http://{index}.aggregator.invalid")).expect("the URL is valid")
         };
         Self {
             plan,
-            admin: Admin::new(Arc::new(ledger.clone()), trust.clone()),
             trust_file: Arc::new(trust.clone()),
             latest_trust: Mutex::new(Arc::new(trust)),
             owner_keys,
@@ -81,7 +80,7 @@ impl Cluster {
             receipt_key: fixture.receipt_key,
             urls: (0..plan.aggregator_count).map(build_url).collect(),
             network: Network::default(),
-            ledger,
+            ledger: Mutex::default(),
             ledger_fork: Mutex::default(),
             stores: std::array::from_fn(|index| MemoryBackend::new(format!("store-{index}"))),
             replicas: std::array::from_fn(|index| ReplicaHost::new(index, replicas[index].clone())),
@@ -92,6 +91,7 @@ impl Cluster {
             history,
             timeline: Mutex::default(),
             rollbacks: Rollbacks::default(),
+            revoked_devices: Mutex::default(),
             last_round: watch::Sender::new(RoundNumber::FIRST),
         }
     }
@@ -110,16 +110,31 @@ impl Cluster {
     pub async fn recover(&self, absent_replica: Option<u8>) {
         trace::record_event("the operator recovers the task");
         let known_epochs = self.get_trust().task.to_chain();
+        let admin = self.get_admin();
         let signing =
-            (self.admin).sign_recovery(self.owner_keys.each_ref(), &known_epochs, absent_replica);
+            admin.sign_recovery(self.owner_keys.each_ref(), &known_epochs, absent_replica);
         let trust = signing.await.expect("the owner keys are the trust file's");
-        let result = (self.admin)
+        let result = admin
             .begin_epoch(&trust.task.to_chain(), self.plan.round_duration)
             .await;
         result.expect("the memory ledger does not fail");
         *self.latest_trust.lock() = Arc::new(trust);
         self.timeline.lock().forget_rounds();
-        self.observe_open_round(&self.ledger).await;
+        self.observe_open_round(&self.get_ledger()).await;
+    }
+
+    pub fn get_ledger(&self) -> MemoryLedger {
+        self.ledger.lock().clone()
+    }
+
+    /// Makes every process that starts from now on open `ledger`.
+    pub fn replace_ledger(&self, ledger: MemoryLedger) {
+        *self.ledger.lock() = ledger;
+    }
+
+    /// Returns a connection to the ledger that no fault affects.
+    pub fn get_admin(&self) -> Admin {
+        self.connect_admin(&self.get_ledger())
     }
 
     /// Returns an operator's connection to `ledger`, which can be a snapshot or a fork.
@@ -131,7 +146,7 @@ impl Cluster {
     pub(super) fn select_ledger(&self, host: Host) -> MemoryLedger {
         match &*self.ledger_fork.lock() {
             Some((forked_host, fork)) if *forked_host == host => fork.clone(),
-            _ => self.ledger.clone(),
+            _ => self.get_ledger(),
         }
     }
 
@@ -155,11 +170,11 @@ impl Cluster {
         trace::record_event(format_args!("the operator closes round {round}"));
         self.timeline.lock().permit_early_close(round);
         let result = self
-            .admin
+            .get_admin()
             .close_round(round, self.plan.round_duration)
             .await;
         result.expect("the memory ledger does not fail");
-        self.observe_open_round(&self.ledger).await;
+        self.observe_open_round(&self.get_ledger()).await;
     }
 
     /// Starts to send the open round's members to the replicas. The aggregators send the last ones
@@ -169,7 +184,7 @@ impl Cluster {
             self.get_last_round(),
             self.trust_file.task.parameters().max_clients,
         );
-        let members = self.admin.read_members(round, max_clients).await;
+        let members = self.get_admin().read_members(round, max_clients).await;
         let members = members.expect("the memory ledger does not fail");
         let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
         Quorum::with_links((*self.get_trust()).clone(), links).feed_entries(round, model, &members);

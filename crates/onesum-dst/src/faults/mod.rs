@@ -2,6 +2,7 @@
 
 mod replicas;
 mod revert;
+mod revocation;
 mod rival;
 mod storage;
 
@@ -130,13 +131,21 @@ impl<'a> FaultInjector<'a> {
             FaultKind::ForkedLedger {
                 aggregator_index,
                 snapshot,
+                is_adopted,
             } => {
                 let take_snapshot = || StorageSnapshot::take(cluster);
                 let snapshot = self
                     .snapshot_before_start(fault, snapshot, take_snapshot)
                     .await;
-                self.fork_ledger(Host::Aggregator(aggregator_index), snapshot, duration)
-                    .await;
+                let host = Host::Aggregator(aggregator_index);
+                match is_adopted {
+                    true => self.replace_ledger(host, snapshot, duration).await,
+                    false => self.fork_ledger(host, snapshot, duration).await,
+                }
+            }
+            FaultKind::LostRevocation(restore) => {
+                self.wait_for_start(fault).await;
+                self.lose_revocation(restore, duration).await;
             }
         }
         trace::record_event(format_args!("FAULT ENDS {:?}", fault.kind));
@@ -226,7 +235,11 @@ fn classify_fault(kind: &FaultKind) -> String {
             let replica_count = loss.lost_replica_sets.concat().len();
             format!("site_loss with {replica_count} replicas")
         }
+        FaultKind::ForkedLedger {
+            is_adopted: true, ..
+        } => "replace ledger".into(),
         FaultKind::ForkedLedger { .. } => "fork ledger".into(),
+        FaultKind::LostRevocation(_) => "rollback revocation".into(),
     }
 }
 

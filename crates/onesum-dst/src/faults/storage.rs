@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
-use onesum_sim::history::{Event, StorageLoss, Timestamp};
+use onesum_sim::history::{Event, StorageLoss};
 use onesum_storage::Backend;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
 use tokio::time::sleep;
@@ -20,7 +20,6 @@ use crate::trace;
 const MIN_DOWNTIME: Duration = Duration::from_millis(1);
 
 pub(super) struct StorageSnapshot {
-    taken_at: Timestamp,
     ledger: MemoryLedger,
     stores: [MemoryBackend; STORE_COUNT],
 }
@@ -28,8 +27,7 @@ pub(super) struct StorageSnapshot {
 impl StorageSnapshot {
     pub fn take(cluster: &Cluster) -> Self {
         Self {
-            taken_at: cluster.clock.read(),
-            ledger: cluster.ledger.create_snapshot(),
+            ledger: cluster.get_ledger().create_snapshot(),
             stores: (cluster.stores.each_ref()).map(MemoryBackend::create_snapshot),
         }
     }
@@ -58,8 +56,11 @@ impl FaultInjector<'_> {
         }
         if scope.includes_ledger() {
             let restored = snapshot.map(|snapshot| snapshot.ledger).unwrap_or_default();
-            lost_rounds.extend(self.list_lost_rounds(&cluster.ledger, &restored).await);
-            cluster.ledger.restore_snapshot(&restored);
+            lost_rounds.extend(
+                self.list_lost_rounds(&cluster.get_ledger(), &restored)
+                    .await,
+            );
+            cluster.get_ledger().restore_snapshot(&restored);
             (cluster.history).record(Event::StorageLoss(StorageLoss::Certificates(rounds)));
         }
         self.record_lost_rounds(lost_rounds);
@@ -97,7 +98,8 @@ impl FaultInjector<'_> {
         (self.wait_for_catch_up(&loss.lost_replica_sets.concat())).await;
     }
 
-    /// Runs the aggregator `host` on a copy of `snapshot`, or on an empty ledger, for `duration`.
+    /// Runs the aggregator `host` on a copy of `snapshot`, or on an empty ledger, for `duration`. No
+    /// round may suffer from it.
     pub(super) async fn fork_ledger(
         &self,
         host: Host,
@@ -105,21 +107,41 @@ impl FaultInjector<'_> {
         duration: Duration,
     ) {
         let cluster = self.cluster;
-        let first_round = *self.list_affected_rounds(snapshot.as_ref()).start();
-        let fork = snapshot.map(|snapshot| snapshot.ledger).unwrap_or_default();
         cluster.rollbacks.record_fork();
-        *cluster.ledger_fork.lock() = Some((host, fork));
+        *cluster.ledger_fork.lock() = Some((host, copy_ledger(snapshot)));
         self.crash_hosts(vec![host], MIN_DOWNTIME).await;
         sleep(duration).await;
         *cluster.ledger_fork.lock() = None;
         self.crash_hosts(vec![host], MIN_DOWNTIME).await;
+    }
+
+    /// Restores `snapshot` into another ledger, and restarts `host` on that. The other aggregators
+    /// keep using the old one until they exit, or for `duration`.
+    pub(super) async fn replace_ledger(
+        &self,
+        host: Host,
+        snapshot: Option<StorageSnapshot>,
+        duration: Duration,
+    ) {
+        let (cluster, replaced) = (self.cluster, self.cluster.get_ledger());
+        let first_round = *self
+            .record_rollback(StorageScope::Ledger, snapshot.as_ref())
+            .start();
+        let restored = copy_ledger(snapshot);
+        cluster.replace_ledger(restored.create_snapshot());
+        self.crash_hosts(vec![host], MIN_DOWNTIME).await;
+        sleep(duration).await;
+        (self.crash_hosts(cluster.plan.list_aggregators(), MIN_DOWNTIME)).await;
+        // Every write to the replaced ledger is lost, also those after the restore.
         let rounds = first_round..=cluster.get_last_round();
+        (cluster.history).record(Event::StorageLoss(StorageLoss::Certificates(
+            rounds.clone(),
+        )));
         cluster.rollbacks.record_rollback(Rollback {
-            scope: StorageScope::LedgerAndStores,
-            rounds: rounds.clone(),
-            lost_interval: Timestamp::default()..=cluster.clock.read(),
+            scope: StorageScope::Ledger,
+            rounds,
         });
-        self.record_lost_rounds(list_rounds(&rounds));
+        self.record_lost_rounds(self.list_lost_rounds(&replaced, &restored).await);
     }
 
     /// Returns the rounds that the rollback can affect.
@@ -129,11 +151,9 @@ impl FaultInjector<'_> {
         snapshot: Option<&StorageSnapshot>,
     ) -> RangeInclusive<RoundNumber> {
         let rounds = self.list_affected_rounds(snapshot);
-        let taken_at = snapshot.map(|snapshot| snapshot.taken_at);
         self.cluster.rollbacks.record_rollback(Rollback {
             scope,
             rounds: rounds.clone(),
-            lost_interval: taken_at.unwrap_or_default()..=self.cluster.clock.read(),
         });
         let mut timeline = self.cluster.timeline.lock();
         timeline.permit_early_close(*rounds.end());
@@ -211,6 +231,11 @@ pub(super) fn restore_store(store: &MemoryBackend, snapshot: Option<&MemoryBacke
         Some(snapshot) => store.restore_snapshot(snapshot),
         None => store.clear(),
     }
+}
+
+/// Returns a ledger with another id than the cluster's first.
+fn copy_ledger(snapshot: Option<StorageSnapshot>) -> MemoryLedger {
+    (snapshot.map(|snapshot| snapshot.ledger).unwrap_or_default()).create_snapshot()
 }
 
 fn list_storage_hosts(scope: StorageScope) -> Vec<Host> {

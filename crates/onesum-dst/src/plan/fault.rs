@@ -46,11 +46,15 @@ pub enum FaultKind {
         snapshot: Option<Trigger>,
     },
     SiteLoss(SiteLoss),
-    /// The aggregator restarts on a copy of the ledger, and again on the original at the end.
+    /// The aggregator restarts on a copy of the ledger, while the others use the original.
     ForkedLedger {
         aggregator_index: usize,
         snapshot: Option<Trigger>,
+        /// Whether the copy replaces the original. If not, the aggregator returns to that at the end.
+        is_adopted: bool,
     },
+    /// The operator revokes devices, the ledger is restored to before that, and the devices upload.
+    LostRevocation(Restore),
 }
 
 /// Storage is restored to its state at the fault's start, and replicas lose their state meanwhile.

@@ -84,6 +84,8 @@ pub enum Profile {
     /// The round after the main round gets a model. Near its first commit, the ledger is rolled
     /// back to before that assignment.
     LostAssignment,
+    /// The ledger is rolled back to before a revocation.
+    LostRevocation,
     /// All aggregators restart during the main round, while calls to the ledger fail.
     TotalRestart,
     /// One aggregator restarts repeatedly. Nothing else stops, so all time is intake time.
@@ -176,8 +178,12 @@ impl SeedPlan {
             (Profile::Tolerated, 12),
             (Profile::PermanentFailure, 4),
             (Profile::ContestedDecision, 4),
-            (Profile::SiteLoss, 0),
-            (Profile::ForkedLedger, 0),
+            (Profile::SiteLoss, 6),
+            (
+                Profile::ForkedLedger,
+                4 * u32::from(group.aggregator_count > 1),
+            ),
+            (Profile::LostRevocation, 1),
             (Profile::StorageLoss, 7),
             (Profile::Disaster, 3 * u32::from(group.has_prefix)),
             (Profile::LostAssignment, 2 * u32::from(group.has_models)),

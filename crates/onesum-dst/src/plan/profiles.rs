@@ -27,6 +27,7 @@ impl Planner {
             Profile::ForkedLedger => (0..4, self.draw_forked_ledger()),
             Profile::StorageLoss => (0..5, self.draw_list(1..3, Self::draw_storage_rollback)),
             Profile::LostAssignment => return vec![self.draw_assignment_rollback()],
+            Profile::LostRevocation => return vec![self.draw_revocation_rollback()],
             Profile::TotalRestart => return self.draw_total_restart(),
             Profile::CrashLoop => return vec![self.draw_crash_loop()],
         };
@@ -147,6 +148,7 @@ impl Planner {
             kind: FaultKind::ForkedLedger {
                 aggregator_index: self.rng.random_range(0..self.group.aggregator_count),
                 snapshot: self.draw_snapshot(0.15),
+                is_adopted: self.rng.random_bool(0.6),
             },
             start: self.draw_trigger(0.3),
             duration: self.draw_round_share(0.1..2.0),
@@ -185,6 +187,14 @@ impl Planner {
                 snapshot: Some(self.draw_close_delay(0..20)),
             },
             start: self.draw_close_delay(240..360),
+            duration: self.draw_restore_duration(),
+        }
+    }
+
+    fn draw_revocation_rollback(&mut self) -> Fault {
+        Fault {
+            kind: FaultKind::LostRevocation(self.draw_restore(StorageScope::Ledger)),
+            start: self.draw_trigger(0.3),
             duration: self.draw_restore_duration(),
         }
     }
@@ -345,9 +355,9 @@ impl Planner {
     }
 
     fn draw_restore_duration(&mut self) -> Duration {
-        match self.rng.random_bool(0.0) {
+        match self.rng.random_bool(0.3) {
             true => Duration::ZERO,
-            false => draw_log_uniform(&mut self.rng, 1_001.0..20_000.0),
+            false => draw_log_uniform(&mut self.rng, 1.0..20_000.0),
         }
     }
 

@@ -123,7 +123,7 @@ impl Simulation {
         injector.revert_deployment(snapshot).await;
         sleep(witness_delay).await;
 
-        let is_open = async || cluster.admin.read_open_round().await.ok() == Some(round);
+        let is_open = async || cluster.get_admin().read_open_round().await.ok() == Some(round);
         let device = device.restart();
         let delivery = tokio::select! {
             delivery = timeout(RECOVERY_TIMEOUT, device.wait_for_delivery()) => delivery.ok(),

@@ -15,13 +15,14 @@ use onesum_sim::history::Event;
 use onesum_sim::{EventLog, Scenario};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::cluster::{Cluster, supervise_aggregator};
 use crate::devices::LongLivedDevice;
 use crate::faults::FaultInjector;
 use crate::network::{HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
+use crate::operator::run_operator;
 use crate::phones::Phones;
 use crate::plan::{GroupPlan, PhonePlan, SeedPlan, Trigger, list_replicas};
 use crate::trace;
@@ -35,7 +36,6 @@ const SCENARIO: &str = "phone_count = 3200\nexpected_outcome = 'aborted'";
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
 /// Bounds the faults, some of which wait for a close or for a replica's catch-up.
 const FAULT_PHASE_TIMEOUT: Duration = Duration::from_secs(280);
-const ABORT_COMMAND_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The clients and the history of one epoch, on a cluster.
 pub struct Simulation {
@@ -117,7 +117,7 @@ impl Simulation {
             let injector = FaultInjector::new(&self.cluster);
             tokio::select! {
                 result = self.run_phases(plan, &injector) => result,
-                never = self.send_abort_commands() => never,
+                never = run_operator(&self.cluster) => never,
                 never = device.follow_rounds() => never,
             }
         };
@@ -231,25 +231,6 @@ impl Simulation {
 
     fn get_round_timeout(&self) -> Duration {
         self.cluster.plan.get_max_intake_time() + RECOVERY_TIMEOUT
-    }
-
-    /// Acts as the operator after a rollback of the stores alone.
-    async fn send_abort_commands(&self) -> ! {
-        loop {
-            sleep(ABORT_COMMAND_INTERVAL).await;
-            let closed_rounds = (self.cluster.get_first_round().0..self.cluster.get_last_round().0)
-                .map(RoundNumber);
-            for round in
-                closed_rounds.filter(|&round| self.cluster.rollbacks.may_need_abort_command(round))
-            {
-                // The command is refused once the round has an outcome.
-                if self.cluster.admin.abort_round(round).await.is_ok() {
-                    trace::record_event(format_args!(
-                        "the operator permits aborting round {round}"
-                    ));
-                }
-            }
-        }
     }
 }
 
