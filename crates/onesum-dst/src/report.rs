@@ -8,6 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+/// The most violations of one seed that a summary prints.
+const MAX_LISTED_VIOLATION_COUNT: usize = 5;
+
 /// Counts of events, by name.
 pub type Counters = BTreeMap<String, u64>;
 
@@ -96,8 +99,9 @@ impl Display for Summary {
             writeln!(output, "{count:>12}  {name}")?;
         }
         for (seed, violations) in &self.failures {
-            let first_violation = violations.first().map_or("", String::as_str);
-            writeln!(output, "FAILED seed {seed}: {first_violation}")?;
+            for violation in violations.iter().take(MAX_LISTED_VIOLATION_COUNT) {
+                writeln!(output, "FAILED seed {seed}: {violation}")?;
+            }
         }
         let seed_count: u64 = (self.seed_ranges.iter())
             .map(|range| range.end - range.start)

@@ -3,6 +3,7 @@
 mod disaster;
 mod gap_checker;
 mod prefix;
+mod seal_checker;
 mod verdict;
 
 use std::pin::pin;

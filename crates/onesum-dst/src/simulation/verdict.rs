@@ -10,6 +10,7 @@ use onesum_sim::history::{DocumentKind, Event, RunEnd};
 use tokio::time::{Instant, sleep};
 
 use super::Simulation;
+use super::seal_checker::SealChecker;
 use crate::network::{HostFault, Rule};
 use crate::plan::Profile;
 use crate::trace;
@@ -39,7 +40,7 @@ impl Simulation {
     pub(super) fn check_history(&self, last_round: RoundNumber) {
         self.phones.flush_records();
         let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &self.scenario);
-        let mut outcomes = BTreeMap::new();
+        let (mut outcomes, mut seals) = (BTreeMap::new(), SealChecker::default());
         while let Ok(event) = self.events.lock().try_recv() {
             // The checker reports a certificate that is invalid, or that differs from another.
             if let Event::Document(document) = &event
@@ -47,6 +48,9 @@ impl Simulation {
                 && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&document.bytes)
             {
                 outcomes.insert(document.round, certificate.statement);
+            }
+            if let Event::Replica(exchange) = &event {
+                seals.add_exchange(exchange);
             }
             checker.add_event(event);
         }
@@ -57,6 +61,7 @@ impl Simulation {
         }));
         let report = checker.finish();
         report.violations.iter().for_each(trace::record_violation);
+        seals.list_violations().for_each(trace::record_violation);
         outcomes
             .values()
             .for_each(|outcome| self.trainer.check_outcome(outcome));
