@@ -40,6 +40,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+use crate::plan::Profile;
 use crate::report::Summary;
 
 /// Simulates a onesum deployment under seeded faults, and checks its promises.
@@ -50,6 +51,9 @@ enum Command {
         /// The seeds, as START..END. END is excluded.
         #[arg(value_parser = parse_seed_range)]
         seeds: Range<u64>,
+        /// Skips the seeds of every other profile.
+        #[arg(long)]
+        profile: Option<Profile>,
         /// The number of processes. Default: one per core.
         #[arg(long)]
         jobs: Option<NonZeroUsize>,
@@ -69,6 +73,7 @@ enum Command {
     Worker {
         #[arg(value_parser = parse_seed_range)]
         seeds: Range<u64>,
+        profile: Option<Profile>,
     },
 }
 
@@ -76,10 +81,11 @@ fn main() -> Result<ExitCode> {
     let has_passed = match Command::parse() {
         Command::Run {
             seeds,
+            profile,
             jobs,
             summary: summary_path,
         } => {
-            let summary = process::run_seeds(seeds, jobs)?;
+            let summary = process::run_seeds(seeds, profile, jobs)?;
             print!("{summary}");
             if let Some(path) = summary_path {
                 fs::write(&path, serde_json::to_vec_pretty(&summary)?)
@@ -97,7 +103,7 @@ fn main() -> Result<ExitCode> {
             print!("{total}");
             total.has_passed()
         }
-        Command::Worker { seeds } => process::run_worker(seeds).map(|()| true)?,
+        Command::Worker { seeds, profile } => process::run_worker(seeds, profile).map(|()| true)?,
     };
     Ok(ExitCode::from(u8::from(!has_passed)))
 }

@@ -77,6 +77,5 @@ async fn adopt_ledger(cluster: &Arc<Cluster>) {
     if let Ok(true) = admin.adopt_ledger(duration, LostRevocations::Accept).await {
         trace::record_event("the operator has adopted the ledger");
         trace::add_count("ledgers adopted", 1);
-        cluster.rollbacks.record_adoption();
     }
 }

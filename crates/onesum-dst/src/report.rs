@@ -106,10 +106,11 @@ impl Display for Summary {
         let seed_count: u64 = (self.seed_ranges.iter())
             .map(|range| range.end - range.start)
             .sum();
+        let start = self.seed_ranges.first().map_or(0, |range| range.start);
+        let end = self.seed_ranges.last().map_or(0, |range| range.end);
         writeln!(
             output,
-            "{seed_count} seeds {:?}: {} failed, {:.3} CPU-seconds per seed",
-            self.seed_ranges,
+            "{seed_count} seeds in {start}..{end}: {} failed, {:.3} CPU-seconds per seed",
             self.failures.len(),
             self.cpu_time.as_secs_f64() / seed_count as f64
         )

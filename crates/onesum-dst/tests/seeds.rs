@@ -50,7 +50,10 @@ fn seeds_publish_rounds_under_faults_and_their_summaries_merge() {
     });
 
     let summary = read_output(&["merge", &second_path, &first_path]);
-    assert!(summary.contains("12 seeds [44..56]: 0 failed"), "{summary}");
+    assert!(
+        summary.contains("12 seeds in 44..56: 0 failed"),
+        "{summary}"
+    );
     let sum_counters = |prefix| -> u64 {
         let counters = summary
             .lines()

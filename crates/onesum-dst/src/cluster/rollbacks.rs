@@ -13,7 +13,6 @@ pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
     has_forked_ledger: AtomicBool,
-    has_adopted_ledger: AtomicBool,
 }
 
 pub struct Rollback {
@@ -34,15 +33,6 @@ impl Rollbacks {
     pub fn includes_ledger(&self) -> bool {
         self.has_forked_ledger.load(Ordering::Relaxed)
             || (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
-    }
-
-    pub fn record_adoption(&self) {
-        self.has_adopted_ledger.store(true, Ordering::Relaxed);
-    }
-
-    /// Whether the service has failed closed, and the operator has then accepted the ledger as it was.
-    pub fn has_adopted_ledger(&self) -> bool {
-        self.has_adopted_ledger.load(Ordering::Relaxed)
     }
 
     /// Whether the ledger may have lost records of `round`.

@@ -64,8 +64,9 @@ pub struct SeedPlan {
 }
 
 /// A family of fault schedules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
 #[strum(serialize_all = "snake_case")]
+#[value(rename_all = "snake_case")]
 pub enum Profile {
     /// Faults that must abort no round. One store, and one replica at a time, may lose its disk.
     Tolerated,

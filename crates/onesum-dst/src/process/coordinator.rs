@@ -8,11 +8,15 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::plan::split_into_groups;
+use crate::plan::{Profile, split_into_groups};
 use crate::report::{SeedReport, Summary};
 
 /// Runs `seeds` in `job_count` processes. Prints each failure, and the trace outline of the first.
-pub fn run_seeds(seeds: Range<u64>, job_count: Option<NonZeroUsize>) -> Result<Summary> {
+pub fn run_seeds(
+    seeds: Range<u64>,
+    profile: Option<Profile>,
+    job_count: Option<NonZeroUsize>,
+) -> Result<Summary> {
     let summary = Mutex::new(Summary::default());
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(job_count.map_or(0, NonZeroUsize::get))
@@ -31,16 +35,20 @@ pub fn run_seeds(seeds: Range<u64>, job_count: Option<NonZeroUsize>) -> Result<S
         summary.merge(report.into())
     };
     pool.install(|| {
-        (groups.par_bridge())
-            .try_for_each(|group| run_group(group)?.into_iter().try_for_each(add_report))
+        (groups.par_bridge()).try_for_each(|group| {
+            run_group(group, profile)?
+                .into_iter()
+                .try_for_each(add_report)
+        })
     })?;
     Ok(summary.into_inner())
 }
 
-fn run_group(seeds: Range<u64>) -> Result<Vec<SeedReport>> {
+fn run_group(seeds: Range<u64>, profile: Option<Profile>) -> Result<Vec<SeedReport>> {
     // This path names the running binary even after a build has replaced its file.
     let output = Command::new("/proc/self/exe")
         .args(["worker", &format!("{seeds:?}")])
+        .args(profile.map(|profile| profile.to_string()))
         .stderr(Stdio::inherit())
         .output()?;
     ensure!(

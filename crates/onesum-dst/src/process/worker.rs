@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
 use super::interposition::set_generator;
-use crate::plan::{GroupPlan, get_group_index};
+use crate::plan::{GroupPlan, Profile, SeedPlan, get_group_index};
 use crate::report::SeedReport;
 use crate::simulation::Simulation;
 use crate::trace;
@@ -23,13 +23,21 @@ use crate::trace;
 /// Ends a process that loops without advancing the virtual clock.
 const CPU_LIMIT_SECONDS: u64 = 120;
 
-/// Prints one JSON [`SeedReport`] per line for `seeds`, which must be of one group.
-pub fn run_worker(seeds: Range<u64>) -> Result<()> {
-    let (first_seed, group_index) = (seeds.start, get_group_index(seeds.start));
+/// Prints one JSON [`SeedReport`] per line for `seeds`, which must be of one group. A `profile`
+/// skips the seeds of every other.
+pub fn run_worker(seeds: Range<u64>, profile: Option<Profile>) -> Result<()> {
+    let group_index = get_group_index(seeds.start);
     ensure!(
         get_group_index(seeds.end - 1) == group_index,
         "the seeds {seeds:?} are of several groups"
     );
+    let group = GroupPlan::draw(group_index);
+    let is_selected =
+        |&seed: &u64| profile.is_none_or(|profile| SeedPlan::draw(group, seed).profile == profile);
+    let mut seeds = seeds.filter(is_selected).peekable();
+    let Some(&first_seed) = seeds.peek() else {
+        return Ok(());
+    };
     let prefix = Prefix::run(group_index)?;
     let prefix_cpu_time = read_cpu_time()?;
     for seed in seeds {
