@@ -129,11 +129,11 @@ impl GroupPlan {
             (0, 1),
             (10, 1),
             (MIN_MEMBER_COUNT - 8, 5),
-            (MIN_MEMBER_COUNT, 13),
+            (MIN_MEMBER_COUNT, 18),
         ];
-        let has_prefix = rng.random_bool(0.95);
+        let has_prefix = rng.random_bool(0.96);
         let [finished_round_count, pending_round_count] =
-            [&[(0, 6), (1, 1)][..], &[(0, 1), (1, 8), (2, 1)]]
+            [&[(0, 9), (1, 1)][..], &[(0, 1), (1, 12), (2, 7)]]
                 .map(|counts| u64::from(has_prefix) * choose_weighted(rng, counts));
         Self {
             has_prefix,
