@@ -8,6 +8,7 @@ mod init;
 mod load_balancer;
 mod node;
 mod release;
+mod schema;
 #[path = "../support/mod.rs"]
 mod support;
 mod up;

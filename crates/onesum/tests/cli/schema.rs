@@ -1,0 +1,34 @@
+//! A task with a schema that release 0.2.0 created.
+
+use onesum_client::npy;
+use onesum_tensors::Schema;
+
+use crate::support::Workspace;
+
+#[test]
+fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
+    let workspace = Workspace::new();
+    onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));
+    let schema = Schema::from_json(&workspace.read_text("schema.json")).unwrap();
+    schema.check_task(&workspace.read_trust().task).unwrap();
+
+    workspace.expect_success("verify bundle --trust task/trust.toml");
+    let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
+    let mean = schema.decode_round(&sum, 1_000).unwrap();
+    assert_eq!(format!("{mean:?}\n"), workspace.read_text("mean.txt"));
+}
+
+#[test]
+fn a_new_task_takes_its_norm_bound_from_the_new_schema() {
+    let workspace = Workspace::new();
+    onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));
+    let text = (workspace.read_text("schema.json")).replace("\"version\": 1", "\"version\": 2");
+    workspace.write_file("schema.json", &text);
+    workspace.expect_success("migrate task");
+    workspace.expect_success("init next --from task --schema schema.json");
+    let trust = onesum_protocol::Trust::from_toml(&workspace.read_text("next/trust.toml")).unwrap();
+    assert_eq!(
+        Schema::from_json(&text).unwrap().check_task(&trust.task),
+        Ok(())
+    );
+}
