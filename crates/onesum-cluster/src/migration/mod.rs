@@ -74,6 +74,13 @@ impl Deployment {
             norm_bound: options.norm_bound.or(current.norm_bound),
             ..current.clone()
         })?;
+        if current.schema_digest.is_some()
+            && requested_task.parameters().norm_bound != current.norm_bound
+        {
+            return Err(ClusterError::InvalidOption(
+                "norm_bound counts encoded integers, so it could erase the updates of this task's schema for good; migrate without it, and give a new task's schema a clip_norm".to_owned(),
+            ));
+        }
         let _lock = self.require_stopped_nodes().await?;
         let connection = self.connect_ledger(program).await?;
         let snapshot = self.read_idle_ledger(&connection.admin).await?;

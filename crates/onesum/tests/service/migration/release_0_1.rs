@@ -246,6 +246,18 @@ fn refused_migration_writes_no_file() {
 }
 
 #[test]
+fn norm_bound_is_refused_for_a_task_with_a_schema() {
+    let workspace = extract_deployment(&["v1/first-round"], "task-unused");
+    let text = workspace.read_text("task/trust.toml");
+    let schema_digest = Digest::hash_bytes(b"schema");
+    workspace.write_file(
+        "task/trust.toml",
+        format!("{text}schema_digest = \"{schema_digest}\"\n"),
+    );
+    expect_refusal(&workspace, "--norm-bound 5", 2, "clip_norm");
+}
+
+#[test]
 fn ledger_that_is_behind_the_replicas_is_refused() {
     let workspace = extract_deployment(&["v1/first-round"], "task-restored");
     expect_refusal(&workspace, "", 1, "behind the replicas");
