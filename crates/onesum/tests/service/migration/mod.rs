@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use onesum_client::npy;
-use onesum_cluster::{Cluster, PortReservation};
+use onesum_cluster::Cluster;
 use onesum_protocol::Digest;
 use onesum_testing::extract_fixture;
 
@@ -20,6 +20,8 @@ use crate::support::{ChildGuard, Workspace, get_program, list_files};
 type Sum = [i64; 4];
 
 const FIXTURE_BASE_PORT: u16 = 15_400;
+/// The first ports of no reservation overlap these, so no port is relocated twice.
+const FIXTURE_PORT_COUNT: u16 = 16;
 const LOCAL_ROUND_1_SUM: Sum = [1_011, -499_480, 2_149_630_631_177, -2_149_631_131_608];
 const CLUSTER_ROUND_1_SUM: Sum = [1_001, -499_500, 2_149_630_631_147, -2_149_631_131_648];
 const ROUND_2_SUM: Sum = [2_000, -999_000, 2_147_483_147_500, -2_147_483_648_000];
@@ -53,7 +55,7 @@ fn relocate_ports(directory: &Path, base_port: u16) {
             .is_some_and(|extension| extension == "toml" || extension == "yaml")
         {
             let mut text = fs::read_to_string(&path).unwrap();
-            for offset in 0..PortReservation::PORT_COUNT {
+            for offset in 0..FIXTURE_PORT_COUNT {
                 for prefix in ["127.0.0.1:", "port = "] {
                     let [old, new] = [FIXTURE_BASE_PORT, base_port]
                         .map(|base| format!("{prefix}{}", base + offset));

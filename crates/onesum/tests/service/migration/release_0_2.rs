@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use onesum_cluster::PortReservation;
 use onesum_protocol::Trust;
 
 use super::*;
@@ -48,8 +49,17 @@ async fn aggregator_at_an_unknown_address_is_detected_through_the_ledger() {
     let service = start_service(workspace).await;
     // A paused aggregator writes nothing, so a loaded machine may need another attempt.
     onesum_testing::wait_until("migrate sees the aggregators", || {
-        let output = service.workspace.build_command("migrate ceremony").output();
-        String::from_utf8_lossy(&output.unwrap().stderr).contains("is writing to the ledger")
+        let output = service
+            .workspace
+            .build_command("migrate ceremony")
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            output.status.success() || stderr.contains("is writing to the ledger"),
+            "{stderr}"
+        );
+        !output.status.success()
     });
 }
 
