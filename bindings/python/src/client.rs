@@ -5,7 +5,8 @@ use std::path::{self, PathBuf};
 use std::sync::Arc;
 
 use onesum_client::{
-    Bundle, ClientError, ClientOptions, SubmitOptions, Wait, prepare_upload, read_key_file,
+    Bundle, ClientError, ClientOptions, DeviceFile, Gap, SubmitOptions, Wait, prepare_upload,
+    read_key_file,
 };
 use onesum_cluster::layout;
 use onesum_protocol::{ModelDigest, RoundNumber};
@@ -20,7 +21,7 @@ use crate::device::Device;
 use crate::errors::{CredentialError, IntoPyErr, IntoPyResult};
 use crate::follower::{Follower, Item};
 use crate::model::{format_model, resolve_model};
-use crate::results::RoundResult;
+use crate::results::{RoundResult, separate_gap};
 use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
 };
@@ -83,9 +84,11 @@ impl Client {
         urls.map(|url| url.as_str().trim_end_matches('/')).collect()
     }
 
-    /// Fetches the open round, and checks its announcement.
-    fn fetch_open_round(&self, py: Python<'_>) -> PyResult<OpenRound> {
-        block_on(py, self.get_inner(py)?.fetch_open_round()).map(OpenRound)
+    /// Fetches the open round, and checks its announcement, and that it is after the witness of `device`.
+    #[pyo3(signature = (device = None))]
+    fn fetch_open_round(&self, py: Python<'_>, device: Option<&Device>) -> PyResult<OpenRound> {
+        let client = self.get_device_client(py, device.map(|device| &device.0))?;
+        block_on(py, client.fetch_open_round()).map(OpenRound)
     }
 
     /// Makes a round admit only updates that were trained on `model`, and returns its digest. The
@@ -146,6 +149,7 @@ impl Client {
         Ok(Receipt {
             signed: report.receipt,
             is_clipped: Some(report.is_clipped),
+            device: Some(Arc::clone(&device.0)),
         })
     }
 
@@ -160,7 +164,7 @@ impl Client {
         training_token: Option<String>,
     ) -> PyResult<PreparedUpload> {
         let (py, update) = (update.py(), self.extract_update(update, model)?);
-        if open_round.0.round.task() != &self.trust.task {
+        if open_round.0.round.task().root() != self.trust.task.root() {
             return Err(PyValueError::new_err(
                 "open_round is of another task than the client",
             ));
@@ -178,7 +182,11 @@ impl Client {
         let inner = py
             .detach(move || prepare_upload(&store, &round, &update))
             .into_py_result()?;
-        Ok(PreparedUpload { inner, base_path })
+        Ok(PreparedUpload {
+            inner,
+            base_path,
+            device: Arc::clone(&device.0),
+        })
     }
 
     /// The second half of `submit`: sends `upload`, and returns the verified receipt.
@@ -189,8 +197,10 @@ impl Client {
         upload: &PreparedUpload,
         timeout: Option<f64>,
     ) -> PyResult<Receipt> {
+        let client = self.get_device_client(py, Some(&upload.device))?;
         Ok(Receipt {
-            signed: block_on_with_timeout(py, timeout, self.get_inner(py)?.upload(&upload.inner))?,
+            signed: block_on_with_timeout(py, timeout, client.upload(&upload.inner))?,
+            device: Some(Arc::clone(&upload.device)),
             is_clipped: Some(upload.inner.is_clipped),
         })
     }
@@ -202,41 +212,58 @@ impl Client {
         round_number: i64,
         device: &Device,
     ) -> PyResult<Option<Receipt>> {
-        let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
-        let receipt = block_on(py, client.fetch_receipt(round, device.get_device_id()))?;
-        Ok(receipt.map(Receipt::from))
+        let client = self.get_device_client(py, Some(&device.0))?;
+        let fetch =
+            client.fetch_receipt(convert_round_number(round_number)?, device.get_device_id());
+        Ok(block_on(py, fetch)?.map(|signed| Receipt {
+            device: Some(Arc::clone(&device.0)),
+            ..signed.into()
+        }))
     }
 
     /// Fetches a round's result, and verifies its certificate, its sum and that it includes
-    /// `receipt`. An aborted round is a result without a sum.
-    #[pyo3(signature = (round_number, *, receipt = None, wait = true, timeout = None))]
+    /// `receipt`. An aborted round, also one in a recovery's gap, is a result without a sum. `device`
+    /// witnesses the outcome; the default is the device that this process got `receipt` for.
+    #[pyo3(signature = (round_number, *, receipt = None, device = None, wait = true, timeout = None))]
     fn fetch_result<'py>(
         &self,
         py: Python<'py>,
         round_number: i64,
         receipt: Option<&Receipt>,
+        device: Option<&Device>,
         wait: bool,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, RoundResult>> {
-        let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
+        let client = self.get_device_client(py, select_witness_device(device, receipt))?;
+        let round = convert_round_number(round_number)?;
         let receipt = receipt.map(|receipt| &receipt.signed);
         let fetch = client.fetch_result(round, receipt, convert_wait(wait));
-        RoundResult::export(py, &self.trust, block_on_with_timeout(py, timeout, fetch)?)
+        self.export_result(
+            py,
+            round,
+            block_on_with_timeout(py, timeout, separate_gap(fetch))?,
+        )
     }
 
     /// Like `fetch_result`, and also validates every member's entry. With `bundle_directory`, it
     /// saves what `verify_bundle` needs.
-    #[pyo3(signature = (round_number, *, receipt = None, bundle_directory = None, wait = true, timeout = None))]
+    #[pyo3(signature = (round_number, *, receipt = None, device = None, bundle_directory = None, wait = true, timeout = None))]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "they are keyword arguments in Python"
+    )]
     fn audit_round<'py>(
         &self,
         py: Python<'py>,
         round_number: i64,
         receipt: Option<&Receipt>,
+        device: Option<&Device>,
         bundle_directory: Option<PathBuf>,
         wait: bool,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, RoundResult>> {
-        let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
+        let client = self.get_device_client(py, select_witness_device(device, receipt))?;
+        let round = convert_round_number(round_number)?;
         let (trust, receipt) = (
             Arc::clone(&self.trust),
             receipt.map(|receipt| &receipt.signed),
@@ -254,7 +281,11 @@ impl Client {
             }
             Ok::<_, ClientError>(result)
         };
-        RoundResult::export(py, &self.trust, block_on_with_timeout(py, timeout, audit)?)
+        self.export_result(
+            py,
+            round,
+            block_on_with_timeout(py, timeout, separate_gap(audit))?,
+        )
     }
 
     /// Iterates over the verified results from `first_round_number` on, aborted rounds included.
@@ -329,6 +360,31 @@ impl Client {
         self.inner.lock().get_or_create(create).cloned()
     }
 
+    /// Like [`Self::get_inner`], with the witness of `device`.
+    fn get_device_client(
+        &self,
+        py: Python<'_>,
+        device: Option<&Arc<DeviceFile>>,
+    ) -> PyResult<onesum_client::Client> {
+        let client = self.get_inner(py)?;
+        Ok(match device {
+            Some(device) => client.with_device(device.clone()),
+            None => client,
+        })
+    }
+
+    fn export_result<'py>(
+        &self,
+        py: Python<'py>,
+        round: RoundNumber,
+        result: Result<onesum_client::RoundResult, Gap>,
+    ) -> PyResult<Bound<'py, RoundResult>> {
+        match result {
+            Ok(result) => RoundResult::export(py, &self.trust, result),
+            Err(gap) => RoundResult::export_gap(py, &self.trust, gap, round),
+        }
+    }
+
     /// Refuses an encoded update of another schema: the server cannot tell once it is masked.
     fn extract_update(
         &self,
@@ -356,6 +412,15 @@ impl Client {
             is_clipped: encoded.is_clipped,
         })
     }
+}
+
+/// A receipt outlives its device file, and stays verifiable without it.
+fn select_witness_device<'a>(
+    device: Option<&'a Device>,
+    receipt: Option<&'a Receipt>,
+) -> Option<&'a Arc<DeviceFile>> {
+    let receipt_device = receipt.and_then(|receipt| receipt.device.as_ref());
+    (device.map(|device| &device.0)).or(receipt_device.filter(|file| file.path().exists()))
 }
 
 /// Returns the trainer key's path in the deployment at `directory`.

@@ -25,8 +25,10 @@ import_exception!(onesum.errors, OnesumError);
 import_exception!(onesum.errors, OutcomePendingError);
 import_exception!(onesum.errors, RefusedError);
 import_exception!(onesum.errors, ResultExpiredError);
+import_exception!(onesum.errors, RollbackError);
 import_exception!(onesum.errors, RoundAbortedError);
 import_exception!(onesum.errors, RoundClosedError);
+import_exception!(onesum.errors, RoundInGapError);
 import_exception!(onesum.errors, SchemaError);
 import_exception!(onesum.errors, SchemaMismatchError);
 import_exception!(onesum.errors, StaleUpdateError);
@@ -86,7 +88,11 @@ impl IntoPyErr for ClientError {
             Self::ConflictingUpdate(receipt) => {
                 ConflictingUpdateError::new_err((message, Receipt::from(*receipt)))
             }
-            Self::RoundPassed { .. } => convert_refusal(message, ErrorCode::RoundClosed),
+            Self::Rollback(_) => RollbackError::new_err(message),
+            Self::RoundInGap(gap) => RoundInGapError::new_err((message, gap.next_round.0)),
+            Self::RoundPassed { .. } | Self::ReceiptSuperseded(_) => {
+                convert_refusal(message, ErrorCode::RoundClosed)
+            }
             Self::Refused(problem) => convert_refusal(message, problem.code),
             Self::RequestsFailed(failures) => {
                 convert_failures(message, failures.iter().map(|failure| &failure.error))
@@ -95,7 +101,7 @@ impl IntoPyErr for ClientError {
             Self::Verification(RustVerificationError::Aborted(reason)) => {
                 RoundAbortedError::new_err((message, format_abort_reason(reason)))
             }
-            Self::Verification(_) | Self::MissingFile(_) | Self::Receipt(_) => {
+            Self::Verification(_) | Self::Epoch(_) | Self::MissingFile(_) | Self::Receipt(_) => {
                 VerificationError::new_err(message)
             }
             Self::Device(error) => error.into_py_err(),
@@ -194,6 +200,8 @@ fn convert_failures<'a>(message: String, errors: impl Iterator<Item = &'a Reques
             | RequestError::Receipt(_)
             | RequestError::MisaddressedReceipt
             | RequestError::DigestMismatch
+            | RequestError::Epoch(_)
+            | RequestError::UnprovenGap(_)
             | RequestError::Verification(_) => return VerificationError::new_err(message),
             _ => {}
         }

@@ -1,13 +1,13 @@
 //! An iterator over the outcome chain.
 
-use onesum_client::{ClientError, OutcomeFollower, Wait};
+use onesum_client::{ClientError, Gap, OutcomeFollower, Wait};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 
 use crate::client::Client;
-use crate::results::{Outcome, RoundResult};
+use crate::results::{Outcome, RoundResult, separate_gap};
 use crate::runtime::{ProcessLocal, block_on};
 
 /// What a [`Follower`] yields.
@@ -16,7 +16,7 @@ pub(crate) enum Item {
     Result,
 }
 
-/// Yields each round once and in order. A call that raises does not advance.
+/// Yields each round once and in order, and the rest of a recovery's gap as one item. A call that raises does not advance.
 #[pyclass(generic, module = "onesum")]
 pub(crate) struct Follower {
     client: Py<Client>,
@@ -43,12 +43,24 @@ impl Follower {
         let follower = self
             .follower
             .get_or_create(|| Ok(client.get_inner(py)?.follow_outcomes(self.next_round)))?;
-        let item = match self.item {
-            Item::Outcome => block_on(py, stop_at_pending(follower.fetch_next_outcome(wait)))?
-                .map(|outcome| Outcome::from(&outcome).into_py_any(py)),
-            Item::Result => block_on(py, stop_at_pending(follower.fetch_next_result(wait)))?
-                .map(|result| RoundResult::export(py, &client.trust, result)?.into_py_any(py)),
-        };
+        let item =
+            match self.item {
+                Item::Outcome => block_on(py, stop_at_pending(follower.fetch_next_outcome(wait)))?
+                    .map(|outcome| match outcome {
+                        Ok(outcome) => Outcome::from(&outcome).into_py_any(py),
+                        Err(gap) => Outcome::from_gap(gap, gap.last_round()).into_py_any(py),
+                    }),
+                Item::Result => block_on(py, stop_at_pending(follower.fetch_next_result(wait)))?
+                    .map(|result| match result {
+                        Ok(result) => {
+                            RoundResult::export(py, &client.trust, result)?.into_py_any(py)
+                        }
+                        Err(gap) => {
+                            RoundResult::export_gap(py, &client.trust, gap, gap.last_round())?
+                                .into_py_any(py)
+                        }
+                    }),
+            };
         let item = item.transpose()?;
         self.next_round = follower.next_round();
         Ok(item)
@@ -69,8 +81,8 @@ impl Follower {
 
 async fn stop_at_pending<T>(
     fetch: impl Future<Output = Result<T, ClientError>>,
-) -> Result<Option<T>, ClientError> {
-    match fetch.await {
+) -> Result<Option<Result<T, Gap>>, ClientError> {
+    match separate_gap(fetch).await {
         Err(error) if error.code() == Some(ErrorCode::OutcomePending) => Ok(None),
         result => result.map(Some),
     }

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use numpy::PyArray1;
-use onesum_client::Bundle;
-use onesum_protocol::{AbortReason, Hashable, VerifiedOutcome};
+use onesum_client::{Bundle, ClientError, Gap};
+use onesum_protocol::{AbortReason, Hashable, RoundNumber, VerifiedOutcome};
 use pyo3::prelude::*;
+use pyo3::types::PyRange;
 
 use crate::arrays::export_read_only;
 use crate::errors::RoundAbortedError;
@@ -15,49 +16,78 @@ use crate::runtime::{block_on, run_blocking};
 use crate::trust::Trust;
 use crate::upload::Receipt;
 
-/// How a round ended, as the enclave replicas certified it.
+/// The `abort_reason` of a round in a gap.
+const GAP_REASON: &str = "round_in_gap";
+
+/// How a round ended, as the enclave replicas certified it, or the gap of a recovery that it is in.
 #[pyclass(frozen, subclass, module = "onesum")]
-pub(crate) struct Outcome(onesum_protocol::Outcome);
+pub(crate) struct Outcome {
+    round: RoundNumber,
+    statement: Result<onesum_protocol::Outcome, Gap>,
+}
 
 #[pymethods]
 impl Outcome {
-    /// The round's number.
+    /// The round's number. For a gap that an iterator yields, it is that of the gap's last round.
     #[getter]
     fn round_number(&self) -> u64 {
-        self.0.round().0
+        self.round.0
+    }
+
+    /// The round to go on with: the following one, or the first after a gap.
+    #[getter]
+    fn next_round_number(&self) -> u64 {
+        (self.statement.err())
+            .map_or(self.round.next(), |gap| gap.next_round)
+            .0
+    }
+
+    /// The rounds that count as aborted, if `abort_reason` is "round_in_gap".
+    #[getter]
+    fn gap<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let build_range = |gap: Gap| {
+            py.get_type::<PyRange>()
+                .call1((gap.round.0, gap.next_round.0))
+        };
+        self.statement.err().map(build_range).transpose()
     }
 
     /// The number of members.
     #[getter]
     pub fn member_count(&self) -> u32 {
-        self.0.members.count
+        self.statement.map_or(0, |outcome| outcome.members.count)
     }
 
     /// Why the round has no sum, or `None` if it was published.
     #[getter]
     fn abort_reason(&self) -> Option<&'static str> {
-        self.0.verdict.abort_reason().map(format_abort_reason)
+        (self.statement).map_or(Some(GAP_REASON), |outcome| {
+            outcome.verdict.abort_reason().map(format_abort_reason)
+        })
     }
 
     /// The digest of the model that every member named, or `None` if the round had no model.
     #[getter]
     fn model_digest(&self) -> Option<String> {
-        format_model(self.0.model_digest)
+        format_model(self.statement.ok()?.model_digest)
     }
 
     /// The set whose sum the service could unmask although the round was aborted, if any.
     #[getter]
     fn released_set(&self) -> Option<MemberSet> {
-        self.0.verdict.released_set().map(|set| MemberSet {
+        (self.statement.ok()?.verdict.released_set()).map(|set| MemberSet {
             count: set.count,
             root: set.root.to_string(),
         })
     }
 
-    /// The outcome's digest, in hexadecimal. It also covers every earlier outcome.
+    /// The digest of the outcome, or of a gap's epoch, in hexadecimal. It also covers every earlier
+    /// outcome outside a gap.
     #[getter]
     fn digest(&self) -> String {
-        self.0.digest().to_string()
+        (self.statement)
+            .map_or_else(|gap| gap.epoch_digest, |outcome| outcome.digest())
+            .to_string()
     }
 
     fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
@@ -74,7 +104,20 @@ impl Outcome {
 
 impl From<&VerifiedOutcome> for Outcome {
     fn from(outcome: &VerifiedOutcome) -> Self {
-        Self(*outcome.outcome())
+        Self {
+            round: outcome.outcome().round(),
+            statement: Ok(*outcome.outcome()),
+        }
+    }
+}
+
+impl Outcome {
+    /// Reports `gap` as the outcome of `round`.
+    pub fn from_gap(gap: Gap, round: RoundNumber) -> Self {
+        Self {
+            round,
+            statement: Err(gap),
+        }
     }
 }
 
@@ -92,7 +135,8 @@ pub(crate) struct MemberSet {
 #[pyclass(frozen, extends = Outcome, module = "onesum")]
 pub(crate) struct RoundResult {
     pub trust: Arc<onesum_protocol::Trust>,
-    sum: Result<Py<PyArray1<i64>>, AbortReason>,
+    /// The error is the `abort_reason` with its description.
+    sum: Result<Py<PyArray1<i64>>, (&'static str, String)>,
     members: Option<onesum_protocol::MemberList>,
     /// Whether a receipt was given and is proven to be in the member list.
     #[pyo3(get)]
@@ -104,9 +148,9 @@ impl RoundResult {
     /// The exact sum, as a read-only array. Raises `RoundAbortedError` if the round has none.
     #[getter]
     pub fn sum(&self) -> PyResult<&Py<PyArray1<i64>>> {
-        self.sum.as_ref().map_err(|&reason| {
-            let message = format!("the round was aborted and has no sum: {reason}");
-            RoundAbortedError::new_err((message, format_abort_reason(reason)))
+        self.sum.as_ref().map_err(|(reason, description)| {
+            let message = format!("the round was aborted and has no sum: {description}");
+            RoundAbortedError::new_err((message, *reason))
         })
     }
 
@@ -125,7 +169,7 @@ impl RoundResult {
         result: onesum_client::RoundResult,
     ) -> PyResult<Bound<'py, Self>> {
         let sum = match result.abort_reason() {
-            Some(reason) => Err(reason),
+            Some(reason) => Err((format_abort_reason(reason), reason.to_string())),
             None => {
                 let sum = result
                     .sum
@@ -141,6 +185,33 @@ impl RoundResult {
         };
         let base = PyClassInitializer::from(Outcome::from(&result.outcome));
         Bound::new(py, base.add_subclass(this))
+    }
+
+    /// Reports `gap` as the aborted result of `round`.
+    pub fn export_gap<'py>(
+        py: Python<'py>,
+        trust: &Arc<onesum_protocol::Trust>,
+        gap: Gap,
+        round: RoundNumber,
+    ) -> PyResult<Bound<'py, Self>> {
+        let this = Self {
+            trust: Arc::clone(trust),
+            sum: Err((GAP_REASON, gap.to_string())),
+            members: None,
+            is_receipt_included: false,
+        };
+        let base = PyClassInitializer::from(Outcome::from_gap(gap, round));
+        Bound::new(py, base.add_subclass(this))
+    }
+}
+
+/// Separates a gap, which counts as an abort, from the errors of `fetch`.
+pub(crate) async fn separate_gap<T>(
+    fetch: impl Future<Output = Result<T, ClientError>>,
+) -> Result<Result<T, Gap>, ClientError> {
+    match fetch.await {
+        Err(ClientError::RoundInGap(gap)) => Ok(Err(gap)),
+        result => result.map(Ok),
     }
 }
 

@@ -1,5 +1,8 @@
 //! The values of a submission: its round, its masked update and its receipt.
 
+use std::sync::Arc;
+
+use onesum_client::DeviceFile;
 use onesum_protocol::Document;
 use pyo3::prelude::*;
 
@@ -58,6 +61,8 @@ impl OpenRound {
 pub(crate) struct PreparedUpload {
     pub inner: onesum_client::PreparedUpload,
     pub base_path: String,
+    /// The device whose witness each send is checked against.
+    pub device: Arc<DeviceFile>,
 }
 
 #[pymethods]
@@ -101,6 +106,8 @@ pub(crate) struct Receipt {
     /// `upload` returned the receipt, and is not part of its bytes. Never send it to a server.
     #[pyo3(get)]
     pub is_clipped: Option<bool>,
+    /// The device that this process got the receipt for. It witnesses the round's result.
+    pub device: Option<Arc<DeviceFile>>,
 }
 
 impl From<onesum_protocol::Receipt> for Receipt {
@@ -108,6 +115,7 @@ impl From<onesum_protocol::Receipt> for Receipt {
         Self {
             signed,
             is_clipped: None,
+            device: None,
         }
     }
 }
@@ -126,7 +134,10 @@ impl Receipt {
     fn new(data: &[u8], is_clipped: Option<bool>) -> PyResult<Self> {
         let receipt = onesum_protocol::Receipt::from_bytes(data);
         receipt
-            .map(|signed| Self { signed, is_clipped })
+            .map(|signed| Self {
+                is_clipped,
+                ..signed.into()
+            })
             .map_err(|error| VerificationError::new_err(error.to_string()))
     }
 

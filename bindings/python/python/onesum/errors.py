@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Literal
 if TYPE_CHECKING:
     from onesum._native import Receipt
 
-AbortReason = Literal["too_few_members", "commitment_mismatch", "storage_lost"]
+AbortReason = Literal["too_few_members", "commitment_mismatch", "storage_lost", "round_in_gap"]
 
 
 class OnesumError(Exception):
@@ -76,6 +76,15 @@ class RoundClosedError(RefusedError):
     """The round has closed, or is full, without this device."""
 
 
+class RoundInGapError(RoundClosedError):
+    """A recovery gave the round up. The task continues at `next_round_number`."""
+
+    def __init__(self, message: str, next_round_number: int) -> None:
+        super().__init__(message, "round_in_gap")
+        self.args = (message, next_round_number)
+        self.next_round_number = next_round_number
+
+
 class NotSelectedError(RefusedError):
     """The device is not in the round's cohort. The update is still unused."""
 
@@ -106,6 +115,10 @@ class ResultExpiredError(RefusedError):
 
 class UnavailableError(OnesumError):
     """No aggregator gave a usable reply. The message has the last failure of each URL."""
+
+
+class RollbackError(UnavailableError):
+    """The service is behind what the device has seen, so nothing was uploaded to it."""
 
 
 class WaitTimeoutError(OnesumError, TimeoutError):

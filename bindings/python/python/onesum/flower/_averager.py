@@ -13,6 +13,7 @@ from onesum import (
     Client,
     ModelConflictError,
     RoundClosedError,
+    RoundInGapError,
     Schema,
     VerificationError,
     WeightedMean,
@@ -48,6 +49,8 @@ class Averager:
             try:
                 self._client.assign_model(self._round_number, self._model_digest)
                 break
+            except RoundInGapError as error:
+                self._round_number = error.next_round_number
             except (ModelConflictError, RoundClosedError):
                 # An earlier run may have used it. A round too far ahead raises another error.
                 self._round_number += 1
