@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::RollbackError;
 
-/// A witness takes 1.2 kB, and 0.7 kB more for each of up to 64 epochs, so all take under 1.5 MB.
+/// A witness takes 1.2 kB, and 0.7 kB more for each of up to 64 epochs, so all take at most 1.6 MB.
 pub const MAX_WITNESS_COUNT: usize = 32;
 
 /// Changes a witness, or refuses to. It may run under a lock.
