@@ -73,7 +73,7 @@ impl Announcements {
 
     /// Has the replicas generate the epoch's ratchet, unless the ledger shows that it has had one.
     /// Replicas that all lost their disks would otherwise give an announced round a second key.
-    async fn generate_ratchet(&self, head: &Head) -> Result<()> {
+    pub async fn generate_ratchet(&self, head: &Head) -> Result<()> {
         if self.first_announced_at.get().is_some() || self.has_announced_round(head).await? {
             self.first_announced_at.get_or_init(Instant::now);
             return Ok(());

@@ -1,13 +1,15 @@
 //! Where a node finds a round's announcement: in the ledger, or else at the enclave.
 
+use std::sync::Arc;
+
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{CallKind, Fault};
-use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash};
+use crate::announcements::Announcements;
 use crate::ledger::keys;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -67,11 +69,11 @@ async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
     cluster.wait_for_announcement(RoundNumber::FIRST).await;
     crash(node).await;
 
-    // The successor lacks an announcement, so it turns to the replicas.
-    let key = keys::build_announcement_key(RoundNumber(DESCRIPTOR_LOOKAHEAD));
-    let deletion = cluster.ledger.commit(Transaction::default().delete(key));
-    assert_ne!(deletion.await.unwrap(), CommitStatus::Conflict);
     replicas.iter().for_each(|replica| replica.wipe());
+    let (ledger, quorum) = (Arc::new(cluster.ledger.clone()), cluster.enclave.connect());
+    let successor = Announcements::new(cluster.trust().clone(), ledger, quorum);
+    let head = cluster.read_head().await;
+    successor.generate_ratchet(&head).await.unwrap();
     let node = cluster.spawn_node().await;
     wait_for_unready_reason(&node, "the task is halted").await;
     assert!(
