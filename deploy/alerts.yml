@@ -62,7 +62,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Enclave replica {{ $labels.replica }} cannot vote. A second failure stops results."
+          summary: "Enclave replica {{ $labels.replica }} cannot vote. A second failure stops intake and results."
 
       - alert: OnesumReplicaMemoryHigh
         expr: max by (replica) (onesum_replica_peak_memory_bytes{job="onesum"}) > 48e6

@@ -20,7 +20,8 @@ Five faults of release 0.2.0, each reproduced by a test before its fix:
 | **3, 3** | Chosen. The sets share two replicas, so one loss needs no argument about catch-up. |
 
 The price: intake pauses with two replicas down, when results pause anyway, and a receipt waits for the third fastest replica.
-That latency was not measured. `outcome_pending` still asks two, because an outcome is relayed to three and devices poll for it during just such an outage.
+That latency was not measured. At full load, 0.2.0 gave every on-time device a receipt while two replicas were paused across two deadlines; now the round waits.
+`outcome_pending` still asks two, because an outcome is relayed to three and devices poll for it during just such an outage.
 
 ## Restores of any duration
 
