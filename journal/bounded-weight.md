@@ -44,3 +44,6 @@ range would then leave most of its last digit unused, and an upload could fill i
 
 1.45 times the radius can exceed the largest bound that a task of that dimension may have, by 2%, when the floats and the weight both fill their 32 bits. A
 sweep over 192 schemas found it. No update can be longer than that limit, so the bound is capped at it.
+
+26 bits are visible under Adam, which amplifies the smallest coordinates. After one round, the full next-word model's loss was 2e-6 from
+its baseline. With a `clip_norm` of 10 the floats have their 32 bits, and three rounds matched it to six decimals.

@@ -18,6 +18,9 @@ from plot import save_plot
 DEVICE_COUNT = 1_500
 CLIP = 1.0
 
+# It bounds what one device can do to the mean. The baseline does not clip, so it is generous.
+CLIP_NORM = 10.0
+
 # Each round is closed once its devices have finished, so the deadline only has to be late enough.
 ROUND_SECONDS = 3_600
 
@@ -53,7 +56,7 @@ def main() -> None:
     parameter_count = sum(tensor.size for tensor in model.values())
     title = f"{parameter_count:,} parameters, {DEVICE_COUNT:,} devices, {DROPOUT_RATE:.0%} dropouts"
 
-    schema = onesum.Schema(model, clip=CLIP, max_weight=MAX_EXAMPLE_COUNT)
+    schema = onesum.Schema(model, clip=CLIP, clip_norm=CLIP_NORM, max_weight=MAX_EXAMPLE_COUNT)
     with onesum.LocalCluster(schema, round_seconds=ROUND_SECONDS) as cluster:
         fleet = Fleet(cluster, schema, corpus.device_passages, arguments.cores)
         for _ in range(arguments.rounds):
