@@ -24,6 +24,8 @@ const CONFINED_ROLES: [Role; 3] = [Role::Aggregator, Role::Store, Role::Etcd];
 #[test]
 fn each_role_reaches_only_its_own_files() {
     let workspace = Workspace::with_deployment("--backend cluster");
+    fs::create_dir(workspace.resolve("task/enclave-0/data")).unwrap();
+    workspace.write_file("task/enclave-0/data/state.sealed", "");
     for role in CONFINED_ROLES {
         run_in_node_directory(&workspace, role, || {
             assert_eq!(confine_thread(role), Confinement::Enforced);
