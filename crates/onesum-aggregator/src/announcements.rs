@@ -1,5 +1,5 @@
-//! Keeps the announcements of the next rounds in the ledger, so that rounds open and take uploads
-//! while the enclave has no quorum.
+//! Keeps the announcements of the next rounds in the ledger, so that a round opens without waiting
+//! for the enclave.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
