@@ -34,12 +34,11 @@ impl Vote {
         }
     }
 
-    /// Checks that this is a vote for `statement` by a replica of `task`.
+    /// Checks that this is a vote for `statement` by a replica of the statement's epoch of `task`.
     pub fn verify(&self, statement: &impl Statement, task: &Task) -> Result<(), CertificateError> {
-        if !statement.belongs_to(task) {
-            return Err(CertificateError::WrongTask);
-        }
-        let voting_key = task
+        let voting_key = (task.find_task(statement.task_digest()))
+            .filter(|_| statement.belongs_to(task))
+            .ok_or(CertificateError::WrongTask)?
             .parameters()
             .voting_keys
             .get(usize::from(self.replica_index));

@@ -188,7 +188,12 @@ impl Task {
 
     /// Whether `task_digest` is that of this task or of one before it.
     pub fn descends_from(&self, task_digest: Digest) -> bool {
-        (self.iterate_backwards()).any(|task| task.digest == task_digest)
+        self.find_task(task_digest).is_some()
+    }
+
+    /// Returns this task or the one before it that has `task_digest`.
+    pub(crate) fn find_task(&self, task_digest: Digest) -> Option<&Self> {
+        (self.iterate_backwards()).find(|task| task.digest == task_digest)
     }
 
     /// Returns the latest epoch whose [gap](Epoch::gap) contains `round`.

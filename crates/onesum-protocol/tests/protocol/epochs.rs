@@ -226,3 +226,11 @@ fn counting_rounds_skips_every_gap() {
     assert_eq!(rounds, [32, 31, 30, 11, 10, 2, 1]);
     assert_eq!(task.count_rounds_before(round), 6);
 }
+
+#[test]
+fn a_certificate_verifies_under_the_voting_keys_of_its_own_epoch() {
+    let fixture = Fixture::new(1);
+    let trust = verify_edited(&fixture, |epoch| epoch.parameters.voting_keys.reverse()).unwrap();
+    let certificate = fixture.certify(*fixture.derive_round(RoundNumber::FIRST).descriptor());
+    assert!(certificate.verify(&trust.task).is_ok());
+}
