@@ -40,6 +40,9 @@ checker's word "valid" was not.
 The fault of a dropout now stays in the queue, so no request passes its offset. A test on a paused clock cancels the request after each
 millisecond from 0 to 49. It failed at 11 ms, just after the fault.
 
+Run 4's seed, repeated with the fix in a debug build, had a generator lag of 7.0 s. 26 dropouts sent again after their fault, and no phone
+got `wrong_digest`. Three runs with a lag under 2 s never reached the race, and six on two cores were too overloaded to finish a round.
+
 ## What was ruled out
 
 - **Staging.** A seeded test interleaves requests that start, resume, supersede, break, spill and are cancelled or evicted, and
