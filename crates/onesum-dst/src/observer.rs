@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::{join, join_all};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::RefusedUpload;
 use onesum_sim::{FetchStatus, PublicReader};
+use rand::seq::IndexedRandom;
 
 use crate::client::create_client;
 use crate::cluster::{Cluster, DirectTransport};
@@ -37,6 +39,23 @@ impl Observer {
 
     /// Sends random requests to the aggregator with `index`, until the future is dropped.
     pub async fn poll_aggregator(&self, index: usize, phones: &Phones) {
+        join(
+            self.send_random_requests(index, phones),
+            self.look_up_after_rollbacks(index, phones),
+        )
+        .await;
+    }
+
+    /// Asks for the latest receipts at once, before the aggregator's next probe can repair anything.
+    async fn look_up_after_rollbacks(&self, index: usize, phones: &Phones) {
+        loop {
+            self.cluster.rollbacks.wait_for_rollback().await;
+            let look_up = |(round, device_id)| self.reader.look_up_receipt(index, round, device_id);
+            join_all(phones.list_recent_phones().into_iter().map(look_up)).await;
+        }
+    }
+
+    async fn send_random_requests(&self, index: usize, phones: &Phones) {
         loop {
             sleep_randomly(REQUEST_INTERVAL_MS).await;
             let rounds = self.cluster.get_first_round().0..=self.cluster.get_last_round().0;
@@ -45,7 +64,9 @@ impl Observer {
                 _ => RoundNumber(rand::random_range(rounds)),
             };
             match phones
-                .choose_recent_phone()
+                .list_recent_phones()
+                .choose(&mut rand::rng())
+                .copied()
                 .filter(|_| rand::random_bool(0.3))
             {
                 Some((round, device_id)) => {

@@ -15,7 +15,6 @@ use onesum_sim::discrepancy::{Discrepancy, check_refusal};
 use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord, Reply};
 use onesum_sim::{Behavior, Population, Recorder, Scenario, derive_update};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
 use crate::client::create_client;
@@ -130,14 +129,11 @@ impl Phones {
             .max()
     }
 
-    /// Returns the round and the device of one of the phones that finished last.
-    pub fn choose_recent_phone(&self) -> Option<(RoundNumber, DeviceId)> {
+    /// Lists the round and the device of each of the phones that finished last.
+    pub fn list_recent_phones(&self) -> Vec<(RoundNumber, DeviceId)> {
         let finished = self.finished.lock();
-        let (record, _) = finished
-            .rchunks(RECENT_PHONE_COUNT)
-            .next()?
-            .choose(&mut rand::rng())?;
-        Some((record.round, record.device_id))
+        let recent = finished.iter().rev().take(RECENT_PHONE_COUNT);
+        (recent.map(|(record, _)| (record.round, record.device_id))).collect()
     }
 
     /// Checks what each finished phone sent and was told against the `refusals` of all rounds.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use onesum_protocol::RoundNumber;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::plan::StorageScope;
 
@@ -13,6 +14,7 @@ pub struct Rollbacks {
     /// In order.
     rollbacks: Mutex<Vec<Rollback>>,
     has_forked_ledger: AtomicBool,
+    recorded: Notify,
 }
 
 pub struct Rollback {
@@ -24,6 +26,11 @@ pub struct Rollback {
 impl Rollbacks {
     pub fn record_rollback(&self, rollback: Rollback) {
         self.rollbacks.lock().push(rollback);
+        self.recorded.notify_waiters();
+    }
+
+    pub async fn wait_for_rollback(&self) {
+        self.recorded.notified().await;
     }
 
     pub fn record_fork(&self) {

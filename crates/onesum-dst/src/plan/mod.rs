@@ -85,6 +85,8 @@ pub enum Profile {
     /// The round after the main round gets a model. Near its first commit, the ledger is rolled
     /// back to before that assignment.
     LostAssignment,
+    /// One aggregator misses both some writes and the restore that loses them.
+    UnseenRestore,
     /// The ledger is rolled back to before a revocation.
     LostRevocation,
     /// All aggregators restart during the main round, while calls to the ledger fail.
@@ -185,6 +187,10 @@ impl SeedPlan {
                 4 * u32::from(group.aggregator_count > 1),
             ),
             (Profile::LostRevocation, 1),
+            (
+                Profile::UnseenRestore,
+                2 * u32::from(group.aggregator_count > 1),
+            ),
             (Profile::StorageLoss, 7),
             (Profile::Disaster, 3 * u32::from(group.has_prefix)),
             (Profile::LostAssignment, 2 * u32::from(group.has_models)),

@@ -27,6 +27,7 @@ impl Planner {
             Profile::ForkedLedger => (0..4, self.draw_forked_ledger()),
             Profile::StorageLoss => (0..5, self.draw_list(1..3, Self::draw_storage_rollback)),
             Profile::LostAssignment => return vec![self.draw_assignment_rollback()],
+            Profile::UnseenRestore => return vec![self.draw_unseen_restore()],
             Profile::LostRevocation => return vec![self.draw_revocation_rollback()],
             Profile::TotalRestart => return self.draw_total_restart(),
             Profile::CrashLoop => return vec![self.draw_crash_loop()],
@@ -140,6 +141,29 @@ impl Planner {
             kind: FaultKind::SiteLoss(loss),
             start: Trigger::AfterPrefix(self.draw_round_share(0.0..0.8)),
             duration: draw_log_uniform(&mut self.rng, 1_000.0..20_000.0),
+        }
+    }
+
+    /// The other aggregators give receipts during the pause. It is too short for any timeout.
+    fn draw_unseen_restore(&mut self) -> Fault {
+        let paused = self.choose(&self.group.list_aggregators());
+        let loss = SiteLoss {
+            first_partition: (
+                Rule::Hosts(HostFault::Pause, vec![paused]),
+                Duration::from_millis(self.rng.random_range(400..900)),
+            ),
+            lost_replica_sets: Vec::new(),
+            replica_disk: ReplicaDisk::SameHost,
+            restore: Restore {
+                scope: StorageScope::Ledger,
+                stops_aggregators: false,
+            },
+            second_partition: self.build_partition(&[]),
+        };
+        Fault {
+            kind: FaultKind::SiteLoss(loss),
+            start: self.draw_trigger(0.0),
+            duration: Duration::ZERO,
         }
     }
 

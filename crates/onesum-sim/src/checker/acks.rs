@@ -118,3 +118,77 @@ fn are_consistent(acks: &[Ack; QUORUM_SIZE]) -> bool {
 fn get_incarnation(ack: &Ack) -> Option<&Incarnation> {
     ack.incarnations.get(usize::from(ack.vote.replica_index))
 }
+
+#[cfg(test)]
+mod tests {
+    use onesum_enclave::message::{IncarnationVector, Lock, Proposal, VoteRequest};
+    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{Digest, MemberList, RoundNumber};
+
+    use super::*;
+
+    /// Returns two outcomes of round 1, and an acknowledgement of each replica but the last.
+    fn build_inputs() -> ([Value; 2], [Ack; QUORUM_SIZE], Proposal) {
+        let fixture = Fixture::new(1);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let values = [0, 1].map(|byte| {
+            let members = MemberList::default();
+            Value::Outcome(fixture.build_aborted_outcome(&round, Digest([byte; 32]), &members))
+        });
+        let proposal = VoteRequest::new(round.number(), values[0]).to_proposal(round.task());
+        let acks = std::array::from_fn(|index| {
+            let key = &fixture.voting_keys[index];
+            Lock::sign_ack(proposal, IncarnationVector::default(), index as u8, key)
+        });
+        (values, acks, proposal)
+    }
+
+    fn list_details(evidence: &AckEvidence) -> Vec<String> {
+        let violations = evidence.list_violations().into_iter();
+        violations.map(|(_, detail)| detail).collect()
+    }
+
+    #[test]
+    fn a_second_vote_in_a_ballot_fails_only_if_the_first_is_in_a_quorum() {
+        let ([first, second], acks, _) = build_inputs();
+        let mut evidence = AckEvidence::default();
+        let mut restarted = acks[0];
+        restarted.incarnations[0].restart_count += 1;
+        insert_ack(&mut evidence.votes, 0, second, restarted);
+        for ack in acks {
+            assert!(list_details(&evidence).is_empty());
+            insert_ack(&mut evidence.votes, 0, first, ack);
+        }
+        let expected = ["replica 0 voted for two values in one ballot"];
+        assert_eq!(list_details(&evidence), expected);
+    }
+
+    #[test]
+    fn a_held_lock_binds_later_ballots_to_its_value() {
+        let ([first, second], acks, _) = build_inputs();
+        let mut evidence = AckEvidence::default();
+        for ack in acks {
+            insert_ack(&mut evidence.holds, 1, first, ack);
+        }
+        insert_ack(&mut evidence.votes, 0, second, acks[1]);
+        insert_ack(&mut evidence.votes, 2, first, acks[1]);
+        assert!(list_details(&evidence).is_empty());
+        insert_ack(&mut evidence.votes, 3, second, acks[1]);
+        let expected = ["replica 1 voted against a lock that a quorum held"];
+        assert_eq!(list_details(&evidence), expected);
+    }
+
+    #[test]
+    fn an_accepted_lock_with_a_superseded_signer_fails() {
+        let (_, mut acks, proposal) = build_inputs();
+        let count_violations = |acks| {
+            let (mut evidence, lock) = (AckEvidence::default(), Lock { proposal, acks });
+            let reply = Reply::Ack(lock.acks[0]);
+            evidence.add_exchange(&Request::HoldLock(Box::new(lock)), &reply);
+            evidence.list_violations().len()
+        };
+        assert_eq!(count_violations(acks), 0);
+        acks[1].incarnations[0].generation += 1;
+        assert_eq!(count_violations(acks), 1);
+    }
+}
