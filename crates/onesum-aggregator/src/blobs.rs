@@ -35,6 +35,15 @@ pub(crate) fn build_checkpoint_directory(
     )
 }
 
+/// Reads the attempt back from the name of a checkpoint, if `process` wrote it.
+pub(crate) fn parse_attempt(name: &BlobName, process: ProcessId) -> Option<u64> {
+    let (writer, attempt) = name.directory.rsplit('/').next()?.rsplit_once('-')?;
+    attempt
+        .parse()
+        .ok()
+        .filter(|_| writer == process.to_string())
+}
+
 pub(crate) fn build_checkpoint_name(round: RoundNumber, checkpoint: Checkpoint) -> BlobName {
     BlobName {
         directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),

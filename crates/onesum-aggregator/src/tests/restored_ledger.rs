@@ -416,3 +416,46 @@ async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again(
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
 }
+
+/// The watermarks miss such a loss if a duplicate upload has brought the same entry back.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_whose_checkpoint_a_lost_batch_superseded_is_aborted_without_an_operator() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    let (backup, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
+    let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+    cluster.fill_round(&node, 1).await;
+    wait_until_async("each store holds only the last checkpoint", async || {
+        cluster.count_blobs("checkpoints").await == cluster.stores.len()
+    })
+    .await;
+    crash(node).await;
+
+    cluster.ledger.restore_snapshot(&backup);
+    for (replica, disk) in replicas.iter().zip(&disks) {
+        replica.roll_back(disk);
+    }
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster
+        .assert_aborted(&node, 1, AbortReason::StorageLost)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_outcome_does_not_reach_a_restored_ledger_in_which_its_round_is_open() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1).await;
+    let backup = cluster.ledger.create_snapshot();
+    let write = (node.faults).inject_always(Fault::ApplyLate, is_outcome_write);
+    cluster.close_round().await;
+    write.wait_until_triggered().await;
+    crash(node).await;
+
+    cluster.ledger.restore_snapshot(&backup);
+    write.release().await;
+    let head = cluster.read_head().await;
+    assert_eq!(head.pending_round(), head.open_round());
+}
