@@ -40,6 +40,16 @@ pub struct WitnessDelivery {
     pub open_round: RoundNumber,
 }
 
+impl WitnessDelivery {
+    /// Describes a delivery that has just ended.
+    pub async fn observe(cluster: &Cluster) -> Option<Self> {
+        Some(Self {
+            time: cluster.clock.read(),
+            open_round: cluster.get_admin().read_open_round().await.ok()?,
+        })
+    }
+}
+
 impl LongLivedDevice {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         let population = Population::new(cluster.enrolment_key.clone(), rand::random());
@@ -141,12 +151,11 @@ impl Transport for WitnessTransport {
         let response = self.inner.send(request).await?;
         if is_witness
             && response.status() == StatusCode::NO_CONTENT
-            && let Ok(open_round) = self.cluster.get_admin().read_open_round().await
+            && let Some(observed) = WitnessDelivery::observe(&self.cluster).await
         {
             trace::add_count("witnesses delivered", 1);
-            let time = self.cluster.clock.read();
             self.delivery.send_modify(|delivery| {
-                delivery.get_or_insert(WitnessDelivery { time, open_round });
+                delivery.get_or_insert(observed);
             });
         }
         Ok(response)

@@ -20,9 +20,18 @@ pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
     loop {
         sleep(POLL_INTERVAL).await;
         abort_unreadable_rounds(cluster).await;
-        if cluster.rollbacks.includes_ledger() && is_restore_requested(cluster).await {
+        if cluster.rollbacks.includes_ledger()
+            && is_command_requested(cluster, "onesum restore").await
+        {
             adopt_ledger(cluster).await;
         }
+    }
+}
+
+/// Waits until an aggregator reports that the task is halted.
+pub async fn wait_for_halt(cluster: &Arc<Cluster>) {
+    while !is_command_requested(cluster, "onesum recover").await {
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -49,8 +58,8 @@ async fn abort_unreadable_rounds(cluster: &Cluster) {
     }
 }
 
-/// Whether an aggregator that is not ready names `onesum restore` as the remedy.
-async fn is_restore_requested(cluster: &Arc<Cluster>) -> bool {
+/// Whether an aggregator that is not ready names `command` as the remedy.
+async fn is_command_requested(cluster: &Arc<Cluster>, command: &str) -> bool {
     let fetch_reason = async |url: &url::Url| {
         let request = Request::get(format!("{url}readyz")).body(None).ok()?;
         let response = DirectTransport(cluster.clone()).send(request).await.ok()?;
@@ -58,7 +67,7 @@ async fn is_restore_requested(cluster: &Arc<Cluster>) -> bool {
     };
     for url in cluster.urls.iter() {
         if let Ok(Some(reason)) = timeout(POLL_INTERVAL, fetch_reason(url)).await
-            && String::from_utf8_lossy(&reason).contains("onesum restore")
+            && String::from_utf8_lossy(&reason).contains(command)
         {
             return true;
         }

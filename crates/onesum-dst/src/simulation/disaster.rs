@@ -12,9 +12,10 @@ use tokio::time::{sleep, timeout};
 use super::gap_checker::{GapChecker, Revert};
 use super::{FAULT_PHASE_TIMEOUT, RECOVERY_TIMEOUT, Simulation, apply_timeout};
 use crate::client::create_client;
-use crate::devices::LongLivedDevice;
+use crate::devices::{LongLivedDevice, WitnessDelivery};
 use crate::faults::FaultInjector;
 use crate::network::{Host, HostFault, Rule};
+use crate::operator::wait_for_halt;
 use crate::plan::{Disaster, DisasterKind, PhonePlan, SeedPlan, Trigger};
 use crate::trace;
 
@@ -127,6 +128,8 @@ impl Simulation {
         let device = device.restart();
         let delivery = tokio::select! {
             delivery = timeout(RECOVERY_TIMEOUT, device.wait_for_delivery()) => delivery.ok(),
+            // Another device's witness came first, and a halted service presents no round to refute.
+            () = wait_for_halt(cluster) => WitnessDelivery::observe(cluster).await,
             never = device.follow_rounds() => never,
         };
         trace::record_event(format_args!("the witness's delivery: {delivery:?}"));
