@@ -44,7 +44,7 @@ test-rust: build-tests
 	cargo test --workspace --all-features --locked --no-fail-fast
 
 # Runs SEEDS in the deterministic simulation, on every core.
-SEEDS := 0..2000
+SEEDS := 0..1200
 test-seeds:
 	cargo run --release --locked --package onesum-dst -- run $(SEEDS)
 

@@ -94,9 +94,11 @@ impl Planner {
     fn draw_contested_decision(&mut self) -> Vec<Fault> {
         let duration = draw_log_uniform(&mut self.rng, 3_000.0..15_000.0);
         let mut faults = self.draw_list(1..4, |planner| {
-            let kind = match planner.rng.random_bool(0.3) {
-                true => planner.draw_crash(&list_replicas()),
-                false => planner.draw_replica_fault(),
+            let kind = match planner.rng.random_range(0..10) {
+                // Only then can no replica recover its votes from a peer's memory.
+                0..2 => FaultKind::Rule(Rule::Hosts(HostFault::Crash, list_replicas())),
+                2..4 => planner.draw_crash(&list_replicas()),
+                _ => planner.draw_replica_fault(),
             };
             Fault {
                 kind,
