@@ -99,11 +99,8 @@ fn write_products<'a>(
 ) {
     let mask_rows = statement.sample_mask_rows(seed);
     let [first, second] = [0, 1].map(|index| MaskRow::new(&mask_rows[index]));
-    for ((mask, lag), output) in statement
-        .sample_product_masks(seed)
-        .zip(1_usize..)
-        .zip(output)
-    {
+    let masks = statement.sample_product_masks(seed);
+    for ((mask, lag), output) in masks.iter().zip(1_usize..).zip(output) {
         let shifted_rows = rows.get(lag..).unwrap_or_default();
         let mut product = convert_to_scalar(multiply_integers(
             rows.as_flattened(),
@@ -118,7 +115,7 @@ fn write_products<'a>(
         if let Some(row) = rows.get(lag - 1) {
             product += second.multiply_row(row);
         }
-        *output = (product - mask).to_bytes();
+        *output = (product - Scalar::from_bytes_mod_order(*mask)).to_bytes();
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use curve25519_dalek::Scalar;
+use zeroize::Zeroizing;
 
 use crate::buffer::Buffer;
 use crate::key::Seed;
@@ -68,13 +68,11 @@ impl Statement {
         rows
     }
 
-    /// Yields `o_1` to `o_(A + 1)`.
-    pub fn sample_product_masks(&self, seed: &Seed) -> impl Iterator<Item = Scalar> {
+    /// Returns `o_1` to `o_(A + 1)`.
+    pub fn sample_product_masks(&self, seed: &Seed) -> Zeroizing<Vec<EncodedScalar>> {
+        let mut masks = Zeroizing::new(vec![[0; SCALAR_SIZE]; self.product_count()]);
         let mut keystream = Keystream::new("onesum v2 product mask", &seed.0, self.index);
-        (0..self.product_count()).map(move |_| {
-            let mut scalars = [[0; SCALAR_SIZE]];
-            sample_scalars(&mut keystream, &mut scalars);
-            Scalar::from_bytes_mod_order(scalars[0])
-        })
+        sample_scalars(&mut keystream, &mut masks);
+        masks
     }
 }
