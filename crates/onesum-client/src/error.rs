@@ -171,6 +171,10 @@ pub enum RequestError {
     )]
     UnexpectedStatus(u16),
     #[error(
+        "HTTP status 413: a proxy limits the size of a request body; it must allow this task's uploads of {0} bytes"
+    )]
+    ProxyBodyLimit(usize),
+    #[error(
         "the server still runs protocol version 1, which this client cannot use; keep the old client until the operator has run `onesum migrate`, or use the URL of the trust file's task"
     )]
     UnmigratedServer,

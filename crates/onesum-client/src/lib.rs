@@ -76,7 +76,7 @@ mod trainer;
 pub use {
     client::Client,
     follower::OutcomeFollower,
-    network::{Aggregators, BodyStream, HttpTransport, Transport},
+    network::{Aggregators, BodyStream, HttpTransport, ROUTE_HEADER, Transport},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
     submit::SubmitReport,
 };

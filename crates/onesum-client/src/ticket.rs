@@ -213,6 +213,10 @@ impl UploadTicket {
                 return Ok(UploadStep::Saved(Box::new(receipt)));
             }
             Err(RequestError::Problem(problem)) => problem,
+            Err(RequestError::UnexpectedStatus(413)) => {
+                let upload_size = trust.task.layout().upload_size();
+                return Err(RequestError::ProxyBodyLimit(upload_size));
+            }
             Err(error) => return Err(error),
         };
         // A request must carry at least one byte.

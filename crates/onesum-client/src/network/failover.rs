@@ -182,7 +182,7 @@ impl<'a> Failover<'a> {
         state.last_error = Some(error);
     }
 
-    fn summarize_failures(&self) -> ClientError {
+    pub(super) fn summarize_failures(&self) -> ClientError {
         if let Some(rollback) = &self.rollback {
             return ClientError::Rollback(rollback.clone());
         }

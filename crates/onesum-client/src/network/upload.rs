@@ -3,13 +3,16 @@
 //! After any failure the state of the upload is unknown, so the next request is a lookup, which
 //! returns the receipt or the offset to resume from. A stall is judged by progress, never by total
 //! time; `journal/stall-detection.md` gives the reasons.
+//!
+//! `overloaded` leaves nothing unknown, so it is followed by another send. That one holds its body
+//! back for as long as a refusal may take, so an overloaded service receives only headers.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::select_ok;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::Method;
 use http::header::CONTENT_LENGTH;
 use onesum_protocol::api::ErrorCode;
@@ -45,6 +48,20 @@ const MAX_SENDS_WITHOUT_PROGRESS: u32 = 3;
 /// After a lost reply, a lookup waits this long for the commit rather than start a second upload.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
+/// How many other aggregators a probe asks when the upload's own does not answer.
+const MAX_PROBED_OTHER_COUNT: usize = 2;
+
+/// No send starts after failed ones have taken this many bodies and [`MIN_SEND_BUDGET_BYTES`].
+const SEND_BUDGET_BODY_COUNT: u64 = 10;
+const MIN_SEND_BUDGET_BYTES: u64 = 16 << 20;
+
+/// A send after a refusal holds its body back for twice the time of that refusal, up to this.
+const MAX_BODY_DELAY: Duration = Duration::from_secs(1);
+
+/// Counts the `overloaded` replies that an upload has had from a URL. Aggregators ignore it. A load
+/// balancer hashes it with the path, so that a refused device reaches another aggregator.
+pub const ROUTE_HEADER: &str = "onesum-route";
+
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
     ///
@@ -63,6 +80,9 @@ impl Aggregators {
             failover: Failover::new(self, self.options.outage_timeout),
             prefix_holder: None,
             longest_prefixes: vec![0; self.urls().len()],
+            routes: vec![0; self.urls().len()],
+            spent_bytes: 0,
+            body_delay: Duration::ZERO,
             sends_without_progress: 0,
             may_restart: true,
         };
@@ -80,6 +100,12 @@ struct Uploader<'a> {
     prefix_holder: Option<usize>,
     /// The most bytes that each URL has confirmed.
     longest_prefixes: Vec<u64>,
+    /// Each URL's value of [`ROUTE_HEADER`].
+    routes: Vec<u32>,
+    /// The body bytes of all sends but those refused as `overloaded`.
+    spent_bytes: u64,
+    /// How long the next send holds its body back.
+    body_delay: Duration,
     /// Sends in a row that added nothing to a prefix.
     sends_without_progress: u32,
     /// Whether `wrong_digest` is still put down to a corrupted prefix.
@@ -129,6 +155,9 @@ impl Uploader<'_> {
                 }
             }
             let reply = match request {
+                NextRequest::Send { .. } if self.is_budget_spent() => {
+                    return Err(self.failover.summarize_failures());
+                }
                 NextRequest::Send { offset } => self.send_body(url_index, offset).await,
                 NextRequest::LookUp => self.look_up_receipt(url_index).await,
             };
@@ -159,12 +188,25 @@ impl Uploader<'_> {
                     self.failover.delay_url(error, None);
                     NextRequest::Send { offset: 0 }
                 }
+                // Without a prefix anywhere, a lookup could only say to send from byte 0.
+                Err(error)
+                    if error.code() == Some(ErrorCode::Overloaded) && self.spent_bytes == 0 =>
+                {
+                    self.failover.record_failure(error, reply.retry_after)?;
+                    has_reply = false;
+                    NextRequest::Send { offset: 0 }
+                }
                 Ok(UploadStep::Retry(error)) | Err(error) => {
                     self.failover.record_failure(error, reply.retry_after)?;
                     NextRequest::LookUp
                 }
             };
         }
+    }
+
+    fn is_budget_spent(&self) -> bool {
+        let budget_bytes = self.upload.body.len() as u64 * SEND_BUDGET_BODY_COUNT;
+        self.spent_bytes >= budget_bytes.max(MIN_SEND_BUDGET_BYTES)
     }
 
     /// Returns why the body must not be sent, with the witness that shows it.
@@ -226,14 +268,22 @@ impl Uploader<'_> {
         let PreparedUpload { ticket, body, .. } = self.upload;
         let total_bytes = body.len() as u64;
         let offset = offset.min(total_bytes);
-        let mut headers = ticket.build_headers(offset);
+        let mut headers = self.build_headers(url_index, offset);
         headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
         let progress = Arc::new(SendProgress::default());
         // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.
         // So the body ends when this function returns and drops the guard.
         let (_body_guard, guard_dropped) = oneshot::channel::<()>();
         let stream = self.stream_body(offset, Arc::clone(&progress));
-        let stream = stream.take_until(guard_dropped).boxed();
+        let body_delay = std::mem::take(&mut self.body_delay);
+        let stream = async move {
+            if !body_delay.is_zero() {
+                sleep(body_delay).await;
+            }
+            stream
+        };
+        let stream = stream.flatten_stream().take_until(guard_dropped).boxed();
+        let started_at = Instant::now();
         let path = ticket.build_path();
         let exchange =
             self.aggregators
@@ -243,11 +293,21 @@ impl Uploader<'_> {
             reply = exchange => reply.map_err(Interruption::Failed),
             result = self.watch_progress(url_index, offset, &progress) => result,
         };
+        let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
+        let code =
+            (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
+        if matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)) {
+            self.body_delay = (2 * started_at.elapsed()).min(MAX_BODY_DELAY);
+        }
+        if code == Some(ErrorCode::Overloaded) {
+            self.routes[url_index] += 1;
+        } else {
+            self.spent_bytes += sent_bytes.saturating_sub(offset);
+        }
         match result {
             Ok(reply) => Ok(reply),
             Err(Interruption::Unresponsive(silence)) => Err(RequestError::Timeout(silence)),
             Err(Interruption::Failed(error)) => {
-                let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
                 if sent_bytes > 0 && self.may_stay_at_url() {
                     self.prefix_holder = Some(url_index);
                     self.failover.pin_url(url_index);
@@ -324,7 +384,7 @@ impl Uploader<'_> {
         }
     }
 
-    /// Looks up the upload at its own aggregator and, if that fails, at the others.
+    /// Looks up the upload at its own aggregator and, if that fails, at a few others.
     async fn probe(&self, url_index: usize) -> Probe {
         if let Ok(probe) = self.probe_url(url_index).await {
             return probe;
@@ -332,7 +392,8 @@ impl Uploader<'_> {
         let others = self
             .failover
             .list_usable_urls()
-            .filter(|&index| index != url_index);
+            .filter(|&index| index != url_index)
+            .take(MAX_PROBED_OTHER_COUNT);
         let probes: Vec<_> = others
             .map(|index| Box::pin(self.probe_url(index)))
             .collect();
@@ -356,9 +417,18 @@ impl Uploader<'_> {
         }
     }
 
+    fn build_headers(&self, url_index: usize, offset: u64) -> Vec<(&'static str, String)> {
+        let (mut headers, route) = (
+            self.upload.ticket.build_headers(offset),
+            self.routes[url_index],
+        );
+        headers.extend((route > 0).then(|| (ROUTE_HEADER, route.to_string())));
+        headers
+    }
+
     async fn look_up_receipt(&self, url_index: usize) -> Result<Reply, RequestError> {
-        let ticket = &self.upload.ticket;
-        let (path, headers) = (ticket.build_path(), ticket.build_headers(0));
+        let path = self.upload.ticket.build_path();
+        let headers = self.build_headers(url_index, 0);
         self.aggregators
             .get(
                 url_index,

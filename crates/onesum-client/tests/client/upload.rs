@@ -12,7 +12,7 @@ use onesum_client::{
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{Document, Receipt, RoundNumber, Signed};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::mock::{Fault, Mock, NODE_COUNT};
 
@@ -273,6 +273,74 @@ async fn an_overloaded_service_gets_one_upload_per_pause_whatever_its_url_count(
         let pause = pair[1].sent_at - pair[0].sent_at;
         assert!(pause >= Duration::from_secs(2), "{pause:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_service_gets_no_lookups_and_no_repeated_bodies() {
+    let scenario = Scenario::new();
+    let problem = Problem::new(ErrorCode::Overloaded, "");
+    let refusal = Fault::AnswerAfter {
+        delay: Duration::from_millis(80),
+        reply: (problem.status, serde_json::to_vec(&problem).unwrap()),
+    };
+    scenario.mock.inject_times("PUT", 20, refusal);
+    scenario.time_upload(NODE_COUNT).await;
+    assert_eq!(scenario.mock.count_requests("GET"), 0);
+    assert_eq!(scenario.mock.count_uploaded_bytes(), 2 * UPLOAD_SIZE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_refusal_changes_the_route_through_a_load_balancer() {
+    let scenario = Scenario::new();
+    let mock = &scenario.mock;
+    mock.inject_times("PUT", 2, Fault::Reject(ErrorCode::Overloaded, Some(1)));
+    mock.inject_once("PUT", Fault::CutUploadAfter { chunk_count: 3 });
+    scenario.time_upload(1).await;
+    let requests = mock.list_requests("");
+    let routes: Vec<_> = (requests.iter())
+        .map(|request| Some(request.headers.get("onesum-route")?.to_str().unwrap()))
+        .collect();
+    assert_eq!(routes, [None, Some("1"), Some("2"), Some("2"), Some("2")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_proxy_gets_a_bounded_number_of_bodies() {
+    let scenario = Scenario::new();
+    let failure = Fault::AnswerAfter {
+        delay: Duration::from_millis(80),
+        reply: (502, Vec::new()),
+    };
+    scenario.mock.inject_always("PUT", failure);
+    let error = scenario.try_upload(1).await.unwrap_err().to_string();
+    assert!(error.contains("HTTP status 502"), "{error}");
+    let sent_bytes = scenario.mock.count_uploaded_bytes();
+    assert!(sent_bytes <= (16 << 20) + UPLOAD_SIZE, "{sent_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_s_413_is_explained_with_the_upload_size() {
+    let scenario = Scenario::new();
+    let refusal = Fault::Answer(413, b"<html>".to_vec());
+    scenario.mock.inject_always("PUT", refusal);
+    let error = scenario.try_upload(1).await.unwrap_err().to_string();
+    assert!(
+        error.contains("proxy") && error.contains("1481056 bytes"),
+        "{error}"
+    );
+    assert_eq!(scenario.mock.count_requests(""), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_upload_probes_few_of_many_urls() {
+    let scenario = Scenario::new();
+    let urls = (0..10).map(|index| format!("http://node{index}").parse().unwrap());
+    let (trust, mock) = (scenario.mock.fixture.trust.clone(), scenario.mock.clone());
+    let client = Client::with_transport(trust, urls.collect(), mock, ClientOptions::default());
+    scenario.mock.inject_always("", Fault::Hang);
+    let client = client.unwrap();
+    let upload = timeout(Duration::from_secs(6), client.upload(&scenario.upload));
+    assert!(upload.await.is_err());
+    assert_eq!(scenario.mock.count_requests("GET"), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use onesum_client::{Client, MemoryDevice, SubmitOptions, Wait, prepare_upload};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use onesum_client::{Client, MemoryDevice, ROUTE_HEADER, SubmitOptions, Wait, prepare_upload};
 use onesum_cluster::{Cluster, Enroller, InitOptions};
 use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber, api};
 use onesum_testing::wait_until_async;
@@ -133,7 +133,7 @@ async fn round_is_published_through_haproxy_while_an_aggregator_dies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn retries_reach_the_aggregator_that_holds_the_partial_upload() {
+async fn retries_reach_the_aggregator_that_holds_the_partial_upload_until_the_route_changes() {
     const DIMENSION: u32 = 200_000;
     let options = build_options(DIMENSION);
     let BalancedCluster {
@@ -160,28 +160,29 @@ async fn retries_reach_the_aggregator_that_holds_the_partial_upload() {
         ));
     tokio::spawn(stalled_upload.send());
 
-    let finds_prefix = async || {
-        let problem: api::Problem = build_request(Method::GET)
-            .send()
-            .await
-            .unwrap()
-            .json()
-            .await
-            .unwrap();
+    let finds_prefix = async |route: Option<u32>| {
+        let request = (route.into_iter()).fold(build_request(Method::GET), |request, route| {
+            request.header(ROUTE_HEADER, route)
+        });
+        let problem: api::Problem = request.send().await.unwrap().json().await.unwrap();
         problem
             .received_bytes
             .is_some_and(|byte_count| byte_count > 0)
     };
     let first_success = async {
-        while !finds_prefix().await {
+        while !finds_prefix(None).await {
             sleep(Duration::from_millis(25)).await;
         }
     };
     timeout(TIMEOUT, first_success).await.unwrap();
     // Any other balancing rule would visit all three aggregators in this many requests.
     for _ in 0..12 {
-        assert!(finds_prefix().await);
+        assert!(finds_prefix(None).await);
     }
+    // A third of the routes lead to the same aggregator.
+    let other_routes =
+        stream::iter(1..=40).filter(|&route| finds_prefix(Some(route)).map(|is_found| !is_found));
+    assert!(other_routes.count().await > 5);
 }
 
 #[tokio::test(flavor = "multi_thread")]

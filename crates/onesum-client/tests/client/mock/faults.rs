@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::header::RETRY_AFTER;
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response};
 use onesum_client::{BodyStream, RequestError, Transport};
 use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,11 @@ pub enum Fault {
     /// Answers without processing the request, with `Retry-After` in seconds.
     Reject(ErrorCode, Option<u64>),
     Answer(u16, Vec<u8>),
+    /// Discards the chunks that it can read within `delay`, and then gives this status and body.
+    AnswerAfter {
+        delay: Duration,
+        reply: (u16, Vec<u8>),
+    },
     /// Processes the request, then breaks the connection.
     LoseReply,
     /// Processes the request, and never answers.
@@ -65,6 +70,7 @@ pub struct Rule {
 pub struct LoggedRequest {
     pub line: String,
     pub sent_at: Instant,
+    pub headers: HeaderMap,
     body_bytes: Arc<AtomicUsize>,
 }
 
@@ -136,6 +142,7 @@ impl Transport for Mock {
         self.log.lock().push(LoggedRequest {
             line,
             sent_at: Instant::now(),
+            headers: request.headers().clone(),
             body_bytes: body_bytes.clone(),
         });
         let count_chunk = move |chunk: &io::Result<Bytes>| {
@@ -151,6 +158,15 @@ impl Transport for Mock {
             Some(Fault::Hang) => pending().await,
             Some(Fault::Reject(code, _)) => encode_problem(&reject(*code)),
             Some(Fault::Answer(status, body)) => (*status, body.clone()),
+            Some(Fault::AnswerAfter { delay, reply }) => {
+                let body = stream::iter(request.into_body()).flatten();
+                (body
+                    .chain(stream::pending())
+                    .take_until(sleep(*delay))
+                    .count())
+                .await;
+                reply.clone()
+            }
             _ => self.serve(node, request).await,
         };
         let mut response = Response::builder().status(status);
