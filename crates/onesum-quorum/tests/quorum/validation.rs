@@ -1,11 +1,13 @@
 //! Validation queries, with replicas that are down, hung, excluded or corrupt.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use onesum_protocol::AbortReason::StorageLost;
 use onesum_protocol::{Round, RoundChallenge, ValidationQuery};
 use onesum_quorum::testing::{TestReplicas, build_query};
@@ -106,12 +108,27 @@ async fn queued_queries_time_out_while_every_replica_hangs() {
 
 #[tokio::test(start_paused = true)]
 async fn hedging_leaves_overloaded_replicas_most_of_their_throughput() {
+    let (_, slowdown) = overload_replicas(1, 1_000).await;
+    assert!(slowdown < 1.2, "{slowdown}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_does_not_grow_with_the_number_of_aggregators() {
+    let (call_count, _) = overload_replicas(50, 1).await;
+    // The credits allow 150 hedges. The rest go to replicas whose last reply was fast.
+    assert!(call_count < 1_300, "{call_count}");
+}
+
+/// Sends 1,000 queries to replicas that take one at a time, with `concurrency` at each aggregator.
+/// Returns the replicas' call count, and the duration relative to that of an even spread.
+async fn overload_replicas(aggregator_count: usize, concurrency: usize) -> (usize, f64) {
     const SERVICE_TIME: Duration = Duration::from_millis(50);
-    struct SerialLink(Mutex<Arc<dyn ReplicaLink>>);
+    struct SerialLink(Mutex<Arc<dyn ReplicaLink>>, Arc<AtomicUsize>);
 
     #[async_trait]
     impl ReplicaLink for SerialLink {
         async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+            self.1.fetch_add(1, Ordering::Relaxed);
             let link = self.0.lock().await;
             sleep(SERVICE_TIME).await;
             link.send_request(request).await
@@ -119,13 +136,19 @@ async fn hedging_leaves_overloaded_replicas_most_of_their_throughput() {
     }
 
     let (enclave, _, round) = start_round().await;
-    let links = (enclave.to_links()).map(|link| Arc::new(SerialLink(link.into())) as _);
-    let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let links =
+        (enclave.to_links()).map(|link| Arc::new(SerialLink(link.into(), call_count.clone())) as _);
     let (query, start) = (build_first_query(&enclave, &round), Instant::now());
-    let replies = join_all((0..1_000).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
+    let run_aggregator = async |_| {
+        let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links.clone());
+        let send_query = async |_| drop(quorum.fetch_validation_reply(&query, &[]).await.unwrap());
+        let indexes = stream::iter(0..1_000 / aggregator_count);
+        indexes.for_each_concurrent(concurrency, send_query).await;
+    };
+    join_all((0..aggregator_count).map(run_aggregator)).await;
     let slowdown = start.elapsed().div_duration_f64(SERVICE_TIME * 1_000 / 4);
-    assert!(slowdown < 1.2, "{slowdown}");
-    assert!(replies.iter().all(Result::is_ok));
+    (call_count.load(Ordering::Relaxed), slowdown)
 }
 
 fn build_first_query(enclave: &TestReplicas, round: &Round) -> ValidationQuery {
