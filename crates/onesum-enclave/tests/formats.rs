@@ -67,9 +67,7 @@ fn decoders_accept_only_canonical_encodings() {
     fuzz_decoder(&[
         HostFrame::Provision(provision),
         HostFrame::Identity(identity),
-        HostFrame::Stored {
-            error: Some("full".into()),
-        },
+        HostFrame::Stored,
         HostFrame::Request(vec![1; 9]),
     ]);
     fuzz_decoder(&[

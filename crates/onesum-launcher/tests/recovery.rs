@@ -7,9 +7,9 @@ use std::io::Write;
 
 use common::{Cluster, ENCLAVE_BINARY};
 use onesum_launcher::{LauncherError, STATE_FILE_NAME, StateFile, measure_binary, run_launcher};
-use onesum_protocol::{Digest, REPLICA_COUNT};
+use onesum_protocol::{Digest, REPLICA_COUNT, RoundChallenge};
 use onesum_quorum::QuorumError;
-use onesum_quorum::testing::{build_entries, build_outcome, share_members};
+use onesum_quorum::testing::{build_entries, build_outcome, build_query, share_members};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio_util::sync::CancellationToken;
@@ -100,7 +100,7 @@ async fn keys_and_state_survive_a_binary_upgrade() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replica_that_cannot_store_its_state_does_not_vote() {
+async fn replica_that_cannot_store_its_state_answers_queries_but_does_not_vote() {
     let mut cluster = Cluster::start(1_000).await;
     cluster.wait_until_ready().await;
     let round = cluster.fetch_round(1).await;
@@ -118,6 +118,17 @@ async fn replica_that_cannot_store_its_state_does_not_vote() {
             .contains("replica 0: the replica cannot store"),
         "{error}"
     );
+    let query = build_query(
+        &cluster.fixture,
+        &round,
+        &RoundChallenge::new(&round, &[1; 32]),
+        0,
+    );
+    let (replica_index, _) = quorum
+        .fetch_validation_reply(&query, &[1, 2, 3])
+        .await
+        .unwrap();
+    assert_eq!(replica_index, 0);
     fs::remove_dir(&conflicting_path).unwrap();
     quorum.decide_outcome(&outcome).await.unwrap();
 }
