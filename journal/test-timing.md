@@ -27,7 +27,8 @@ one ends after the close and must be out, and the others end in between.
 - Moving the clock to the deadline once left the outage test waiting: the nodes recorded the restart's extension only afterwards.
   A test now passes each extension until the round has closed.
 - The crash-point test of finalization hung on two loaded cores, and looked like one more of these. It was not: a restart of all nodes had
-  just begun to extend an overdue round too, and the test had to pass that extension.
+  just begun to extend an overdue round too, and the test had to pass that extension. Passing every extension would hide a wrong
+  one, so it passes only that.
 
 ## What still runs against real deadlines
 

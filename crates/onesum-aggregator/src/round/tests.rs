@@ -205,13 +205,18 @@ fn a_follower_lost_at_an_extended_deadline_extends_the_round_again() {
 
 #[test]
 fn a_short_round_waits_for_devices_to_return_but_only_until_it_is_filled() {
-    for (returned_count, close_seconds) in [(0, 15.2), (1_000, 11.2)] {
+    // Before the lease's first renewal, the outage counts as a restart, which also delays a full round.
+    for (outage_start_seconds, returned_count, close_seconds) in [
+        (1.5, 0, 15.2),
+        (1.5, 1_000, 11.2),
+        (0.0, 0, 15.2),
+        (0.0, 1_000, 13.2),
+    ] {
         let mut simulation = Simulation::new(2);
         simulation.last_member_count = 1_000;
-        // A follower that has seen no renewal of the lease would take the outage for a restart.
-        simulation.run(1.5, 0..3, 0);
+        simulation.run(outage_start_seconds, 0..3, 0);
         simulation.run(3.0, 0..0, 0);
-        simulation.run(5.5, 0..3, 0);
+        simulation.run(7.0 - outage_start_seconds, 0..3, 0);
         simulation.run(6.0, 0..3, returned_count);
         assert_eq!(simulation.close_seconds[0], close_seconds);
     }

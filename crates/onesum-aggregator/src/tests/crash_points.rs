@@ -5,11 +5,14 @@
 
 use std::sync::OnceLock;
 
+use std::time::Duration;
+
 use futures::future::join_all;
+use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
 use onesum_storage::Ledger;
 use onesum_storage::testing::{CallKind, Fault};
-use onesum_testing::{apply_timeout, wait_for_value};
+use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, Phone, TestNode, get_code};
 
@@ -147,6 +150,18 @@ async fn run_commit_scenario((kind, fragment): Step, fault: Fault, continuation:
     assert_eq!(cluster.ledger.scan("rounds/1/", "").await.unwrap(), []);
 }
 
+/// A successor that finds `round` open extends it, as after any restart of all nodes. The clock is
+/// moved past only that extension, so any other makes the test time out.
+async fn pass_restart_extension(cluster: &Cluster, round: RoundNumber) {
+    wait_until_async("the round is closed or has a restart", async || {
+        let head = cluster.read_head().await;
+        head.open_round() > round || head.clock.value.restart_ms.is_some()
+    })
+    .await;
+    let admin = cluster.connect_admin();
+    (admin.set_remaining_time(round, Duration::ZERO).await).unwrap();
+}
+
 async fn run_finalization_scenario(
     (kind, fragment): Step,
     fault: Fault,
@@ -175,10 +190,7 @@ async fn run_finalization_scenario(
         handle.release().await;
     }
     let successor = cluster.start_node().await;
-    // A successor that finds the round open extends it, as after any restart of all nodes.
-    let admin = cluster.connect_admin();
-    let closing = admin.pass_deadlines(members[0].round);
-    apply_timeout(closing).await.unwrap();
+    pass_restart_extension(&cluster, members[0].round).await;
     let outcome = cluster.assert_published(&successor, &members).await;
     handle.release().await;
     if let Some(pause) = pause {

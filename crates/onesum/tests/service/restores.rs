@@ -1,7 +1,7 @@
 //! Directories that return to an earlier copy, or are emptied, while their nodes are stopped.
 //!
-//! A round that lost receipts must end in a public abort, and a round
-//! that has an outcome must get neither another receipt nor another outcome.
+//! A round that lost receipts must end in a public abort, and a round that has an outcome must get
+//! neither another receipt nor another outcome. Only a new ledger needs an operator's command.
 
 use std::fs;
 use std::net::TcpListener;
@@ -25,7 +25,7 @@ use crate::harness::{
     AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
 };
 use crate::phones::{Cohort, Phone, list_members, start_upload};
-use crate::support::build_http_client;
+use crate::support::{TIMEOUT, build_http_client, list_files};
 
 /// How long a request that must not succeed is retried. A node that starts answers within 3 s.
 const REFUSAL_DURATION: Duration = Duration::from_secs(10);
@@ -77,6 +77,7 @@ async fn storage_that_is_emptied_in_round_1_aborts_the_round() {
     service.fill_round(1, 5).await;
     kill_roles(&mut service, ALL_ROLES);
     empty_directory(&service.workspace.resolve("task/storage"));
+    adopt_ledger(&mut service);
     assert_only_round_1_is_lost(&mut service).await;
 }
 
@@ -117,7 +118,7 @@ async fn restored_storage_aborts_the_round_although_two_replicas_lost_its_waterm
         empty_directory(&service.cluster.get_data_directory(name));
     }
     partition.restart_aggregators(&mut service, 0..4);
-    start_on_restored_ledger(&mut service).await;
+    service.start_nodes().await;
     service.run_operator_command("close 1");
     assert_only_round_1_is_lost(&mut service).await;
 }
@@ -206,7 +207,7 @@ async fn check_start_without_replicas(disable_replica: impl Fn(&mut Service, &st
         service.cluster.start(name).unwrap();
         service.cluster.resume(name).unwrap();
     }
-    start_on_restored_ledger(&mut service).await;
+    service.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert_no_receipt(&service, &late_phone).await;
     // The result's files were lost with the stores, but the replicas hold its certificate.
     let outcome = wait_for_value(async || {
@@ -237,19 +238,18 @@ async fn publish_and_restore(
     (cohort, late_phone)
 }
 
-/// Starts every node. A copy of a SQLite file is another ledger, which the operator must adopt.
-async fn start_on_restored_ledger(service: &mut Service) {
+/// Starts every node, and runs `onesum restore`.
+fn adopt_ledger(service: &mut Service) {
     service.cluster.start_all().unwrap();
     let command = format!("restore {CONFIG_ARGUMENT}");
     wait_until("enough replicas answer the command", || {
         let output = service.workspace.build_command(&command).output();
         output.unwrap().status.success()
     });
-    service.start_nodes().await;
 }
 
 async fn assert_only_round_1_is_lost(service: &mut Service) {
-    start_on_restored_ledger(service).await;
+    service.start_nodes().await;
     service.expect_abort(1, AbortReason::StorageLost).await;
     let cohort = service.fill_round(2, FLOOR).await;
     service.publish_round(&cohort).await;
@@ -317,11 +317,16 @@ impl Snapshot {
         }
     }
 
-    /// Leaves the nodes stopped.
+    /// Leaves the nodes stopped. A SQLite ledger is overwritten in place, so it keeps its identity
+    /// as after a disk snapshot, and only the replicas' watermarks reveal the restore.
     fn restore(self, service: &mut Service) {
         kill_roles(service, self.stopped_roles);
         for (index, directory) in self.directories.iter().enumerate() {
-            fs::remove_dir_all(directory).unwrap();
+            for path in list_files(directory) {
+                if !path.ends_with("ledger.sqlite") {
+                    fs::remove_file(path).unwrap();
+                }
+            }
             copy_directory(&Self::build_copy_path(service, index), directory);
         }
     }
@@ -353,7 +358,7 @@ fn kill_roles(service: &mut Service, roles: &[Role]) {
 
 fn copy_directory(source: &Path, destination: &Path) {
     let status = Command::new("cp")
-        .arg("-a")
+        .args(["--archive", "--no-target-directory"])
         .args([source, destination])
         .status();
     assert!(status.unwrap().success());
