@@ -27,7 +27,8 @@ impl Schema {
     }
 
     /// Divides `sum` by the total weight that it contains, up to the most that `member_count`
-    /// members can have. Integer means are exact, rounded to the nearest integer with ties to even.
+    /// members can have; a version 1 sum beyond that has no mean. Integer means are exact, rounded
+    /// to the nearest integer with ties to even.
     pub fn decode_round(
         &self,
         sum: &[i64],
@@ -40,7 +41,11 @@ impl Schema {
             });
         }
         let max_total = f64::from(member_count) * f64::from(self.parameters().max_weight);
-        let weight = self.weight_encoding.decode_total(sum).clamp(0.0, max_total);
+        let weight = match self.weight_encoding.decode_total(sum) {
+            // Nothing limits a version 1 weight, so `max_total` may be any multiple of the true total.
+            weight if weight > max_total && self.budget.is_none() => 0.0,
+            weight => weight.clamp(0.0, max_total),
+        };
         let total_weight = weight.round() as u64;
         let float_divisor = match total_weight {
             0 => f64::INFINITY,

@@ -506,6 +506,19 @@ fn a_round_without_weight_has_a_mean_of_zero() {
 }
 
 #[test]
+fn a_version_1_sum_with_more_weight_than_its_members_can_have_has_no_mean() {
+    let schema = build_version_1_schema(32, 60_000, 0.5, &[TensorSpec::new("w", Float64, [1])]);
+    let build_member = |_| (vec![Tensor::new("w", [1], vec![0.01])], 600);
+    let mut sum = add_updates(&schema, (0..1_000).map(build_member));
+    for (weight_sum, expected) in [(60_060_000, 60_060_000), (60_060_001, 0), (i64::MAX, 0)] {
+        sum[0] = weight_sum;
+        let mean = schema.decode_round(&sum, 1_001).unwrap();
+        assert_eq!(mean.total_weight, expected);
+        assert_eq!(mean.tensors[0].values == vec![0.0].into(), expected == 0);
+    }
+}
+
+#[test]
 fn weights_far_below_max_weight_give_the_right_mean() {
     const ELEMENT_COUNT: usize = 1_000;
     let schema = build_schema(

@@ -58,6 +58,13 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         Some(true) => "The task has models: each round waits until the trainer assigns one.",
         _ => "The task has no models, and refuses a trainer's assignment; --models changes that.",
     })?;
+    if task.parameters().schema_digest.is_some() && report.old_release != Release::Current {
+        print_line(
+            "The task keeps its version 1 schema, with which one device can rescale the mean, and no migration can change that.\n\
+             Set \"version\": 2 and a clip_norm in a copy of the schema, create a task with\n\
+             `onesum init NEW_DIR --from DIR --schema COPY --base-port PORT`, and move the devices to it.",
+        )?;
+    }
     let show_path = |name| directory.join(name).display().to_string();
     let trust_path = show_path(layout::TRUST_FILE);
     print_line(match report.old_release {

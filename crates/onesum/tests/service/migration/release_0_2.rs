@@ -101,6 +101,15 @@ fn has_models_is_inferred_or_required_and_can_be_changed() {
     expect_refusal(&workspace, "", 1, "pass --models or --no-models");
 }
 
+#[test]
+fn a_task_with_a_version_1_schema_is_told_to_move_to_a_new_task() {
+    for (fixture, has_schema) in [("v2/schema", true), ("v2/local", false)] {
+        let output = extract_deployment(&[fixture], "task").expect_success("migrate task");
+        let has_instruction = output.contains("onesum init NEW_DIR --from DIR --schema");
+        assert_eq!(has_instruction, has_schema, "{output}");
+    }
+}
+
 /// The parser of release 0.2.0 refuses `has_models`.
 #[test]
 fn old_devices_can_get_their_trust_file_before_the_stop_and_after_each_change() {
