@@ -11,9 +11,9 @@ decoding error that ended the trainer (-600,001). The norm bound was also in rou
 | Option | Result |
 |---|---|
 | Divide by the certified member count times a constant | Nothing to attack, but it is not the weighted mean unless the constant is the mean weight. Rejected. |
-| Clamp the total weight to `1..=n * max_weight` | Ends the error, and leaves the factor of 10. It is all that a version 1 schema allows, so it does that. |
+| Clamp the total weight to `1..=n * max_weight` | Ends the error, and leaves the factor of 10. A version 1 schema allows no more. There a total above the range gives no mean: clamping it still shrank the mean, and so a Flower model, a hundredfold. |
 | A range proof for the weight | A new wire format and a third statement in the proof. Not needed. |
-| Scale the weight to the floats' norm (chosen) | The existing proof bounds it to 4.21 times `max_weight`. The same attack moves the mean by 0.42%. |
+| Scale the weight to the floats' norm (chosen) | The existing proof bounds it to 4.21 times `max_weight`. That moves the mean by 0.42% with a `max_weight` of 600, but by up to 73% with 60,000. |
 
 With the weight at `alpha` times the floats' norm, an upload's effect is proportional to `alpha + 1 / alpha`, so 1 is best.
 
@@ -34,6 +34,25 @@ Without a `clip_norm`, 2,000,000 floats of 32 bits have a norm of 2^41.5.
 One value was simpler, but its step is too coarse if weights are far below `max_weight`: at 1 of 60,000 a float would have 6 levels. With
 the choice, `value_bits` trades bytes for precision: 24 bits and a `clip_norm` of 10 clips upload 13.99 MB. The task's own `value_bits` is always 32, since
 with a norm bound it no longer affects the size.
+
+## The default precision
+
+With 32 bits as the default, 2,000,000 floats uploaded 17.53 MB, against a target of 14.0. No encoding is tighter on this wire format: a slot holds
+`2.9 * max_clients * norm_bound` so that accepted uploads cannot wrap it, and a weight with less than the floats' norm loosens the bound in proportion.
+So the size can only be bought with precision. The error below is a mean's standard deviation in clips, for `normal(0, 1e-4)` values; it was measured with 40 members
+and divided by 5 for 1,000.
+
+| `max_weight` | Weight | `clip_norm` | `value_bits` | Upload, MB | Error |
+|---:|---:|---:|---:|---:|---:|
+| 1,000 | 10 | None | 32 | 17.53 | 2.7e-8 |
+| 1,000 | 1,000 | None | 19 (default) | 13.99 | 4.9e-8 |
+| 1,000 | 10 | None | 19 (default) | 13.99 | 4.5e-6 |
+| 1,000 | 1 | None | 19 (default) | 13.99 | 1.7e-5 |
+| 1,000 | 10 | 10 | 26 (default) | 13.99 | 3.8e-8 |
+| 60,000 | 600 | None | 24 (default) | 15.50 | 1.5e-7 |
+
+A fixed default of 19 bits would cost small models precision for a few kB, and leave a weight of 1 in 60,000 four levels. So the default lowers the bits only above 14.0 MB,
+and never below 8 at a weight of 1. The file stores the number, so the rule is not part of the format.
 
 ## Integers
 

@@ -56,7 +56,10 @@ def main() -> None:
     parameter_count = sum(tensor.size for tensor in model.values())
     title = f"{parameter_count:,} parameters, {DEVICE_COUNT:,} devices, {DROPOUT_RATE:.0%} dropouts"
 
-    schema = onesum.Schema(model, clip=CLIP, clip_norm=CLIP_NORM, max_weight=MAX_EXAMPLE_COUNT)
+    # The default of 26 bits uploads less, but does not match the baseline's loss to the last digit.
+    schema = onesum.Schema(
+        model, clip=CLIP, clip_norm=CLIP_NORM, max_weight=MAX_EXAMPLE_COUNT, value_bits=32
+    )
     with onesum.LocalCluster(schema, round_seconds=ROUND_SECONDS) as cluster:
         fleet = Fleet(cluster, schema, corpus.device_passages, arguments.cores)
         for _ in range(arguments.rounds):

@@ -33,7 +33,7 @@ pub(crate) struct Schema(pub Arc<onesum_tensors::Schema>);
 impl Schema {
     #[new]
     #[pyo3(signature = (
-        tensors, *, clip, max_weight, clip_norm = None, value_bits = 32, clips = None,
+        tensors, *, clip, max_weight, clip_norm = None, value_bits = None, clips = None,
         max_magnitudes = None,
     ))]
     fn new(
@@ -41,7 +41,7 @@ impl Schema {
         clip: f64,
         max_weight: u32,
         clip_norm: Option<f64>,
-        value_bits: u32,
+        value_bits: Option<u32>,
         clips: Option<HashMap<String, f64>>,
         max_magnitudes: Option<HashMap<String, u64>>,
     ) -> PyResult<Self> {
@@ -62,17 +62,17 @@ impl Schema {
             )));
         }
         let parameters = SchemaParameters {
-            value_bits,
+            value_bits: value_bits.unwrap_or(i32::BITS),
             max_weight,
             clip,
             clip_norm,
             tensors: specs,
         };
-        Ok(Self(
-            onesum_tensors::Schema::new(parameters)
-                .into_py_result()?
-                .into(),
-        ))
+        let schema = onesum_tensors::Schema::new(parameters).into_py_result()?;
+        Ok(Self(Arc::new(match value_bits {
+            Some(_) => schema,
+            None => schema.limit_upload_size(),
+        })))
     }
 
     /// Parses the text of a schema file.
@@ -100,6 +100,12 @@ impl Schema {
     #[getter]
     fn max_weight(&self) -> u32 {
         self.0.parameters().max_weight
+    }
+
+    /// The precision of a float within its clip, at `max_weight`, including the sign.
+    #[getter]
+    fn value_bits(&self) -> u32 {
+        self.0.parameters().value_bits
     }
 
     /// The Euclidean norm to which `encode` scales down the floats of a longer update, if any.

@@ -163,3 +163,11 @@ def test_numpy_copies_nothing_while_encoding_or_decoding(device: onesum.Device) 
     peak_bytes = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak_bytes < tensors["weight"].nbytes / 10
+
+
+def test_only_a_large_model_has_fewer_than_32_bits_by_default() -> None:
+    tensors = {"weight": np.zeros(2_000_000, np.float32)}
+    schema = onesum.Schema(tensors, clip=1, max_weight=1_000)
+    assert (SCHEMA.value_bits, schema.value_bits) == (32, 19)
+    assert onesum.Schema.from_json(schema.to_json()) == schema
+    assert onesum.Schema(tensors, clip=1, max_weight=1_000, value_bits=32).value_bits == 32

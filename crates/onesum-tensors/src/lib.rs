@@ -32,6 +32,7 @@ mod error;
 mod float;
 mod integer;
 mod model;
+mod precision;
 mod schema;
 mod task;
 mod tensor;

@@ -3,7 +3,7 @@
 use onesum_protocol::Task;
 
 use crate::schema::Version;
-use crate::{Schema, SchemaError, TaskMismatch};
+use crate::{Schema, SchemaError, SchemaParameters, TaskMismatch};
 
 /// A version 1 task's `norm_bound` erases updates if it is below this many steps (or below the clip,
 /// with narrow values), or below [`MIN_CLIP_FRACTION`] of the clip.
@@ -62,11 +62,19 @@ impl Schema {
         let actual = self.digest();
         let expected = (task.parameters().schema_digest).ok_or(TaskMismatch::NoSchema(actual))?;
         if expected != actual {
-            let version_1 = Self::with_version(self.parameters().clone(), Version::V1);
-            return Err(match version_1 {
-                Ok(schema) if schema.digest() == expected => TaskMismatch::Version1,
-                _ => TaskMismatch::Digest { expected, actual },
-            });
+            let is_version_1 = |value_bits| {
+                let parameters = SchemaParameters {
+                    value_bits,
+                    ..self.parameters().clone()
+                };
+                Self::with_version(parameters, Version::V1)
+                    .is_ok_and(|schema| schema.digest() == expected)
+            };
+            // The default `value_bits` of version 1 was 32 for any model.
+            if is_version_1(self.parameters().value_bits) || is_version_1(i32::BITS) {
+                return Err(TaskMismatch::Version1);
+            }
+            return Err(TaskMismatch::Digest { expected, actual });
         }
         let layout = task.layout();
         for (field, task_value, schema_value) in [

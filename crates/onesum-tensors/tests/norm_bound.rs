@@ -168,6 +168,26 @@ fn the_weight_of_an_accepted_upload_counts_as_about_four_members_at_most() {
 }
 
 #[test]
+fn only_a_large_model_trades_precision_for_upload_size() {
+    // The float count, `max_weight` and `clip_norm`; then the expected bits and units of 10 kB.
+    for (float_count, max_weight, clip_norm, expected) in [
+        (1_000_000, 1_000, None, (32, 881)),
+        (2_000_000, 1_000, None, (19, 1_399)),
+        (2_000_000, 1_000, Some(10.0 * CLIP), (26, 1_399)),
+        (2_000_000, 60_000, Some(10.0 * CLIP), (26, 1_399)),
+        (2_000_000, 60_000, None, (24, 1_550)),
+        (2_000_000, u32::MAX >> 1, None, (32, 1_753)),
+        (4_000_000, 1_000, None, (23, 3_079)),
+    ] {
+        let schema = build_schema(32, max_weight, clip_norm, float_count).limit_upload_size();
+        let norm_bound = schema.select_norm_bound(None).ok();
+        let layout = Layout::new(schema.dimension(), 32, 65_535, norm_bound).unwrap();
+        let size = (layout.upload_size() + 5_000) / 10_000;
+        assert_eq!((schema.parameters().value_bits, size), expected);
+    }
+}
+
+#[test]
 fn clip_norm_scales_all_floats_alike_and_repeats_on_one_device() {
     let schema = build_schema(16, 10, Some(0.25), 2);
     let update = encode_update(&schema, &[0.3, -0.4], 2, 7);

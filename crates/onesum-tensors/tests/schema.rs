@@ -136,6 +136,14 @@ fn a_norm_bound_that_would_erase_updates_is_refused() {
     assert!(message.contains("would erase updates"), "{message}");
     assert_eq!(old.check_encoding(&task), Ok(()));
     assert_eq!(new.check_task(&task), Err(TaskMismatch::Version1));
+    let narrower = Schema::new(SchemaParameters {
+        value_bits: 19,
+        ..old.parameters().clone()
+    });
+    assert_eq!(
+        narrower.unwrap().check_task(&task),
+        Err(TaskMismatch::Version1)
+    );
 }
 
 #[test]

@@ -240,7 +240,7 @@ class Schema:
         clip: float,
         max_weight: int,
         clip_norm: float | None = None,
-        value_bits: int = 32,
+        value_bits: int | None = None,
         clips: dict[str, float] | None = None,
         max_magnitudes: dict[str, int] | None = None,
     ) -> Self: ...
@@ -251,6 +251,8 @@ class Schema:
     def dimension(self) -> int: ...
     @property
     def max_weight(self) -> int: ...
+    @property
+    def value_bits(self) -> int: ...
     @property
     def clip_norm(self) -> float | None: ...
     @property
