@@ -66,3 +66,4 @@ sweep over 192 schemas found it. No update can be longer than that limit, so the
 
 26 bits are visible under Adam, which amplifies the smallest coordinates. After one round, the full next-word model's loss was 2e-6 from
 its baseline. With a `clip_norm` of 10 the floats have their 32 bits, and three rounds matched it to six decimals.
+At that schema's default of 26 bits, the loss stayed within 2.3e-5 of the baseline's over six rounds. The example asks for 32, since it compares the two.
