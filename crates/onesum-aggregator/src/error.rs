@@ -56,8 +56,12 @@ pub enum AggregatorError {
     RoundRecovering(RoundNumber),
     #[error("fewer than three enclave replicas stored the final watermark of round {0}")]
     WatermarkTimeout(RoundNumber),
-    #[error("the blob stores hold no outcome certificate for round {0}")]
+    #[error("the blob stores that answered hold no outcome certificate for round {0}")]
     OutcomeMissing(RoundNumber),
+    #[error(
+        "the outcome certificate of round {0} was lost with the stores; only a backup can hold it"
+    )]
+    OutcomeLost(RoundNumber),
     #[error(
         "round {round} is in the gap of a recovery and counts as aborted; rounds continue at {first_round}"
     )]

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_protocol::{DeviceId, SigningKey, Trust};
-use onesum_quorum::Quorum;
+use onesum_protocol::{DeviceId, SigningKey, Task, Trust};
+use onesum_quorum::{Quorum, QuorumError};
 use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction};
 
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Clock, Head, Lineage, build_epoch_start, keys, read_revoked_devices};
-use crate::recovery::{LedgerMarks, LostRevocations};
+use crate::recovery::{LedgerMarks, LostRevocations, find_later_epoch};
 
 /// An operator's connection to the ledger and the replicas. Every command can be repeated after an error.
 pub struct LedgerAdmin {
@@ -87,6 +87,16 @@ impl LedgerAdmin {
         self.marks
             .adopt_ledger(revocation_count, lost_revocations)
             .await
+    }
+
+    /// Returns the replicas' epoch, if the ledger has lost its start.
+    pub(crate) async fn fetch_later_epoch(&self) -> Option<Task> {
+        let Err(AggregatorError::Quorum(QuorumError::NoQuorum { failures })) =
+            self.marks.fetch_marks().await
+        else {
+            return None;
+        };
+        find_later_epoch(&self.trust, failures.iter().map(|(_, error)| error))
     }
 
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {

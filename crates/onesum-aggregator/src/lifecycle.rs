@@ -59,6 +59,10 @@ pub(crate) enum Unready {
         "the task is halted: a device holds a certificate that the enclave replicas lack, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,
+    #[error(
+        "the task is halted: enclave replicas are in an epoch that the last recovery did not know of, because the ledger and the authority's directory were restored; run `onesum recover` again"
+    )]
+    EpochForked,
     #[error("the enclave has not announced the open round")]
     NotAnnounced,
 }

@@ -126,8 +126,11 @@ impl ReplicaReport {
     }
 
     pub fn count_replicas_with(&self, error: &ReplicaError) -> usize {
-        let has_error = |state: &&Result<_, _>| state.as_ref().err() == Some(error);
-        self.states.iter().filter(has_error).count()
+        self.list_errors().filter(|other| *other == error).count()
+    }
+
+    pub fn list_errors(&self) -> impl Iterator<Item = &ReplicaError> {
+        self.states.iter().filter_map(|state| state.as_ref().err())
     }
 
     pub fn list_statuses(&self) -> Vec<ReplicaStatus> {

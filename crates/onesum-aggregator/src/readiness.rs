@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::QUORUM_SIZE;
-use onesum_quorum::ReplicaError;
+use onesum_quorum::{Refusal, ReplicaError};
 
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
@@ -60,6 +60,12 @@ impl Readiness {
         }
         if empty_count >= QUORUM_SIZE {
             return Err(Unready::QuorumLost(empty_count));
+        }
+        let is_forked =
+            |error: &_| matches!(error, &ReplicaError::Refused(Refusal::InvalidEpoch(_)));
+        if replicas.count_working_replicas() < QUORUM_SIZE && replicas.list_errors().any(is_forked)
+        {
+            return Err(Unready::EpochForked);
         }
         if waiting_count > 0 && replicas.count_working_replicas() == 0 {
             return Err(Unready::AwaitingRatchet);

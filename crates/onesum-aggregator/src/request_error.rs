@@ -48,10 +48,13 @@ impl From<Problem> for RequestError {
 
 impl From<AggregatorError> for RequestError {
     fn from(error: AggregatorError) -> Self {
-        if let AggregatorError::RoundInGap { .. } = error {
-            return Self::new(ErrorCode::RoundInGap, error);
-        }
-        let detail = match error {
+        let cause = match &error {
+            AggregatorError::Shared(shared) => shared,
+            error => error,
+        };
+        let detail = match cause {
+            AggregatorError::RoundInGap { .. } => return Self::new(ErrorCode::RoundInGap, error),
+            AggregatorError::OutcomeLost(_) => return Self::new(ErrorCode::ResultExpired, error),
             AggregatorError::Quorum(_) => {
                 "too few enclave replicas answered the aggregator; retry here or at another node"
             }

@@ -66,7 +66,7 @@ pub struct RestoreReport {
 /// What a backup or a restore copied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupReport {
-    /// The last round whose certificate the backup holds.
+    /// The last round, outside a gap, whose certificate the backup holds.
     pub last_round: Option<RoundNumber>,
     /// The blobs that the destination lacked.
     pub copied_count: usize,
@@ -134,6 +134,19 @@ impl StorageAdmin {
         })
     }
 
+    /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
+    pub async fn connect_for_restore(config: &AggregatorConfig) -> Result<Self> {
+        let this = Self::connect(config).await?;
+        let Some(task) = this.ledger_admin.fetch_later_epoch().await else {
+            return Ok(this);
+        };
+        (this
+            .admin
+            .begin_epoch(&task.to_chain(), this.round_duration))
+        .await?;
+        Self::connect(config).await
+    }
+
     /// Copies every blob to each store that lacks an intact copy. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
         let head = self.admin.read_head().await?;
@@ -190,7 +203,7 @@ impl StorageAdmin {
             let content = certificate.to_bytes().into();
             backup.put(&round_directory, content).await?;
         }
-        let report = copy_archive(&self.blobs, &backup, &manifest, |_| true).await?;
+        let report = copy_archive(&self.blobs, &backup, &self.task, &manifest, |_| true).await?;
         write_manifest(directory, &manifest)
             .map_err(|error| describe_backup_error(directory, error))?;
         if retention == ResultRetention::RetainedRounds {
@@ -204,7 +217,8 @@ impl StorageAdmin {
     }
 
     /// Adds the blobs and revocations of the backup in `directory`, if there is one, to the stores and
-    /// the ledger. Then makes that ledger the task's, as [`LedgerAdmin::adopt_ledger`] does.
+    /// the ledger. Then makes that ledger the task's, as [`LedgerAdmin::adopt_ledger`] does. Call it
+    /// on the result of [`Self::connect_for_restore`].
     pub async fn restore_storage(
         &self,
         directory: Option<&Path>,
@@ -216,7 +230,8 @@ impl StorageAdmin {
             let (source, is_retained) = (open_backup(directory)?, |name: &_| {
                 !self.is_expired(name, &manifest)
             });
-            backup = Some(copy_archive(&source, &self.blobs, &manifest, is_retained).await?);
+            let copy = copy_archive(&source, &self.blobs, &self.task, &manifest, is_retained);
+            backup = Some(copy.await?);
             (revoked_devices, revocation_count) =
                 (manifest.revoked_devices, manifest.revocation_count);
         }
@@ -234,10 +249,10 @@ impl StorageAdmin {
 
     /// Whether `name` is a result that had passed `retained_rounds` when the backup began.
     fn is_expired(&self, name: &BlobName, manifest: &BackupManifest) -> bool {
+        let first_retained_round =
+            (self.task).count_back(manifest.pending_round, self.retained_rounds);
         name.directory.starts_with(RESULTS)
-            && parse_round(name).is_some_and(|round| {
-                round.advance_by(self.retained_rounds) < manifest.pending_round
-            })
+            && parse_round(name).is_some_and(|round| Some(round) < first_retained_round)
     }
 
     fn read_manifest(&self, directory: &Path) -> Result<BackupManifest> {
@@ -267,6 +282,7 @@ fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Item = 
 async fn copy_archive(
     source: &BlobStore,
     destination: &BlobStore,
+    task: &Task,
     manifest: &BackupManifest,
     should_copy: impl Fn(&BlobName) -> bool,
 ) -> Result<BackupReport> {
@@ -288,7 +304,7 @@ async fn copy_archive(
         }
     }
     Ok(BackupReport {
-        last_round: manifest.pending_round.previous(),
+        last_round: task.count_back(manifest.pending_round, 1),
         copied_count,
         revoked_count: manifest.revoked_devices.len(),
         unreadable: select_listed(source, unreadable).await?,

@@ -46,6 +46,10 @@ pub enum ClusterError {
     )]
     NotHalted(String),
     #[error(
+        "the enclave replicas work, but {0} has another ledger than they recorded; run `onesum restore` instead. A recovery would discard their record of revocations and models; to accept that, pass --force"
+    )]
+    RestoreRequired(String),
+    #[error(
         "a recovery needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
     )]
     TooFewOwnerKeys(usize),

@@ -77,6 +77,12 @@ impl Prober {
             |problem| problem.detail,
         ))
     }
+
+    /// Returns the status of the aggregator `node`, if it answers.
+    pub async fn fetch_status(&self, node: &Node) -> Option<api::Status> {
+        let request = self.client.get(node.url.join(api::STATUS_PATH).ok()?);
+        request.send().await.ok()?.json().await.ok()
+    }
 }
 
 /// On Linux, a connection to the unspecified address reaches this host.

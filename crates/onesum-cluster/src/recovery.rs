@@ -21,7 +21,7 @@ pub struct RecoveryOptions {
     pub owner_key_files: Vec<PathBuf>,
     /// A replica without which the other three begin the epoch.
     pub absent_replica: Option<u8>,
-    /// Whether to recover although an aggregator takes uploads.
+    /// Whether to recover although an aggregator takes uploads, or only awaits `onesum restore`.
     pub is_forced: bool,
 }
 
@@ -87,6 +87,10 @@ impl Deployment {
             let node = self.spec.describe_node(placement)?;
             if prober.probe_aggregator(&node).await.is_ok() {
                 return Err(ClusterError::NotHalted(node.name));
+            }
+            // A new epoch would erase the replicas' evidence of what the ledger has lost.
+            if (prober.fetch_status(&node).await).is_some_and(|status| status.has_ledger_mismatch) {
+                return Err(ClusterError::RestoreRequired(node.name));
             }
         }
         Ok(())

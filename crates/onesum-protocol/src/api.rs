@@ -177,6 +177,9 @@ pub struct Status {
     pub dimension: u32,
     /// Why the aggregator takes no uploads, or `None` if it is ready.
     pub unready_reason: Option<String>,
+    /// Whether that reason is a ledger which differs from what the working replicas recorded.
+    #[serde(default)]
+    pub has_ledger_mismatch: bool,
     /// The open round, once the aggregator has read the ledger.
     pub open_round: Option<OpenRoundStatus>,
     /// The number of closed rounds without an outcome. They directly precede the open round.
@@ -380,7 +383,7 @@ pub enum ErrorCode {
     RoundInGap,
     /// The device is not in the round's member list.
     NotMember,
-    /// The sum and member list have passed their retention. The outcome certificate remains.
+    /// The sum and member list have passed their retention, or the stores lost the whole round.
     ResultExpired,
     /// Final: the request is of protocol version 1, which has ended.
     UpgradeRequired,

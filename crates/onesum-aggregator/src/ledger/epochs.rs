@@ -1,6 +1,6 @@
 //! The ledger's epoch: the chain, the change to a new epoch, and the evidence that demands one.
 
-use onesum_protocol::{Document, Task, Trust, Witness};
+use onesum_protocol::{Document, Statement, Task, Trust, Witness};
 use onesum_storage::{Ledger, Transaction};
 
 use super::head::{Head, build_first_schedule, put_schedule, require_unchanged};
@@ -19,7 +19,12 @@ pub(crate) async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Tr
 /// an empty ledger.
 pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) -> Transaction {
     let schedule = head.map(|head| head.schedule.clone());
-    let unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
+    let mut unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
+    // No replica or device accepts an outcome of an epoch that the chain of `task` lacks.
+    let last_certificate = head.and_then(Head::last_certificate);
+    if last_certificate.is_some_and(|last| !last.statement.belongs_to(task)) {
+        unchanged = unchanged.delete(keys::OUTCOME);
+    }
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,

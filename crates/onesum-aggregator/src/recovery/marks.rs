@@ -130,6 +130,16 @@ impl LedgerMarks {
         loop {
             let marks = self.fetch_marks().await?;
             let result = match self.reconcile_ledger(&marks).await {
+                // After a recovery, no mark counts the revoke commands that a backup has added.
+                Ok(head) if head.get_lineage().revocation_count < revocation_count => {
+                    let lineage = Lineage {
+                        revocation_count,
+                        ..head.get_lineage()
+                    };
+                    let change = head.build_lineage_change(lineage);
+                    let _read_back = self.ledger.commit(change).await?;
+                    continue;
+                }
                 Ok(head) => self.persist_head(&head).await,
                 Err(error) => Err(error),
             };

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
-use onesum_quorum::{Quorum, ReplicaError, ReplicaState, SharedMembers, Watermark};
+use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::epoch::find_later_epoch;
 use super::marks::{HeldMarks, LedgerMarks, collect_marks};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
@@ -133,11 +134,7 @@ impl Reconciler {
 
     /// Moves a ledger that has lost the start of an epoch to that epoch, which ends this process.
     async fn join_later_epoch(&self, report: &ReplicaReport) -> Result<()> {
-        let later_tasks = report.states.iter().filter_map(|state| match state {
-            Err(ReplicaError::LaterEpoch(chain)) => Some(self.trust.advance_to(chain).ok()?.task),
-            _ => None,
-        });
-        if let Some(task) = later_tasks.max_by_key(|task| task.recovery_count()) {
+        if let Some(task) = find_later_epoch(&self.trust, report.list_errors()) {
             let head = self.view.refresh().await?;
             let start = build_epoch_start(Some(&head), &task, Clock::start(self.round_duration));
             let _read_back = self.ledger.commit(start).await?;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use moka::future::{Cache, CacheBuilder};
 use moka::policy::EvictionPolicy;
 use onesum_protocol::{
-    Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Task, VerifiedOutcome,
+    Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Statement, Task,
+    VerifiedOutcome,
 };
 use onesum_runtime::run_blocking;
 use onesum_storage::BlobStore;
@@ -115,20 +116,36 @@ impl Archive {
         Ok(())
     }
 
-    /// Reads a round's archived certificate, if it has one.
+    /// Reads a round's archived certificate, if it has one. A restored backup may have added that of
+    /// a forked epoch, which does not count.
     pub async fn find_certificate(
         &self,
         round: RoundNumber,
     ) -> Result<Option<Certificate<Outcome>>> {
-        match self
-            .blobs
-            .list(&build_outcome_directory(round))
-            .await?
-            .first()
-        {
-            Some(name) => Ok(Some(Certificate::from_bytes(&self.blobs.get(name).await?)?)),
-            None => Ok(None),
+        for name in self.blobs.list(&build_outcome_directory(round)).await? {
+            let certificate = Certificate::<Outcome>::from_bytes(&self.blobs.get(&name).await?)?;
+            if certificate.statement.belongs_to(&self.task) {
+                return Ok(Some(certificate));
+            }
         }
+        Ok(None)
+    }
+
+    /// Like [`Self::find_certificate`], but explains the lack of one.
+    async fn read_certificate(&self, round: RoundNumber) -> Result<Certificate<Outcome>> {
+        if let Some(certificate) = self.find_certificate(round).await? {
+            return Ok(certificate);
+        }
+        if let Some(epoch) = self.task.find_gap(round) {
+            let first_round = epoch.parameters.first_round;
+            return Err(AggregatorError::RoundInGap { round, first_round });
+        }
+        // A listing may skip the only store that has a copy, and a repair reports such a store.
+        let report = self.blobs.repair(&build_outcome_directory(round)).await?;
+        (self.find_certificate(round).await?).ok_or(match report.is_complete() {
+            true => AggregatorError::OutcomeLost(round),
+            false => AggregatorError::OutcomeMissing(round),
+        })
     }
 
     /// Returns the outcome of a round before the pending round of `head`.
@@ -140,10 +157,7 @@ impl Archive {
         let load = async {
             let certificate = match head.last_certificate() {
                 Some(last) if last.statement.round() == round => last.clone(),
-                _ => self
-                    .find_certificate(round)
-                    .await?
-                    .ok_or(AggregatorError::OutcomeMissing(round))?,
+                _ => self.read_certificate(round).await?,
             };
             Ok(Arc::new(VerifiedOutcome::new(
                 certificate,
@@ -151,14 +165,10 @@ impl Archive {
                 round,
             )?))
         };
-        let result = self.outcomes.try_get_with(round, load).await;
-        result.map_err(|error| match (&*error, self.task.find_gap(round)) {
-            (AggregatorError::OutcomeMissing(_), Some(epoch)) => AggregatorError::RoundInGap {
-                round,
-                first_round: epoch.parameters.first_round,
-            },
-            _ => error.into(),
-        })
+        Ok(self
+            .outcomes
+            .try_get_with::<_, AggregatorError>(round, load)
+            .await?)
     }
 
     /// Returns an encoded sum or member list.

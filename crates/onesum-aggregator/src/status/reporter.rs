@@ -14,6 +14,7 @@ use super::member_history::MemberHistory;
 use super::shared_reply::SharedReply;
 use crate::ingest::{Admission, Staging};
 use crate::ledger::{Head, LedgerView, ProcessId};
+use crate::lifecycle::Unready;
 use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
 use crate::probes::{ReplicaProbe, StoreProbe};
@@ -86,14 +87,15 @@ impl StatusReporter {
             None => Vec::new(),
         };
         let (head, replicas) = (self.view.head(), self.replica_probe.get_report());
+        let unready = self.readiness.check_readiness().err();
         Status {
             node: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             task_digest: self.task.root().digest(),
             epoch: self.task.epoch_number(),
             dimension: self.task.parameters().dimension,
-            unready_reason: (self.readiness.check_readiness().err())
-                .map(|reason| reason.to_string()),
+            unready_reason: unready.map(|reason| reason.to_string()),
+            has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
             open_round: head.as_deref().map(|head| self.describe_open_round(head)),
             unfinalized_round_count: head.map_or(0, |head| {
                 (head.open_round().0).saturating_sub(head.pending_round().0)

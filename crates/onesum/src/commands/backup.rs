@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use onesum_aggregator::{
-    AggregatorError, BackupReport, LostRevocations, ResultRetention, StorageAdmin,
+    AggregatorConfig, AggregatorError, BackupReport, LostRevocations, ResultRetention, StorageAdmin,
 };
 
 use crate::output::print_line;
@@ -42,8 +42,11 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<ExitCode> {
         true => ResultRetention::RetainedRounds,
         false => ResultRetention::All,
     };
-    let write = async |admin: &StorageAdmin| admin.write_backup(&directory, retention).await;
-    print_report(&run_copy(&arguments.aggregator, write)?)
+    let report = run_copy(&arguments.aggregator, async |config| {
+        let admin = StorageAdmin::connect(config).await?;
+        admin.write_backup(&directory, retention).await
+    })?;
+    print_report(&report)
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
@@ -56,7 +59,8 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
         true => LostRevocations::Accept,
         false => LostRevocations::Refuse,
     };
-    let report = run_copy(&arguments.aggregator, async |admin| {
+    let report = run_copy(&arguments.aggregator, async |config| {
+        let admin = StorageAdmin::connect_for_restore(config).await?;
         admin
             .restore_storage(directory.as_deref(), lost_revocations)
             .await
@@ -78,13 +82,12 @@ fn resolve_directory(directory: &Path) -> anyhow::Result<PathBuf> {
 
 fn run_copy<T>(
     aggregator: &super::node::Arguments,
-    copy: impl AsyncFnOnce(&StorageAdmin) -> Result<T, AggregatorError>,
+    copy: impl AsyncFnOnce(&AggregatorConfig) -> Result<T, AggregatorError>,
 ) -> anyhow::Result<T> {
     let config = aggregator.load_config()?;
     let display = ProgressDisplay::start();
     display.show_step("copying blobs".into());
-    let report =
-        runtime::block_on(async { Ok(copy(&StorageAdmin::connect(&config).await?).await?) })?;
+    let report = runtime::block_on(async { Ok(copy(&config).await?) })?;
     display.finish();
     Ok(report)
 }

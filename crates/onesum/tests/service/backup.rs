@@ -1,10 +1,17 @@
 //! Recovery from a backup, and from an old copy of the ledger.
 //!
-//! In each test, round 2 has receipts that the copy lacks. It must be aborted, never reopened.
+//! A round with receipts that the copy lacks must be aborted, never reopened.
+
+use std::fs;
 
 use onesum_cluster::Backend;
-use onesum_protocol::AbortReason;
+use onesum_protocol::api::build_outcome_path;
+use onesum_protocol::{AbortReason, RoundNumber};
 
+use crate::copies::{
+    FIRST_RECOVERED_ROUND, assert_round_is_in_gap, copy_contents, stop_nodes, wait_for_epoch,
+    wait_for_halt,
+};
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
 use crate::ledger_copies::{
     replace_etcd_ledger, replace_sqlite_ledger, save_etcd_ledger, save_sqlite_ledger,
@@ -139,4 +146,140 @@ async fn backup_keeps_expired_results_unless_it_is_pruned() {
     assert_eq!(count_first_results(), 2);
     service.run_operator_command("backup saved --prune");
     assert_eq!(count_first_results(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_keeps_and_restores_the_retained_results_before_a_gap() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    service.publish_round(&cohort).await;
+    recover_task(&mut service, 1).await;
+    service.run_operator_command("backup saved --prune");
+    let saved_results = service.workspace.resolve("saved/blobs/results/1");
+    assert_eq!(list_files(&saved_results).len(), 2);
+
+    lose_storage(&mut service);
+    service.run_operator_command("restore saved");
+    wait_for_epoch(&mut service, 1).await;
+    cohort.assert_published(&service.build_client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_moves_an_empty_ledger_to_the_epoch_of_the_replicas() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    recover_task(&mut service, 1).await;
+    service.fill_round(FIRST_RECOVERED_ROUND, 5).await;
+
+    lose_storage(&mut service);
+    service.run_operator_command("restore");
+    wait_for_epoch(&mut service, 1).await;
+    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::StorageLost)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_continues_after_it_is_restored_into_a_recovered_copy() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    service.start_nodes().await;
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    service.run_operator_command("backup saved");
+
+    redeploy_image(&mut service);
+    recover_task(&mut service, 1).await;
+    service.run_operator_command("restore saved");
+    let output = service.run_operator_command("backup saved");
+    assert!(output.contains("revoked devices: 1"), "{output}");
+}
+
+/// Both recoveries of the image begin at the same round, so the backup has a second certificate of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_certificates_of_a_forked_epoch_are_not_served() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    recover_task(&mut service, 1).await;
+    abort_empty_round(&service, FIRST_RECOVERED_ROUND).await;
+    service.run_operator_command("backup saved");
+    let saved_ledger = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &saved_ledger);
+
+    redeploy_image(&mut service);
+    recover_task(&mut service, 1).await;
+    recover_task(&mut service, 2).await;
+    service.run_operator_command("restore saved");
+    assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
+
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &saved_ledger);
+    service.run_operator_command("restore");
+    wait_for_epoch(&mut service, 2).await;
+    abort_empty_round(&service, 2_000_001).await;
+    assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    recover_task(&mut service, 1).await;
+    lose_storage(&mut service);
+    let authority = service.workspace.resolve("task/authority");
+    fs::remove_file(authority.join("epochs.bin")).unwrap();
+
+    service.workspace.expect_success("recover task");
+    wait_for_halt(&mut service).await;
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certificate_that_every_store_has_lost_gets_a_final_error() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    for round in 1..=2 {
+        abort_empty_round(&service, round).await;
+    }
+    lose_storage(&mut service);
+    service.run_operator_command("restore");
+    service.start_nodes().await;
+
+    let base_path = service.cluster.get_trust().build_base_path().unwrap();
+    let path = base_path + &build_outcome_path(RoundNumber(1));
+    let reply = service.fetch_text(&path).await;
+    assert!(reply.contains("result_expired"), "{reply}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_does_not_replace_the_restore_of_a_lost_revocation() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let saved_path = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &saved_path);
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &saved_path);
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
+
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
+}
+
+async fn recover_task(service: &mut Service, epoch: u64) {
+    service.workspace.expect_success("recover task --force");
+    wait_for_epoch(service, epoch).await;
+}
+
+async fn abort_empty_round(service: &Service, round: u64) {
+    service.wait_for_round(round).await;
+    service.run_operator_command(&format!("close {round}"));
+    service.wait_for_outcome(round).await;
+}
+
+/// Stops the aggregators, and deletes the local ledger and stores.
+fn lose_storage(service: &mut Service) {
+    service.kill_nodes(&AGGREGATORS);
+    empty_directory(&service.workspace.resolve("task/storage"));
+}
+
+/// Stops every node, and replaces the deployment with its copy in `image`.
+fn redeploy_image(service: &mut Service) {
+    stop_nodes(service);
+    empty_directory(&service.workspace.resolve("task"));
+    copy_contents(service, "image", "task");
 }

@@ -17,7 +17,7 @@ use onesum_testing::wait_until_async;
 use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::support::{build_http_client, list_files};
 
-const FIRST_RECOVERED_ROUND: u64 = 1_000_001;
+pub const FIRST_RECOVERED_ROUND: u64 = 1_000_001;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn moved_deployment_halts_and_recovers_with_its_history() {
@@ -215,7 +215,7 @@ fn submit_update(service: &Service, value: i64) -> Result<(), String> {
     (output.status.success().then_some(())).ok_or_else(|| String::from_utf8(output.stderr).unwrap())
 }
 
-async fn assert_round_is_in_gap(service: &Service, round: u64) {
+pub async fn assert_round_is_in_gap(service: &Service, round: u64) {
     let base_path = service.cluster.get_trust().build_base_path().unwrap();
     let reply = service
         .fetch_text(&(base_path + &build_outcome_path(RoundNumber(round))))
@@ -228,14 +228,14 @@ async fn assert_round_is_in_gap(service: &Service, round: u64) {
     assert!(String::from_utf8(output.stdout).unwrap().contains("gap"));
 }
 
-async fn wait_for_halt(service: &mut Service) {
+pub async fn wait_for_halt(service: &mut Service) {
     wait_for_statuses(service, "every aggregator names the way out", |status| {
         (status.unready_reason.iter()).any(|reason| reason.contains("onesum recover"))
     })
     .await;
 }
 
-async fn wait_for_epoch(service: &mut Service, epoch: u64) {
+pub async fn wait_for_epoch(service: &mut Service, epoch: u64) {
     wait_for_statuses(
         service,
         "every aggregator is ready in the epoch",
@@ -266,14 +266,14 @@ async fn wait_for_statuses(
     }
 }
 
-fn stop_nodes(service: &mut Service) {
+pub fn stop_nodes(service: &mut Service) {
     for node in service.cluster.get_nodes().to_vec() {
         service.kill_nodes(&[&node.name]);
     }
 }
 
 /// Runs `cp -a`, which overwrites an existing file in place.
-fn copy_contents(service: &Service, source: &str, destination: &str) {
+pub fn copy_contents(service: &Service, source: &str, destination: &str) {
     let paths = [source, destination].map(|path| service.workspace.resolve(path));
     let status = Command::new("cp").arg("-aT").args(paths).status();
     assert!(status.unwrap().success());
