@@ -119,6 +119,10 @@ pub enum LedgerMismatch {
     )]
     OtherLedger,
     #[error(
+        "the enclave replicas are in a later epoch, so this ledger is new, or from before a recovery; correct the `ledger` setting or mount its disk, or run `onesum restore` to adopt this ledger"
+    )]
+    LostEpoch,
+    #[error(
         "the ledger was restored, and has lost {0} revoke command(s); run `onesum restore` with the latest backup"
     )]
     LostRevocations(u64),

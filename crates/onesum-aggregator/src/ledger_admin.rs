@@ -6,19 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onesum_protocol::{DeviceId, SigningKey, Task, Trust};
-use onesum_quorum::{Quorum, QuorumError};
+use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
+use onesum_quorum::{Quorum, QuorumError, ReplicaError};
 use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction};
 
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Clock, Head, Lineage, build_epoch_start, keys, read_revoked_devices};
-use crate::recovery::{LedgerMarks, LostRevocations, find_later_epoch};
+use crate::recovery::{LedgerMarks, LostRevocations};
 
 /// An operator's connection to the ledger and the replicas. Every command can be repeated after an error.
 pub struct LedgerAdmin {
     ledger: Arc<dyn Ledger>,
     trust: Trust,
+    quorum: Quorum,
     marks: LedgerMarks,
 }
 
@@ -44,7 +45,8 @@ impl LedgerAdmin {
         receipt_key: SigningKey,
     ) -> Self {
         Self {
-            marks: LedgerMarks::new(trust.clone(), receipt_key, quorum, ledger.clone()),
+            marks: LedgerMarks::new(trust.clone(), receipt_key, quorum.clone(), ledger.clone()),
+            quorum,
             ledger,
             trust,
         }
@@ -89,14 +91,21 @@ impl LedgerAdmin {
             .await
     }
 
-    /// Returns the replicas' epoch, if the ledger has lost its start.
-    pub(crate) async fn fetch_later_epoch(&self) -> Option<Task> {
-        let Err(AggregatorError::Quorum(QuorumError::NoQuorum { failures })) =
-            self.marks.fetch_marks().await
-        else {
-            return None;
+    /// Returns the replicas' latest epoch, if the ledger has lost its start.
+    pub(crate) async fn fetch_later_epoch(&self) -> Option<EpochChain> {
+        // A quorum may omit the one replica in that epoch, and a probe omits those that are slow.
+        let failures = match self.quorum.fetch_replica_states(QUORUM_SIZE).await {
+            Err(QuorumError::NoQuorum { failures }) => failures,
+            _ => Vec::new(),
         };
-        find_later_epoch(&self.trust, failures.iter().map(|(_, error)| error))
+        let probes = self.quorum.probe_replicas().await.into_iter();
+        (failures.into_iter().map(|(_, error)| error))
+            .chain(probes.filter_map(Result::err))
+            .filter_map(|error| match error {
+                ReplicaError::LaterEpoch(chain) => Some(chain),
+                _ => None,
+            })
+            .max_by_key(EpochChain::recovery_count)
     }
 
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {

@@ -129,6 +129,10 @@ impl ReplicaReport {
         self.list_errors().filter(|other| *other == error).count()
     }
 
+    pub fn has_later_epoch(&self) -> bool {
+        (self.list_errors()).any(|error| matches!(error, ReplicaError::LaterEpoch(_)))
+    }
+
     pub fn list_errors(&self) -> impl Iterator<Item = &ReplicaError> {
         self.states.iter().filter_map(|state| state.as_ref().err())
     }

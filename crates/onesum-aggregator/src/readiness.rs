@@ -8,6 +8,7 @@ use onesum_quorum::{Refusal, ReplicaError};
 
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
+use crate::error::LedgerMismatch;
 use crate::ledger::LedgerView;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
@@ -52,6 +53,9 @@ impl Readiness {
             return Err(Unready::RolledBack);
         }
         let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
+        if replicas.has_later_epoch() {
+            return Err(Unready::LedgerMismatch(LedgerMismatch::LostEpoch));
+        }
         let mut empty_count = replicas.count_replicas_with(&ReplicaError::Empty);
         let mut waiting_count = replicas.count_replicas_with(&ReplicaError::AwaitsGeneration);
         // A replica cannot tell a lost disk from a new one, but the ledger can.

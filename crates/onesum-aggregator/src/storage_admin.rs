@@ -137,13 +137,10 @@ impl StorageAdmin {
     /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
     pub async fn connect_for_restore(config: &AggregatorConfig) -> Result<Self> {
         let this = Self::connect(config).await?;
-        let Some(task) = this.ledger_admin.fetch_later_epoch().await else {
+        let Some(chain) = this.ledger_admin.fetch_later_epoch().await else {
             return Ok(this);
         };
-        (this
-            .admin
-            .begin_epoch(&task.to_chain(), this.round_duration))
-        .await?;
+        (this.admin.begin_epoch(&chain, this.round_duration)).await?;
         Self::connect(config).await
     }
 

@@ -177,7 +177,7 @@ pub struct Status {
     pub dimension: u32,
     /// Why the aggregator takes no uploads, or `None` if it is ready.
     pub unready_reason: Option<String>,
-    /// Whether that reason is a ledger which differs from what the working replicas recorded.
+    /// Whether that reason is a ledger which differs from what the replicas recorded.
     #[serde(default)]
     pub has_ledger_mismatch: bool,
     /// The open round, once the aggregator has read the ledger.

@@ -1,7 +1,6 @@
-//! Decides the ledger's next epoch, as a pure function of what is still known.
+//! Decides the epoch that ends a halt, as a pure function of what is still known.
 
-use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Task, TaskParameters, Trust};
-use onesum_quorum::ReplicaError;
+use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Task, TaskParameters};
 
 /// A recovery begins at the round after a multiple of this.
 const ROUND_BLOCK_SIZE: u64 = 1_000_000;
@@ -51,18 +50,6 @@ pub(crate) fn plan_epoch<'a>(
         nonce,
     };
     (previous, epoch)
-}
-
-/// Returns the latest epoch after that of `trust` which a replica showed in one of `errors`.
-pub(crate) fn find_later_epoch<'a>(
-    trust: &Trust,
-    errors: impl Iterator<Item = &'a ReplicaError>,
-) -> Option<Task> {
-    let later_tasks = errors.filter_map(|error| match error {
-        ReplicaError::LaterEpoch(chain) => Some(trust.advance_to(chain).ok()?.task),
-        _ => None,
-    });
-    later_tasks.max_by_key(Task::recovery_count)
 }
 
 #[cfg(test)]

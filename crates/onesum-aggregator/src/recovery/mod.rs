@@ -11,7 +11,7 @@ mod reconciler;
 mod summary;
 mod witnesses;
 
-pub(crate) use epoch::{KnownState, find_later_epoch, plan_epoch};
+pub(crate) use epoch::{KnownState, plan_epoch};
 pub(crate) use marks::LedgerMarks;
 pub use marks::LostRevocations;
 pub(crate) use reconciler::Reconciler;

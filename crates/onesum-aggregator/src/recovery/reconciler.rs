@@ -9,12 +9,11 @@ use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::epoch::find_later_epoch;
 use super::marks::{HeldMarks, LedgerMarks, collect_marks};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
-use crate::error::{AggregatorError, Result};
-use crate::ledger::{Clock, Head, LedgerView, build_epoch_start, keys};
+use crate::error::{AggregatorError, LedgerMismatch, Result};
+use crate::ledger::{Clock, Head, LedgerView, keys};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
 use crate::probes::{ReplicaProbe, ReplicaReport};
@@ -123,24 +122,18 @@ impl Reconciler {
     }
 
     async fn reconcile_report(&self, report: &ReplicaReport) -> Result<(Evidence, Arc<Head>)> {
-        self.join_later_epoch(report).await?;
+        // A new epoch has no mark that names the task's ledger, so only an operator moves one to it.
+        if report.has_later_epoch() {
+            // This ends the process if the ledger has begun that epoch too.
+            self.view.refresh().await?;
+            return Err(LedgerMismatch::LostEpoch.into());
+        }
         let states = (0..).zip(&report.states);
         let evidence = self.collect_evidence(
             states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
         );
         let head = self.reconcile_ledger(&evidence).await?;
         Ok((evidence, head))
-    }
-
-    /// Moves a ledger that has lost the start of an epoch to that epoch, which ends this process.
-    async fn join_later_epoch(&self, report: &ReplicaReport) -> Result<()> {
-        if let Some(task) = find_later_epoch(&self.trust, report.list_errors()) {
-            let head = self.view.refresh().await?;
-            let start = build_epoch_start(Some(&head), &task, Clock::start(self.round_duration));
-            let _read_back = self.ledger.commit(start).await?;
-            self.view.refresh().await?;
-        }
-        Ok(())
     }
 
     fn collect_evidence<'a>(

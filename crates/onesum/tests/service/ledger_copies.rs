@@ -70,6 +70,30 @@ async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
     assert_eq!(open_round.number(), RoundNumber(2));
 }
 
+/// A new epoch has no ledger mark, so the first aggregator that wrote one would take the task.
+#[tokio::test(flavor = "multi_thread")]
+async fn aggregator_on_another_ledger_does_not_take_over_after_a_recovery() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS);
+    service.workspace.expect_success("recover task");
+    let trust = service.connect_admin().await.read_trust().await.unwrap();
+    let quorum = service.connect_quorum(trust);
+    wait_until_async("the replicas have generated the ratchet", async || {
+        quorum.generate_ratchet().await.is_ok()
+    })
+    .await;
+
+    let ledger = LedgerConfig::Sqlite {
+        path: service.workspace.resolve("other.sqlite"),
+    };
+    service.edit_aggregator_config(AGGREGATORS[2], |config| config.ledger = ledger);
+    service.cluster.start(AGGREGATORS[2]).unwrap();
+    wait_until_unready(&service, 2, "onesum restore").await;
+
+    service.kill_nodes(&AGGREGATORS[2..]);
+    service.start_node(AGGREGATORS[0]).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_etcd_that_lost_a_revocation_takes_no_upload() {
     let mut service = Service::start(build_options(Backend::Cluster)).await;
