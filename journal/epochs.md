@@ -55,6 +55,22 @@ Retention, the status and the scrubber now count with `Task::count_back`, and re
 Two recoveries from one backup begin at the same round, with different digests. A device that saw the first refuses the second and
 returns its chain, which halts it. The next recovery takes a higher count than both.
 
+## Restores after a recovery
+
+Recoveries and restores had each been tested alone. Combining them with real processes found these faults.
+
+| Sequence | Result | Now |
+|---|---|---|
+| Recover while one aggregator has a wrong ledger | It followed the replicas into the epoch, wrote the first ledger mark, and took the task, on the first try | Only `recover` and `restore` move a ledger to an epoch |
+| Recover, then `backup --prune` or `restore` | The gap counted toward the retention, so every earlier result was deleted or skipped | They use `Task::count_back` too |
+| Recover, lose the ledger, `restore` with the aggregators stopped | The replicas refused it | It first moves the ledger to their epoch |
+| Recover an old copy, `restore`, `backup` | `backup` asked for a restore forever | `restore` raises the count of revoke commands |
+| Lose a revocation, and `recover` instead of `restore` | The new epoch erased the mark that showed the loss | `recover` refuses while an aggregator reports that |
+| Restore the ledger of a forked epoch | Its last outcome blocked every announcement, also after another recovery | The start of an epoch drops an outcome that its chain lacks |
+
+For the first, I also considered a recovery that raises the ledger's generation. The wrong ledger would then lose to the right one, but only once
+an aggregator of that one runs, and could give receipts until then. The chosen rule costs one command after a rare restore of etcd.
+
 ## What remains
 
 A reverted snapshot publishes its open round again if no device that saw a later outcome returns before the deadline.
