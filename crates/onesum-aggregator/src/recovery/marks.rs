@@ -33,7 +33,7 @@ pub(crate) struct LedgerMarks {
     ledger_id: OnceCell<LedgerId>,
 }
 
-/// What [`LedgerMarks::adopt_ledger`] does if the ledger lacks acknowledged revocations.
+/// What [`LedgerAdmin::adopt_ledger`](crate::LedgerAdmin::adopt_ledger) does if the ledger lacks acknowledged revocations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LostRevocations {
     /// It fails with [`AggregatorError::RevocationsLost`].
