@@ -83,8 +83,9 @@ async fn aggregator_on_another_ledger_does_not_take_over_after_a_recovery() {
     })
     .await;
 
+    fs::create_dir(service.workspace.resolve("other")).unwrap();
     let ledger = LedgerConfig::Sqlite {
-        path: service.workspace.resolve("other.sqlite"),
+        path: service.workspace.resolve("other/ledger.sqlite"),
     };
     service.edit_aggregator_config(AGGREGATORS[2], |config| config.ledger = ledger);
     service.cluster.start(AGGREGATORS[2]).unwrap();
