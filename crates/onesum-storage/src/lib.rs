@@ -15,6 +15,7 @@ pub use blob::{
     run_store,
 };
 pub use ledger::{
-    CommitStatus, Ledger, LedgerConfig, LedgerError, LedgerId, MAX_TRANSACTION_OPERATIONS,
-    MAX_TRANSACTION_SIZE, Record, Transaction, Version, open_ledger,
+    Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
+    LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, Position, Record, Snapshot,
+    Transaction, Version, open_ledger,
 };

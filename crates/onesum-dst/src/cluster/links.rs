@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use onesum_aggregator::{Dependencies, LedgerAdmin};
 use onesum_protocol::Trust;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
 use onesum_storage::{
-    Backend, BackendError, BlobName, BlobStore, CommitStatus, Ledger, LedgerError, Record,
-    Transaction,
+    Backend, BackendError, BlobName, BlobStore, CommitStatus, CommitStream, Ledger, LedgerError,
+    Position, Record, Snapshot, Transaction,
 };
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,8 @@ use crate::trace::{self, format_variant_name};
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
 /// The timeout of a silent store, as in the client of a store server.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most commits in one message of a watch, as in etcd.
+const MAX_WATCH_BATCH: usize = 1_000;
 const FULL_DISK_MESSAGE: &str = "no space left on device";
 
 /// Connects an operator's command to the ledger and the replicas.
@@ -132,6 +135,34 @@ impl Ledger for LedgerLink {
             ledger.scan(&prefix, &start).await
         })
         .await
+    }
+
+    async fn read_snapshot(&self, prefixes: &[&str]) -> Result<Snapshot, LedgerError> {
+        let ledger = self.1.clone();
+        let prefixes: Vec<_> = prefixes.iter().map(|&prefix| prefix.to_owned()).collect();
+        let request = format!("snapshot {}", prefixes.join(" "));
+        let effect = async move {
+            let prefixes: Vec<_> = prefixes.iter().map(String::as_str).collect();
+            ledger.read_snapshot(&prefixes).await
+        };
+        self.call_ledger(request, effect).await
+    }
+
+    /// Each message is a request without a timeout, so a lost one silences the watch.
+    fn watch(&self, position: Position) -> CommitStream<'_> {
+        let messages = stream::try_unfold(position, async |position| {
+            let ledger = self.1.clone();
+            let effect = async move {
+                let mut batches = ledger.watch(position).ready_chunks(MAX_WATCH_BATCH);
+                let batch = batches.next().await.into_iter().flatten();
+                batch.collect::<Result<Vec<_>, _>>()
+            };
+            let reply = self.0.send_request("watch".into(), effect).await;
+            let commits = reply.map_err(|error| LedgerError::Unavailable(error.to_string()))??;
+            let position = commits.last().map_or(position, |last| last.position);
+            Ok::<_, LedgerError>(Some((stream::iter(commits).map(Ok), position)))
+        });
+        messages.try_flatten().boxed()
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {

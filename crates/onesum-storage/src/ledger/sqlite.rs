@@ -4,6 +4,9 @@
 //! never wait for a writer. A killed process releases its locks; one that is paused inside a commit
 //! makes other commits time out until it resumes.
 //!
+//! SQLite cannot notify another process. So each commit also records its changes in a table, which
+//! a watch polls.
+//!
 //! A process keeps a deleted file open, and would go on with a ledger of its own. So every call
 //! fails once the path names another file.
 
@@ -13,14 +16,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
 use onesum_fs::{FileIdentity, create_durable_directory, ignore_not_found};
 use onesum_runtime::run_blocking;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::{Mutex, OnceCell, watch};
 
+use super::history::{COMMIT_ID_KEY, CompactionMargin, collect_commits};
 use super::{
-    CommitStatus, Ledger, LedgerError, LedgerId, Operation, Record, Transaction, Version,
-    get_prefix_end,
+    Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId, Operation,
+    Position, Record, Snapshot, Transaction, Version, get_prefix_end,
 };
 
 /// Stored in `PRAGMA user_version`.
@@ -29,6 +34,11 @@ const SCHEMA: &str = "
     CREATE TABLE records (key TEXT PRIMARY KEY, version INTEGER NOT NULL, value BLOB NOT NULL);
     CREATE TABLE revision (value INTEGER NOT NULL);
     INSERT INTO revision VALUES (0);";
+/// A deletion has no value. The table holds nothing that a new process needs, so it is added to an
+/// existing file without a change of the schema version.
+const HISTORY_SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS changes (
+        version INTEGER NOT NULL, key TEXT NOT NULL, value BLOB, PRIMARY KEY (version, key));";
 
 /// Bounds a call, including its wait for a connection.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,6 +48,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// 100 ms, which lets a busy process starve the others.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_LOCK_POLLS: i32 = 5_000;
+/// How late a watch normally sees another process's commit.
+const WATCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The WAL file is truncated to this many bytes when it restarts.
 const WAL_SIZE_LIMIT: i64 = 16 << 20;
 
@@ -45,6 +57,9 @@ pub(super) struct SqliteLedger {
     path: PathBuf,
     /// Empty until a connection has succeeded. Every call tries again until then.
     connections: OnceCell<Connections>,
+    /// Makes the watches poll at once, after a call whose result they have yet to reach.
+    poll_trigger: watch::Sender<()>,
+    compaction_margin: CompactionMargin,
 }
 
 struct Connections {
@@ -64,6 +79,8 @@ impl SqliteLedger {
         let ledger = Self {
             path,
             connections: OnceCell::new(),
+            poll_trigger: watch::Sender::default(),
+            compaction_margin: CompactionMargin::default(),
         };
         match ledger.connect().await {
             Err(error @ LedgerError::Configuration(_)) => Err(error),
@@ -99,6 +116,31 @@ impl SqliteLedger {
             run_blocking(query_and_check).await
         };
         apply_timeout(call).await
+    }
+
+    /// Waits for the commits after `position`, and returns them with the position after the last.
+    async fn poll_commits(
+        &self,
+        mut position: Position,
+    ) -> Result<(Vec<Commit>, Position), LedgerError> {
+        loop {
+            let mut trigger = self.poll_trigger.subscribe();
+            let query = move |connection: &mut Connection| read_changes(connection, position);
+            let changes = self.run_query(|all| &all.reader, query).await?;
+            let commits = collect_commits(&mut position, changes.ok_or(LedgerError::PositionLost)?);
+            if !commits.is_empty() {
+                return Ok((commits, position));
+            }
+            let _ = tokio::time::timeout(WATCH_POLL_INTERVAL, trigger.changed()).await;
+        }
+    }
+
+    async fn checkpoint_wal(&self) -> Result<(), LedgerError> {
+        // A passive checkpoint waits for no other process.
+        let query = |connection: &mut Connection| {
+            connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
+        };
+        self.run_query(|all| &all.writer, query).await
     }
 }
 
@@ -162,9 +204,10 @@ impl Connections {
             SCHEMA_VERSION => {}
             schema_version => return Ok(Err(schema_version)),
         }
+        transaction.execute_batch(HISTORY_SCHEMA)?;
         // Recovery adopts the commit of a process that was killed just before its fsync. This
         // write synchronizes the WAL, so that no read returns a record that is not durable.
-        increment_revision(&transaction)?;
+        begin_revision(&transaction)?;
         transaction.commit()?;
         let connections = [writer, open_connection(path)?, open_connection(path)?];
         Ok(Ok(
@@ -187,26 +230,42 @@ impl Ledger for SqliteLedger {
     }
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
-        let (start, end) = (start.max(prefix).to_owned(), get_prefix_end(prefix));
-        let query = move |connection: &mut Connection| {
-            connection
-                .prepare_cached(
-                    "SELECT key, value, version FROM records
-                     WHERE key >= ?1 AND key < CAST(?2 AS TEXT) ORDER BY key",
-                )?
-                .query_map(params![start, end], read_record)?
-                .collect()
-        };
+        let (prefix, start) = (prefix.to_owned(), start.to_owned());
+        let query = move |connection: &mut Connection| scan_records(connection, &prefix, &start);
         self.run_query(|all| &all.scanner, query).await
+    }
+
+    async fn read_snapshot(&self, prefixes: &[&str]) -> Result<Snapshot, LedgerError> {
+        let prefixes: Vec<_> = prefixes.iter().map(|&prefix| prefix.to_owned()).collect();
+        let query = move |connection: &mut Connection| {
+            let database = connection.transaction()?;
+            let (position, mut records) = (read_position(&database)?, Vec::new());
+            for prefix in &prefixes {
+                records.extend(scan_records(&database, prefix, "")?);
+            }
+            Ok(Snapshot { position, records })
+        };
+        let snapshot = self.run_query(|all| &all.scanner, query).await;
+        self.poll_trigger.send_replace(());
+        snapshot
+    }
+
+    fn watch(&self, position: Position) -> CommitStream<'_> {
+        let polls = stream::try_unfold(position, async |position| {
+            let (commits, position) = self.poll_commits(position).await?;
+            Ok::<_, LedgerError>(Some((stream::iter(commits).map(Ok), position)))
+        });
+        polls.try_flatten().boxed()
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         transaction.validate()?;
         let query = move |connection: &mut Connection| apply_transaction(connection, &transaction);
         let result = self.run_query(|all| &all.writer, query).await;
+        self.poll_trigger.send_replace(());
         if matches!(result, Err(LedgerError::Full(_))) {
             // After a checkpoint, the next commit reuses the WAL instead of extending it.
-            let _ = self.maintain().await;
+            let _ = self.checkpoint_wal().await;
         }
         result
     }
@@ -216,11 +275,15 @@ impl Ledger for SqliteLedger {
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {
-        // SQLite reuses free pages by itself. A passive checkpoint waits for no other process.
-        let query = |connection: &mut Connection| {
-            connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
-        };
-        self.run_query(|all| &all.writer, query).await
+        let current = self.read_snapshot(&[]).await?.position.version;
+        if let Some(version) = self.compaction_margin.advance_to(current) {
+            // SQLite reuses the free pages by itself.
+            let query = move |connection: &mut Connection| {
+                connection.execute("DELETE FROM changes WHERE version < ?1", [version.0])
+            };
+            self.run_query(|all| &all.writer, query).await?;
+        }
+        self.checkpoint_wal().await
     }
 }
 
@@ -270,10 +333,104 @@ fn read_record(row: &Row) -> rusqlite::Result<Record> {
     })
 }
 
-fn increment_revision(connection: &Connection) -> rusqlite::Result<Version> {
+fn scan_records(
+    connection: &Connection,
+    prefix: &str,
+    start: &str,
+) -> rusqlite::Result<Vec<Record>> {
     connection
+        .prepare_cached(
+            "SELECT key, value, version FROM records
+             WHERE key >= ?1 AND key < CAST(?2 AS TEXT) ORDER BY key",
+        )?
+        .query_map(
+            params![start.max(prefix), get_prefix_end(prefix)],
+            read_record,
+        )?
+        .collect()
+}
+
+fn read_position(connection: &Connection) -> rusqlite::Result<Position> {
+    let version = connection
+        .prepare_cached("SELECT value FROM revision")?
+        .query_row([], |row| row.get(0).map(Version))?;
+    let commit_id = read_commit_id(connection, version)?.unwrap_or_default();
+    Ok(Position { version, commit_id })
+}
+
+fn read_commit_id(connection: &Connection, version: Version) -> rusqlite::Result<Option<CommitId>> {
+    connection
+        .prepare_cached("SELECT value FROM changes WHERE version = ?1 AND key = ?2")?
+        .query_row(params![version.0, COMMIT_ID_KEY], |row| {
+            Ok(CommitId::from_value(row.get_ref(0)?.as_blob_or_null()?))
+        })
+        .optional()
+}
+
+/// Returns the changes after `position`, or `None` if the history does not contain that.
+fn read_changes(
+    connection: &mut Connection,
+    position: Position,
+) -> rusqlite::Result<Option<Vec<(Version, Change)>>> {
+    let database = connection.transaction()?;
+    if read_commit_id(&database, position.version)? != Some(position.commit_id) {
+        return Ok(None);
+    }
+    let read_change = |row: &Row| {
+        let (key, value) = (row.get(1)?, row.get::<_, Option<Vec<u8>>>(2)?);
+        let value = value.map(Into::into);
+        Ok((Version(row.get(0)?), Change { key, value }))
+    };
+    let mut statement = database.prepare_cached(
+        "SELECT version, key, value FROM changes WHERE version > ?1 ORDER BY version",
+    )?;
+    let changes = statement.query_map([position.version.0], read_change)?;
+    changes.collect::<Result<_, _>>().map(Some)
+}
+
+/// Increments the revision, and records a new commit id for it.
+fn begin_revision(connection: &Connection) -> rusqlite::Result<Version> {
+    let version = connection
         .prepare_cached("UPDATE revision SET value = value + 1 RETURNING value")?
-        .query_row([], |row| row.get(0).map(Version))
+        .query_row([], |row| row.get(0).map(Version))?;
+    record_put(
+        connection,
+        version,
+        COMMIT_ID_KEY,
+        &CommitId::generate().to_bytes(),
+    )?;
+    Ok(version)
+}
+
+fn record_put(
+    connection: &Connection,
+    version: Version,
+    key: &str,
+    value: &[u8],
+) -> rusqlite::Result<()> {
+    connection
+        .prepare_cached("INSERT INTO changes VALUES (?1, ?2, ?3)")?
+        .execute(params![version.0, key, value])
+        .map(drop)
+}
+
+/// Deletes the records in `start..end`, and records that as changes of `version`.
+fn delete_range(
+    connection: &Connection,
+    version: Version,
+    start: &str,
+    end: &[u8],
+) -> rusqlite::Result<()> {
+    connection
+        .prepare_cached(
+            "INSERT INTO changes
+             SELECT ?3, key, NULL FROM records WHERE key >= ?1 AND key < CAST(?2 AS TEXT)",
+        )?
+        .execute(params![start, end, version.0])?;
+    connection
+        .prepare_cached("DELETE FROM records WHERE key >= ?1 AND key < CAST(?2 AS TEXT)")?
+        .execute(params![start, end])
+        .map(drop)
 }
 
 fn apply_transaction(
@@ -290,19 +447,22 @@ fn apply_transaction(
             return Ok(CommitStatus::Conflict);
         }
     }
-    let version = increment_revision(&database)?;
+    let version = begin_revision(&database)?;
     for operation in &transaction.operations {
         match operation {
-            Operation::Put { key, value } => database
-                .prepare_cached("INSERT OR REPLACE INTO records VALUES (?1, ?2, ?3)")?
-                .execute(params![key, version.0, &value[..]])?,
-            Operation::Delete { key } => database
-                .prepare_cached("DELETE FROM records WHERE key = ?1")?
-                .execute([key])?,
-            Operation::DeletePrefix { prefix } => database
-                .prepare_cached("DELETE FROM records WHERE key >= ?1 AND key < CAST(?2 AS TEXT)")?
-                .execute(params![prefix, get_prefix_end(prefix)])?,
-        };
+            Operation::Put { key, value } => {
+                database
+                    .prepare_cached("INSERT OR REPLACE INTO records VALUES (?1, ?2, ?3)")?
+                    .execute(params![key, version.0, &value[..]])?;
+                record_put(&database, version, key, value)?;
+            }
+            Operation::Delete { key } => {
+                delete_range(&database, version, key, format!("{key}\0").as_bytes())?;
+            }
+            Operation::DeletePrefix { prefix } => {
+                delete_range(&database, version, prefix, &get_prefix_end(prefix))?;
+            }
+        }
     }
     database.commit()?;
     Ok(CommitStatus::Applied(version))

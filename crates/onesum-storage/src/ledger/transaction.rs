@@ -4,8 +4,9 @@ use bytes::Bytes;
 
 use super::{LedgerError, Version};
 
-/// The maximum count of conditions plus operations: the default `--max-txn-ops` of etcd.
-pub const MAX_TRANSACTION_OPERATIONS: usize = 128;
+/// The maximum count of conditions plus operations: the default `--max-txn-ops` of etcd, less one
+/// for the commit's id.
+pub const MAX_TRANSACTION_OPERATIONS: usize = 127;
 
 /// The maximum bytes of keys plus values. It leaves room for encoding and key prefixes under the
 /// default `--max-request-bytes` of etcd, 1.5 MiB.

@@ -33,8 +33,10 @@ pub enum Fault {
 pub enum CallKind {
     /// [`Ledger::get`](crate::Ledger::get).
     Get,
-    /// [`Ledger::scan`](crate::Ledger::scan).
+    /// [`Ledger::scan`](crate::Ledger::scan) or [`Ledger::read_snapshot`](crate::Ledger::read_snapshot).
     Scan,
+    /// The delivery of one commit by [`Ledger::watch`](crate::Ledger::watch).
+    Watch,
     /// [`Ledger::commit`](crate::Ledger::commit).
     Commit,
     /// [`Ledger::maintain`](crate::Ledger::maintain).
@@ -54,7 +56,7 @@ pub enum CallKind {
 pub struct Call {
     /// The method.
     pub kind: CallKind,
-    /// The key, prefix, blob name or directory. For a commit, those of all its operations.
+    /// The key, prefix, blob name or directory. For a commit, those of all its operations or changes.
     pub keys: Vec<String>,
 }
 
@@ -194,6 +196,11 @@ impl FaultInjector {
 }
 
 impl Call {
+    /// Returns whether this call can update a copy of the ledger.
+    pub fn is_scan_or_watch(&self) -> bool {
+        matches!(self.kind, CallKind::Scan | CallKind::Watch)
+    }
+
     /// Returns whether this call has `kind` and a key that contains `fragment`.
     pub fn matches(&self, kind: CallKind, fragment: &str) -> bool {
         self.kind == kind && self.keys.iter().any(|key| key.contains(fragment))

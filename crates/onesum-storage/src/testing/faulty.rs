@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future};
 
 use super::{Call, CallKind, FaultInjector};
 use crate::{
-    Backend, BackendError, BlobName, CommitStatus, Ledger, LedgerError, LedgerId, Record,
-    Transaction,
+    Backend, BackendError, BlobName, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId,
+    Position, Record, Snapshot, Transaction,
 };
 
 impl FaultInjector {
@@ -53,6 +54,31 @@ impl Ledger for Faulty<dyn Ledger> {
         self.faults
             .run_call(call, LedgerError::Unavailable, effect)
             .await
+    }
+
+    async fn read_snapshot(&self, prefixes: &[&str]) -> Result<Snapshot, LedgerError> {
+        let keys: Vec<_> = prefixes.iter().map(|&prefix| prefix.to_owned()).collect();
+        let (inner, prefixes) = (self.inner.clone(), keys.clone());
+        let effect = async move {
+            let prefixes: Vec<_> = prefixes.iter().map(String::as_str).collect();
+            inner.read_snapshot(&prefixes).await
+        };
+        let kind = CallKind::Scan;
+        (self
+            .faults
+            .run_call(Call { kind, keys }, LedgerError::Unavailable, effect))
+        .await
+    }
+
+    fn watch(&self, position: Position) -> CommitStream<'_> {
+        let commits = self.inner.watch(position).and_then(|commit| {
+            let call = Call {
+                kind: CallKind::Watch,
+                keys: (commit.changes.iter().map(|change| change.key.clone())).collect(),
+            };
+            (self.faults).run_call(call, LedgerError::Unavailable, future::ok(commit))
+        });
+        commits.boxed()
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
@@ -18,7 +19,7 @@ use super::messages::Request;
 /// A selection older than this is probed again before a request uses it.
 const SELECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// The interval between probes while a request is pending.
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the selected member is probed alone.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// A member is left only if its second probe takes this many times as long as another's probe.
@@ -29,9 +30,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub members: Vec<Member>,
-    /// A key that holds no record.
+    /// A key with a small value.
     pub probe_key: String,
-    selection: Mutex<Option<Selection>>,
+    selection: watch::Sender<Option<Selection>>,
     /// The last failure of each member's probe, for error messages.
     probe_failures: Mutex<Vec<Option<String>>>,
 }
@@ -49,7 +50,7 @@ impl Cluster {
     pub fn new(members: Vec<Member>, probe_key: String) -> Self {
         Self {
             probe_failures: Mutex::new(vec![None; members.len()]),
-            selection: Mutex::default(),
+            selection: watch::Sender::default(),
             members,
             probe_key,
         }
@@ -57,33 +58,35 @@ impl Cluster {
 
     /// Sends `request` at most once. Waits without a timeout while no member reaches a quorum.
     pub async fn send_once<R: Request>(&self, request: R) -> Result<R::Response, Status> {
-        let selection = *self.selection.lock();
-        let selection = match selection {
-            Some(selection) if selection.probe_time.elapsed() < SELECTION_LIFETIME => selection,
-            previous => self.select_member(previous).await,
-        };
-        let member = &self.members[selection.member_index];
-        tokio::select! {
-            biased;
-            response = member.send_request(request) => response.inspect_err(|status| {
-                if is_transient(status) {
-                    self.selection.lock().take();
-                }
-            }),
-            cause = self.wait_for_failover(selection) => {
-                Err(Status::unavailable(format!("{}: {cause}", member.url)))
-            }
-        }
+        (self.call_once(|member_index| self.members[member_index].send_request(request))).await
     }
 
     /// Sends the idempotent `request` until it gets a definite answer, without a timeout.
     pub async fn send_with_retries<R: Request>(&self, request: R) -> Result<R::Response, Status> {
+        let call = |member_index: usize| self.members[member_index].send_request(request.clone());
+        self.call_with_retries(call).await
+    }
+
+    /// Runs `call` with the selected member's index until it gives a definite answer, without a timeout.
+    pub async fn call_with_retries<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        call: impl Fn(usize) -> F,
+    ) -> Result<T, Status> {
         loop {
-            match self.send_once(request.clone()).await {
+            match self.call_once(&call).await {
                 Err(status) if is_transient(&status) => sleep(RETRY_DELAY).await,
                 response => return response,
             }
         }
+    }
+
+    /// Waits until requests go to another member than that at `member_index`.
+    pub async fn wait_for_other_member(&self, member_index: usize) {
+        let is_other = |selection: &Option<Selection>| {
+            selection.is_some_and(|selection| selection.member_index != member_index)
+        };
+        // This fails only if the sender is dropped, and `self` holds it.
+        let _ = self.selection.subscribe().wait_for(is_other).await;
     }
 
     /// Returns why the members that failed their last probe did so.
@@ -96,10 +99,33 @@ impl Cluster {
             .collect()
     }
 
+    async fn call_once<T, F: Future<Output = Result<T, Status>>>(
+        &self,
+        call: impl FnOnce(usize) -> F,
+    ) -> Result<T, Status> {
+        let selection = *self.selection.borrow();
+        let selection = match selection {
+            Some(selection) if selection.probe_time.elapsed() < SELECTION_LIFETIME => selection,
+            previous => self.select_member(previous).await,
+        };
+        tokio::select! {
+            biased;
+            response = call(selection.member_index) => response.inspect_err(|status| {
+                if is_transient(status) {
+                    self.selection.send_replace(None);
+                }
+            }),
+            cause = self.wait_for_failover(selection) => {
+                let url = &self.members[selection.member_index].url;
+                Err(Status::unavailable(format!("{url}: {cause}")))
+            }
+        }
+    }
+
     /// Returns why a request to `selection` may never be answered.
     async fn wait_for_failover(&self, selection: Selection) -> &'static str {
         loop {
-            sleep(WATCH_INTERVAL).await;
+            sleep(PROBE_INTERVAL).await;
             let current = self.select_member(Some(selection)).await;
             if current.raft_term != selection.raft_term {
                 return "the leader changed";
@@ -137,7 +163,7 @@ impl Cluster {
         {
             selection = confirmed;
         }
-        *self.selection.lock() = Some(selection);
+        self.selection.send_replace(Some(selection));
         selection
     }
 

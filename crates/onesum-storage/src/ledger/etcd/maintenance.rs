@@ -12,32 +12,29 @@ use super::messages::{
     ALARM_ACTION_DEACTIVATE, ALARM_NO_SPACE, AlarmRequest, CompactionRequest, DefragmentRequest,
     RangeRequest, StatusRequest,
 };
+use crate::ledger::Version;
+use crate::ledger::history::CompactionMargin;
 
 /// A file with a smaller share of free pages is not worth rewriting.
 const MIN_FREE_SHARE: f64 = 0.05;
 
-/// Discards all history, and clears any NOSPACE alarm. If the live records alone exceed the quota,
-/// the next put raises the alarm again.
-pub async fn reclaim_space(cluster: &Cluster) -> Result<(), Status> {
-    let probe = RangeRequest::for_key(&*cluster.probe_key);
-    let revision = cluster.send_with_retries(probe).await?.header.revision;
-    let compaction = CompactionRequest {
-        revision,
-        physical: true,
-    };
-    match cluster.send_with_retries(compaction).await {
-        Err(status) if is_compacted(&status) => {}
-        result => result?,
-    }
-
+/// Discards the history before `margin`. After a NOSPACE alarm it discards all history, and clears
+/// the alarm. If the live records alone exceed the quota, the next put raises it again.
+pub async fn reclaim_space(cluster: &Cluster, margin: &CompactionMargin) -> Result<(), Status> {
     let mut alarms = cluster
         .send_with_retries(AlarmRequest::default())
         .await?
         .alarms;
     alarms.retain(|alarm| alarm.kind == ALARM_NO_SPACE);
+    let probe = RangeRequest::for_key(&*cluster.probe_key);
+    let current = Version(cluster.send_with_retries(probe).await?.header.revision);
     if alarms.is_empty() {
-        return Ok(());
+        return match margin.advance_to(current) {
+            Some(version) => compact_history(cluster, version).await,
+            None => Ok(()),
+        };
     }
+    compact_history(cluster, current).await?;
     for member in &cluster.members {
         // A member that is down raises the alarm again once it is back.
         if let Err(status) = defragment_member(member, &cluster.probe_key).await {
@@ -64,6 +61,17 @@ pub fn is_compacted(status: &Status) -> bool {
 /// Returns whether the NOSPACE alarm is active. The request may still have applied.
 pub fn is_quota_exhausted(status: &Status) -> bool {
     status.code() == Code::ResourceExhausted && status.message().ends_with("space exceeded")
+}
+
+async fn compact_history(cluster: &Cluster, version: Version) -> Result<(), Status> {
+    let compaction = CompactionRequest {
+        revision: version.0,
+        physical: true,
+    };
+    match cluster.send_with_retries(compaction).await {
+        Err(status) if is_compacted(&status) => Ok(()),
+        result => result,
+    }
 }
 
 async fn defragment_member(member: &Member, probe_key: &str) -> Result<(), Status> {

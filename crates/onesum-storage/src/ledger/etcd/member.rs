@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream;
+use http::uri::PathAndQuery;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use onesum_transport::format_error_chain;
 use parking_lot::Mutex;
-use tonic::Status;
+use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint};
+use tonic::{Response, Status, Streaming};
+use tonic_prost::ProstCodec;
 use url::Url;
 
 use super::PAGE_RECORD_COUNT;
@@ -55,26 +59,29 @@ impl Member {
 
     /// Sends `request` once, without a timeout.
     pub async fn send_request<R: Request>(&self, request: R) -> Result<R::Response, Status> {
-        let mut client = tonic::client::Grpc::new(self.get_channel())
-            .max_decoding_message_size(MAX_RESPONSE_SIZE);
-        let mut request = tonic::Request::new(request);
-        // Without this, a member that has no leader holds the request until its own timeout.
-        request
-            .metadata_mut()
-            .insert("hasleader", MetadataValue::from_static("true"));
-        let method = http::uri::PathAndQuery::from_static(R::METHOD);
-        let response = match client.ready().await {
-            Ok(()) => {
-                client
-                    .unary(request, method, tonic_prost::ProstCodec::default())
-                    .await
-            }
-            Err(error) => Err(Status::from_error(error.into())),
+        let (request, method) = (
+            require_leader(request),
+            PathAndQuery::from_static(R::METHOD),
+        );
+        let call = async {
+            let mut client = self.connect_client().await?;
+            client.unary(request, method, ProstCodec::default()).await
         };
-        response.map(tonic::Response::into_inner).map_err(|status| {
-            let cause = std::error::Error::source(&status).map(format_error_chain);
-            self.describe_failure(status.code(), cause.as_deref().unwrap_or(status.message()))
-        })
+        self.unwrap_response(call.await)
+    }
+
+    /// Sends `request` as the only message of a stream, which stays open until the result is dropped.
+    pub async fn open_stream<R: Request>(
+        &self,
+        request: R,
+    ) -> Result<Streaming<R::Response>, Status> {
+        let requests = require_leader(stream::iter([request]));
+        let method = PathAndQuery::from_static(R::METHOD);
+        let call = async {
+            let mut client = self.connect_client().await?;
+            (client.streaming(requests, method, ProstCodec::default())).await
+        };
+        self.unwrap_response(call.await)
     }
 
     /// Makes a small linearizable read, which succeeds only if this member can reach a quorum.
@@ -86,6 +93,19 @@ impl Member {
             return Err(self.describe_failure(tonic::Code::Unavailable, "no response"));
         };
         Ok(response?.header)
+    }
+
+    async fn connect_client(&self) -> Result<Grpc<Channel>, Status> {
+        let mut client = Grpc::new(self.get_channel()).max_decoding_message_size(MAX_RESPONSE_SIZE);
+        (client.ready().await).map_err(|error| Status::from_error(error.into()))?;
+        Ok(client)
+    }
+
+    fn unwrap_response<T>(&self, response: Result<Response<T>, Status>) -> Result<T, Status> {
+        response.map(Response::into_inner).map_err(|status| {
+            let cause = std::error::Error::source(&status).map(format_error_chain);
+            self.describe_failure(status.code(), cause.as_deref().unwrap_or(status.message()))
+        })
     }
 
     fn describe_failure(&self, code: tonic::Code, message: &str) -> Status {
@@ -112,4 +132,11 @@ impl Member {
             None => self.endpoint.connect_with_connector_lazy(tcp),
         }
     }
+}
+
+/// Without this, a member that has no leader holds a request until its own timeout, and a watch forever.
+fn require_leader<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    (request.metadata_mut()).insert("hasleader", MetadataValue::from_static("true"));
+    request
 }

@@ -1,0 +1,137 @@
+//! One etcd watch of a ledger's whole prefix.
+//!
+//! Progress notifications are not used: in older releases of 3.4 and 3.5, one can overtake the events that it
+//! claims to follow. The commit id shows how far a watch must get instead.
+
+use tonic::{Code, Status, Streaming};
+
+use super::cluster::Cluster;
+use super::maintenance::is_compacted;
+use super::member::Member;
+use super::messages::{
+    EVENT_DELETE, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
+};
+use crate::ledger::history::collect_commits;
+use crate::ledger::{Change, Commit, CommitId, LedgerError, Position, Version, get_prefix_end};
+
+pub struct Watch<'a> {
+    cluster: &'a Cluster,
+    key_prefix: &'a str,
+    member_index: usize,
+    responses: Streaming<WatchResponse>,
+    position: Position,
+}
+
+impl<'a> Watch<'a> {
+    /// Waits without a timeout while no member reaches a quorum.
+    pub async fn open(
+        cluster: &'a Cluster,
+        key_prefix: &'a str,
+        position: Position,
+    ) -> Result<Self, LedgerError> {
+        let opened = cluster.call_with_retries(|member_index| async move {
+            let member = &cluster.members[member_index];
+            let responses = create_watch(member, key_prefix, position.version).await?;
+            // Read second: a restore either precedes this read, or ends the watch's connection.
+            let commit_id = read_commit_id(member, key_prefix, position.version).await?;
+            Ok((member_index, responses, commit_id))
+        });
+        match opened.await {
+            Ok((member_index, responses, commit_id)) if commit_id == position.commit_id => {
+                Ok(Self {
+                    cluster,
+                    key_prefix,
+                    member_index,
+                    responses,
+                    position,
+                })
+            }
+            Ok(_) => Err(LedgerError::PositionLost),
+            Err(status) if is_position_lost(&status) => Err(LedgerError::PositionLost),
+            Err(status) => Err(status.into()),
+        }
+    }
+
+    /// Waits for further commits. Fails once other requests have left the watch's member.
+    pub async fn receive_commits(&mut self) -> Result<Vec<Commit>, LedgerError> {
+        let mut events = Vec::new();
+        loop {
+            let response = tokio::select! {
+                biased;
+                response = receive_response(&mut self.responses) => response?,
+                () = self.cluster.wait_for_other_member(self.member_index) => {
+                    return Err(LedgerError::Unavailable("another member was selected".into()));
+                }
+            };
+            if response.compact_revision != 0 {
+                return Err(LedgerError::PositionLost);
+            }
+            if response.is_canceled {
+                return Err(LedgerError::Unavailable(response.cancel_reason));
+            }
+            events.extend(response.events);
+            // A fragment can end in the middle of a transaction.
+            if !response.is_fragment {
+                break;
+            }
+        }
+        let last_version = self.position.version;
+        let changes = events.into_iter().filter_map(|event| {
+            let change = Change {
+                key: event.entry.key.strip_prefix(self.key_prefix)?.to_owned(),
+                value: (event.kind != EVENT_DELETE).then(|| event.entry.value.into()),
+            };
+            Some((Version(event.entry.modification_revision), change))
+        });
+        let new_changes = changes.filter(|(version, _)| *version > last_version);
+        Ok(collect_commits(&mut self.position, new_changes))
+    }
+}
+
+/// Starts at `version` rather than after it, because etcd omits the deletions of a watch's first
+/// revision if it has compacted to exactly that one.
+async fn create_watch(
+    member: &Member,
+    key_prefix: &str,
+    version: Version,
+) -> Result<Streaming<WatchResponse>, Status> {
+    let create = WatchCreateRequest {
+        key: key_prefix.into(),
+        range_end: get_prefix_end(key_prefix),
+        start_revision: version.0,
+        allows_fragments: true,
+    };
+    let mut responses = member.open_stream(WatchRequest { create }).await?;
+    let creation = receive_response(&mut responses).await?;
+    if creation.is_canceled {
+        return Err(Status::failed_precondition(creation.cancel_reason));
+    }
+    Ok(responses)
+}
+
+async fn read_commit_id(
+    member: &Member,
+    key_prefix: &str,
+    version: Version,
+) -> Result<CommitId, Status> {
+    let request = RangeRequest {
+        revision: version.0,
+        ..RangeRequest::for_key(key_prefix)
+    };
+    let entry = member.send_request(request).await?.entries.pop();
+    Ok(CommitId::from_value(
+        entry.as_ref().map(|entry| &*entry.value),
+    ))
+}
+
+async fn receive_response(
+    responses: &mut Streaming<WatchResponse>,
+) -> Result<WatchResponse, Status> {
+    (responses.message().await?).ok_or_else(|| Status::unavailable("the member ended the watch"))
+}
+
+/// Returns whether the requested revision was compacted or, after a restore, does not exist yet.
+pub fn is_position_lost(status: &Status) -> bool {
+    is_compacted(status)
+        || (status.code() == Code::OutOfRange && status.message().ends_with("a future revision"))
+}
