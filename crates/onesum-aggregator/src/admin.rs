@@ -91,8 +91,7 @@ impl Admin {
         round: RoundNumber,
         max_clients: u32,
     ) -> Result<SharedMembers, AggregatorError> {
-        let log = RoundLog::new(round, max_clients);
-        log.catch_up(&*self.ledger).await?;
+        let log = RoundLog::read(&*self.ledger, round, max_clients).await?;
         Ok(Arc::clone(log.members()))
     }
 

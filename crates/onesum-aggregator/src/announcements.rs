@@ -198,11 +198,7 @@ impl Announcer {
         while let Some((head, round)) = self.find_next_work() {
             match self.announcements.read_announcement(&head, round).await {
                 Ok(Some(_)) => {}
-                Ok(None) => drop(
-                    self.view
-                        .wait_for(|later| later.read_at > head.read_at)
-                        .await,
-                ),
+                Ok(None) => drop(self.view.wait_for_next_head(&head).await),
                 Err(error) => self.failures.back_off("announce", error).await?,
             }
         }

@@ -4,20 +4,22 @@ use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
+use onesum_storage::Ledger;
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::ledger::LedgerView;
+use crate::ledger::{Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::readiness::Readiness;
 use crate::recovery::LedgerMarks;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 
-/// How many rounds after the open one can have a model. Every node reads these with each poll.
+/// How many rounds after the open one can have a model. They are part of every head.
 pub(crate) const MAX_LEAD_ROUND_COUNT: u64 = 64;
 
 pub(crate) struct Models {
     pub trust: Trust,
+    pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
     pub ledger_checks: Arc<LedgerChecks>,
     pub marks: Arc<LedgerMarks>,
@@ -61,6 +63,9 @@ impl Models {
         }
     }
 
+    /// Returns the model of `round`, which becomes `model` if it has none. Returns `None` if the
+    /// round closed without one.
+    ///
     /// A round with members keeps their model, also if they joined before the task had models.
     async fn get_or_set_model(
         &self,
@@ -72,6 +77,12 @@ impl Models {
             let head = self.view.refresh().await?;
             return Ok((round >= head.pending_round()).then(|| head.get_model(round)));
         }
-        self.view.get_or_set_model(round, model).await
+        let mut head = self.view.wait_for(|_| true).await;
+        while round >= head.open_round() && !head.models.contains_key(&round) {
+            let put = Head::put_model(head.require_open_round(), round, model);
+            let _read_back = self.ledger.commit(put).await?;
+            head = self.view.refresh().await?;
+        }
+        Ok(head.find_model(round))
     }
 }

@@ -13,7 +13,7 @@ use migration::{ClockV1, NodeRecordV1, ScheduleV1};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
 use records::{
-    Batch, Claim, Clock, FinalizerLease, LogTip, NodeRecord, Refusals, RoundModel, Schedule,
+    Batch, Claim, Clock, FinalizerLease, NodeRecord, Refusals, RoundModel, Schedule,
 };
 
 struct Format {
@@ -27,7 +27,6 @@ const FORMATS: [Format; 12] = [
     describe_format::<Clock, Clock>(),
     describe_format::<ClockV1, Clock>(),
     describe_format::<FinalizerLease, FinalizerLease>(),
-    describe_format::<LogTip, LogTip>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),
     describe_format::<Refusals, Refusals>(),

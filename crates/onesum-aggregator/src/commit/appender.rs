@@ -2,7 +2,7 @@
 
 use futures::TryFutureExt;
 use onesum_protocol::Document;
-use onesum_storage::{Ledger, Transaction};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
@@ -88,14 +88,16 @@ impl Appender<'_> {
 
     async fn try_append(&self, batch_index: u32, transaction: Transaction) -> Result<AppendResult> {
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
-        let _ = self.ledger.commit(transaction).await?;
-        self.log.catch_up(self.ledger).await?;
-        match self.log.get_batch_status(self.process, batch_index) {
+        let status = self.ledger.commit(transaction).await?;
+        let get_batch_status = || self.log.get_batch_status(self.process, batch_index);
+        let mut head = self.view.wait_for_commit(status).await?;
+        if status != CommitStatus::Conflict && get_batch_status() == BatchStatus::Absent {
+            head = self.view.refresh().await?;
+        }
+        match get_batch_status() {
             BatchStatus::Accepted => Ok(AppendResult::Accepted),
             BatchStatus::Void => Ok(AppendResult::Void),
-            BatchStatus::Absent if self.view.refresh().await?.open_round() > self.log.round() => {
-                Ok(AppendResult::Closed)
-            }
+            BatchStatus::Absent if head.open_round() > self.log.round() => Ok(AppendResult::Closed),
             BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
         }
     }

@@ -7,41 +7,45 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, Task};
-use onesum_storage::Ledger;
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
+use onesum_storage::{CommitStatus, LedgerError, Version};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::epochs::build_epoch_start;
 use super::head::Head;
-use super::records::Clock;
 use super::round_log::RoundLog;
 use crate::error::{AggregatorError, Result};
 
+/// How long a caller waits for the watch to deliver a write before it has the ledger read.
+const WATCH_DELAY: Duration = Duration::from_millis(100);
+
+/// A [`LedgerFollower`](super::LedgerFollower) must run to keep it up to date.
 pub(crate) struct LedgerView {
-    ledger: Arc<dyn Ledger>,
-    task: Task,
-    round_duration: Duration,
-    /// Serializes refreshes, so that each reads a later snapshot than the one before.
-    refresh_lock: tokio::sync::Mutex<()>,
+    max_clients: u32,
     head: watch::Sender<Option<Arc<Head>>>,
     /// The pending round of `head`. Tens of thousands of requests wait for it, and must not be woken
-    /// by every read.
+    /// by every change.
     pending_round: watch::Sender<RoundNumber>,
     logs: Mutex<BTreeMap<RoundNumber, Arc<RoundLog>>>,
+    /// The version of the latest commit that the head and the logs show.
+    version: watch::Sender<Option<Version>>,
+    /// The latest time after which a caller has requested a read.
+    read_request: watch::Sender<Option<Instant>>,
+    /// The latest failure of such a read.
+    read_failure: watch::Sender<Option<LedgerError>>,
 }
 
 impl LedgerView {
-    pub fn new(ledger: Arc<dyn Ledger>, task: &Task, round_duration: Duration) -> Self {
+    pub fn new(max_clients: u32) -> Self {
         Self {
-            ledger,
-            task: task.clone(),
-            round_duration,
-            refresh_lock: Default::default(),
+            max_clients,
             head: Default::default(),
             pending_round: watch::Sender::new(RoundNumber::FIRST),
             logs: Default::default(),
+            version: Default::default(),
+            read_request: Default::default(),
+            read_failure: Default::default(),
         }
     }
 
@@ -59,6 +63,12 @@ impl LedgerView {
         head.ok()
             .and_then(|head| head.clone())
             .expect("the sender is alive and the predicate saw a head")
+    }
+
+    /// Waits for another head than `head`. One follows each change under `head/`, each announcement
+    /// and each read.
+    pub async fn wait_for_next_head(&self, head: &Arc<Head>) -> Arc<Head> {
+        self.wait_for(|later| !std::ptr::eq(later, &**head)).await
     }
 
     /// Waits until the latest head shows the outcome of `round`.
@@ -86,110 +96,120 @@ impl LedgerView {
         self.read_since(Instant::now()).await
     }
 
-    /// Brings the view up to every write that finished before `time`. Concurrent callers share one
-    /// read, so requests cannot multiply the ledger's load.
+    /// Like [`Self::refresh`], unless the view was current less than `max_age` ago.
+    pub async fn refresh_if_older(&self, max_age: Duration) -> Result<Arc<Head>> {
+        match self.head().filter(|head| head.read_at.elapsed() < max_age) {
+            Some(head) => Ok(head),
+            None => self.refresh().await,
+        }
+    }
+
+    /// Brings the view up to every write that finished before `time`. Callers share rate-limited
+    /// reads, so requests cannot multiply the ledger's load.
     pub async fn read_since(&self, time: Instant) -> Result<Arc<Head>> {
-        // A read releases all of its waiters at once. If they took the lock in turn, thousands of
-        // requests would delay the next read of the committer or the scheduler.
-        let _guard = tokio::select! {
-            biased;
-            head = self.wait_for(|head| head.read_at > time) => return Ok(head),
-            guard = self.refresh_lock.lock() => guard,
+        let mut failures = self.read_failure.subscribe();
+        self.read_request.send_if_modified(|latest| {
+            std::mem::replace(latest, Some(time).max(*latest)) < Some(time)
+        });
+        let failure = async {
+            let _ = failures.changed().await;
+            failures.borrow().clone()
         };
-        let head = self.read_head(self.head().as_deref()).await?;
-        let head = Arc::new(self.catch_up_logs(head).await?);
-        self.head.send_replace(Some(Arc::clone(&head)));
-        (self.pending_round)
-            .send_if_modified(|round| std::mem::replace(round, head.pending_round()) != *round);
-        self.logs
-            .lock()
-            .retain(|&round, _| round >= head.pending_round());
-        Ok(head)
-    }
-
-    /// Returns the model of `round`, which becomes `model` if it has none. Returns `None` if the
-    /// round closed without one.
-    pub async fn get_or_set_model(
-        &self,
-        round: RoundNumber,
-        model: ModelDigest,
-    ) -> Result<Option<ModelDigest>> {
-        let mut head = self.wait_for(|_| true).await;
-        while round >= head.open_round() && !head.models.contains_key(&round) {
-            let put = Head::put_model(head.require_open_round(), round, model);
-            let _read_back = self.ledger.commit(put).await?;
-            head = self.refresh().await?;
-        }
-        Ok(head.find_model(round))
-    }
-
-    async fn read_head(&self, previous: Option<&Head>) -> Result<Head> {
-        loop {
-            match (Head::read(&*self.ledger, &self.task).await?, previous) {
-                (Some(head), Some(previous)) if head.is_behind(previous) => {
-                    return Err(AggregatorError::LedgerRewound);
-                }
-                (Some(head), _) => return Ok(head),
-                (None, Some(_)) => return Err(AggregatorError::LedgerRewound),
-                (None, None) => {
-                    let clock = Clock::start(self.round_duration);
-                    let _ = self
-                        .ledger
-                        .commit(build_epoch_start(None, &self.task, clock))
-                        .await?;
-                }
-            }
+        tokio::select! {
+            biased;
+            head = self.wait_for(|head| head.read_at > time) => Ok(head),
+            Some(error) = failure => Err(error.into()),
         }
     }
 
-    /// Reads the logs that `head` names, and returns a head under which all closed ones are complete.
-    async fn catch_up_logs(&self, mut head: Head) -> Result<Head> {
-        loop {
-            let (logs, open_round) = (self.list_incomplete_logs(&head), head.open_round());
-            let mut is_any_absent = false;
-            let mut last_emptied_round = None;
-            for log in &logs {
-                let had_members = log.count_members() > 0;
-                if !log.catch_up(&*self.ledger).await? {
-                    is_any_absent = true;
-                    last_emptied_round = last_emptied_round.max(had_members.then_some(log.round()));
-                }
+    /// Brings the view up to a write that has finished. That takes no read if the watch soon makes
+    /// `is_visible` true.
+    pub async fn wait_for_write(&self, is_visible: impl Fn() -> bool) -> Result<Arc<Head>> {
+        let (requested_at, mut versions) = (Instant::now(), self.version.subscribe());
+        let delivery = async {
+            while !is_visible() {
+                // This fails only if the sender is dropped, and `self` holds it.
+                let _ = versions.changed().await;
             }
-            let closed_logs = || logs.iter().filter(|log| log.round() < open_round);
-            if !is_any_absent && closed_logs().next().is_none() {
-                return Ok(head);
-            }
-            // A log is deleted with its round's outcome. Only a head that still lacks the outcome
-            // shows that the scan above read the log rather than its absence.
-            let later = self.read_head(Some(&head)).await?;
-            if last_emptied_round >= Some(later.pending_round()) {
-                return Err(AggregatorError::LedgerRewound);
-            }
-            (closed_logs().filter(|log| log.round() >= later.pending_round()))
-                .for_each(|log| log.mark_complete());
-            if later.pending_round() == head.pending_round() {
-                return Ok(head);
-            }
-            head = later;
+            self.wait_for(|_| true).await
+        };
+        match timeout(WATCH_DELAY, delivery).await {
+            Ok(head) => Ok(head),
+            Err(_) => self.read_since(requested_at).await,
         }
     }
 
-    fn list_incomplete_logs(&self, head: &Head) -> Vec<Arc<RoundLog>> {
+    /// Brings the view up to the commit that returned `status`, or to the write that it conflicted with.
+    ///
+    /// If the ledger was restored, a version can belong to two commits. So only [`Self::refresh`]
+    /// shows that the commit had no effect.
+    pub async fn wait_for_commit(&self, status: CommitStatus) -> Result<Arc<Head>> {
+        match status {
+            CommitStatus::Applied(version) => {
+                (self.wait_for_write(|| *self.version.borrow() >= Some(version))).await
+            }
+            CommitStatus::Conflict => self.refresh().await,
+        }
+    }
+}
+
+/// The follower's side.
+impl LedgerView {
+    /// Returns once a read that begins now would serve a caller of [`Self::read_since`].
+    pub(super) async fn wait_for_read_request(&self) {
+        let read_at = self.head().map(|head| head.read_at);
+        let mut requests = self.read_request.subscribe();
+        let request = requests.wait_for(|&time| time.is_some() && time >= read_at);
+        let time = request.await.ok().and_then(|time| *time);
+        // The clock may not have advanced since the request.
+        if let Some(time) = time.filter(|&time| time >= Instant::now()) {
+            sleep_until(time + Duration::from_nanos(1)).await;
+        }
+    }
+
+    pub(super) fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {
+        let create_log = || Arc::new(RoundLog::new(round, self.max_clients));
+        Arc::clone(self.logs.lock().entry(round).or_insert_with(create_log))
+    }
+
+    pub(super) fn list_logs_from(&self, first_round: RoundNumber) -> Vec<Arc<RoundLog>> {
+        let logs = self.logs.lock();
+        (logs.range(first_round..).map(|(_, log)| Arc::clone(log))).collect()
+    }
+
+    /// The logs must hold every record that precedes `head`.
+    pub(super) fn publish_head(&self, head: Head) {
+        let (pending_round, open_round) = (head.pending_round(), head.open_round());
         // The open round is further ahead than this only while a lost ledger is being recovered.
-        let closed_end = head
-            .open_round()
-            .min(head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD));
-        let rounds = (head.pending_round().0..closed_end.0)
-            .map(RoundNumber)
-            .chain([head.open_round()]);
-        let mut logs = self.logs.lock();
-        rounds
-            .map(|round| {
-                Arc::clone(logs.entry(round).or_insert_with(|| {
-                    Arc::new(RoundLog::new(round, self.task.parameters().max_clients))
-                }))
-            })
-            .filter(|log| !log.is_complete())
-            .collect()
+        let closed_end = open_round.min(pending_round.advance_by(DESCRIPTOR_LOOKAHEAD));
+        for round in (pending_round.0..closed_end.0).chain([open_round.0]) {
+            self.get_or_create_log(RoundNumber(round));
+        }
+        // A snapshot can skip a round's last records together with its outcome, so a finished
+        // round's log does not become complete.
+        (self.list_logs_from(pending_round).iter())
+            .filter(|log| log.round() < open_round)
+            .for_each(|log| log.mark_complete());
+        self.head.send_replace(Some(Arc::new(head)));
+        (self.pending_round)
+            .send_if_modified(|round| std::mem::replace(round, pending_round) != pending_round);
+        self.logs.lock().retain(|&round, _| round >= pending_round);
+    }
+
+    /// Notes that the view holds every write that had finished at `read_at`.
+    pub(super) fn confirm_head(&self, read_at: Instant) {
+        self.head.send_modify(|head| {
+            if let Some(head) = head {
+                Arc::make_mut(head).read_at = read_at;
+            }
+        });
+    }
+
+    pub(super) fn publish_version(&self, version: Version) {
+        self.version.send_replace(Some(version));
+    }
+
+    pub(super) fn publish_failure(&self, error: LedgerError) {
+        self.read_failure.send_replace(Some(error));
     }
 }

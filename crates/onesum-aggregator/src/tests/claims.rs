@@ -20,7 +20,7 @@ struct TestCommitter {
     node: Arc<Parts>,
     faults: FaultInjector,
     round: Round,
-    _task: AbortOnDropHandle<Result<(), AggregatorError>>,
+    _tasks: [AbortOnDropHandle<Result<(), AggregatorError>>; 2],
 }
 
 impl TestCommitter {
@@ -28,6 +28,7 @@ impl TestCommitter {
         let faults = FaultInjector::new();
         let dependencies = cluster.open_dependencies(&faults);
         let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+        let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
         let head = node.view.refresh().await.unwrap();
         let announced = node
             .announcements
@@ -38,7 +39,7 @@ impl TestCommitter {
         let run =
             async move { tokio::try_join!(committer.run(), watermarks.run_writers()).map(drop) };
         Self {
-            _task: AbortOnDropHandle::new(tokio::spawn(run)),
+            _tasks: [follower, AbortOnDropHandle::new(tokio::spawn(run))],
             round: announced.round.clone(),
             node,
             faults,
@@ -96,8 +97,12 @@ async fn start_after_void_batch(cluster: &Cluster) -> [TestCommitter; 2] {
     let loser = TestCommitter::start(cluster).await;
     let winner = TestCommitter::start(cluster).await;
     let phones = cluster.prepare_phones(&loser.round, 1);
+    let append = loser.faults.inject_once(Fault::BlockBefore, is_append);
+    let void_batch = loser.queue_uploads(&phones).await;
+    append.wait_until_triggered().await;
     winner.queue_uploads(&phones).await.await;
-    loser.queue_uploads(&phones).await.await;
+    append.release().await;
+    void_batch.await;
     winner.node.view.refresh().await.unwrap();
     assert_eq!((loser.get_counts(), winner.get_counts()), ((0, 1), (1, 0)));
     [loser, winner]
@@ -127,12 +132,18 @@ async fn a_claim_outlasts_its_batch_for_a_node_with_a_stale_log() {
     let cluster = Cluster::new(3);
     let [first, second] = start_after_void_batch(&cluster).await;
     let phones = cluster.prepare_phones(&first.round, 2);
+    let watch =
+        (second.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Watch);
     first.queue_uploads(&phones[..1]).await.await;
     first.queue_uploads(&phones[1..]).await.await;
 
+    let claim = (second.faults).inject_once(Fault::BlockAfter, |call| {
+        call.matches(CallKind::Commit, "/claims/")
+    });
     let duplicate = second.queue_uploads(&phones[..1]).await;
-    sleep(Duration::from_millis(300)).await;
-    second.node.view.refresh().await.unwrap();
+    claim.wait_until_triggered().await;
+    watch.release().await;
+    claim.release().await;
     duplicate.await;
     assert_eq!(second.get_counts(), (1, 0));
 }

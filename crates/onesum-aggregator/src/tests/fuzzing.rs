@@ -68,8 +68,12 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let start = build_epoch_start(None, task, Clock::default());
     let _applied = original.commit(start).await.unwrap();
     let records = Transaction::new().put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
-    let create_log = || RoundLog::new(ROUND, fixture.trust.task.parameters().max_clients);
-    let records = create_log().build_append(records, ProcessId(1), &build_batch(&fixture));
+    let max_clients = task.parameters().max_clients;
+    let records = RoundLog::new(ROUND, max_clients).build_append(
+        records,
+        ProcessId(1),
+        &build_batch(&fixture),
+    );
     let _applied = original.commit(records).await.unwrap();
 
     for record in original.scan("", "").await.unwrap() {
@@ -82,7 +86,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
                 let head = Head::read(&ledger, task).await?.unwrap();
                 load_epochs(&ledger, &fixture.trust).await?;
                 assert!(head.pending_round() >= RoundNumber::FIRST);
-                create_log().catch_up(&ledger).await.map(drop)
+                RoundLog::read(&ledger, ROUND, max_clients).await.map(drop)
             };
             let result: Result<(), AggregatorError> = read.await;
             if let Err(error) = result {

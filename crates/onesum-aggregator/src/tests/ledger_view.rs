@@ -1,71 +1,235 @@
-//! A view whose log is deleted or rolled back while its head looks current.
+//! A view whose watch lags, fails, or follows a ledger that is compacted or restored.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use onesum_protocol::RoundNumber;
-use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use futures::future::join_all;
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{Document, RoundNumber};
+use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
+use onesum_testing::wait_for_value;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::harness::{Cluster, crash};
+use super::harness::{Cluster, crash, get_code};
 use crate::AggregatorError;
-use crate::ledger::{LedgerView, keys};
+use crate::ledger::{Clock, LedgerView, keys};
+use crate::parts::Parts;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
 
-fn create_view(cluster: &Cluster, faults: &FaultInjector) -> LedgerView {
-    let ledger = faults.wrap_ledger(Arc::new(cluster.ledger.clone()));
-    LedgerView::new(
-        ledger,
-        &cluster.trust().task,
-        cluster.settings.round_duration,
-    )
+/// A view with its follower, and no other part.
+struct TestView {
+    view: Arc<LedgerView>,
+    faults: FaultInjector,
+    follower: AbortOnDropHandle<Result<(), AggregatorError>>,
 }
 
-/// Otherwise a lookup would answer `no_receipt` to a member.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_round_that_finishes_during_a_refresh_is_not_shown_open_without_its_members() {
-    for delayed_key in ["/tips/", "/log/"] {
-        let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
-        let node = cluster.start_node().await;
-        cluster.fill_round(&node, 1).await;
-        let scan = faults.inject_once(Fault::BlockBefore, |call| {
-            call.matches(CallKind::Scan, delayed_key)
-        });
-        let finish_round = async {
-            scan.wait_until_triggered().await;
-            cluster.close_round().await;
-            cluster.fetch_outcome(&node, ROUND).await;
-            scan.release().await;
-        };
-        let view = create_view(&cluster, &faults);
-        let (head, ()) = tokio::join!(view.refresh(), finish_round);
-        assert_eq!(head.unwrap().pending_round(), ROUND.next(), "{delayed_key}");
+impl TestView {
+    async fn start(cluster: &Cluster) -> Self {
+        let faults = FaultInjector::new();
+        let node =
+            Parts::new(cluster.settings.clone(), cluster.open_dependencies(&faults)).unwrap();
+        let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
+        node.view.refresh().await.unwrap();
+        faults.take_calls();
+        Self {
+            view: node.view.clone(),
+            faults,
+            follower,
+        }
+    }
+
+    /// Counts the position reads and the snapshots since the last call.
+    fn take_read_counts(&self) -> (usize, usize) {
+        let scans =
+            (self.faults.take_calls().into_iter()).filter(|call| call.kind == CallKind::Scan);
+        let (positions, snapshots): (Vec<_>, Vec<_>) = scans.partition(|call| call.keys.is_empty());
+        (positions.len(), snapshots.len())
+    }
+
+    async fn assert_rewound(self) {
+        tokio::select! {
+            result = self.follower => assert!(matches!(result, Ok(Err(AggregatorError::LedgerRewound)))),
+            Ok(_) = self.view.refresh() => panic!("the view was confirmed after the restore"),
+        }
     }
 }
 
-/// A rollback to a time after the clock's last tick changes nothing in the head.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rollback_that_removes_only_batches_is_detected() {
-    for kept_count in [0, 1] {
+fn block_watch(faults: &FaultInjector) -> FaultHandle {
+    faults.inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Watch)
+}
+
+async fn tick_clock(cluster: &Cluster) -> u64 {
+    let clock = cluster.read_head().await.clock.value;
+    let tick_count = clock.tick_count + 1;
+    let put = Transaction::new().put(
+        keys::CLOCK,
+        Clock {
+            tick_count,
+            ..clock
+        }
+        .to_bytes(),
+    );
+    let _applied = cluster.ledger.commit(put).await.unwrap();
+    tick_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_reach_the_view_without_a_read() {
+    let cluster = Cluster::new(2);
+    let node = TestView::start(&cluster).await;
+    cluster.close_round().await;
+    node.view.wait_for(|head| head.open_round() > ROUND).await;
+    assert!(node.view.get_log(ROUND).unwrap().is_complete());
+    assert_eq!(node.take_read_counts(), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_cause_at_most_twenty_reads_a_second() {
+    let node = TestView::start(&Cluster::new(2)).await;
+    let refresh_after = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        node.view.refresh().await.unwrap();
+    };
+    join_all((0..1_000).map(refresh_after)).await;
+    let (position_count, snapshot_count) = node.take_read_counts();
+    assert!(position_count <= 21, "{position_count}");
+    assert_eq!(snapshot_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_fails_or_falls_silent_continues_without_a_snapshot() {
+    for fault in [Fault::FailBefore, Fault::BlockBefore] {
         let cluster = Cluster::new(2);
-        let node = cluster.start_node().await;
-        cluster.fill_round(&node, kept_count).await;
-        let tips_prefix = keys::build_tips_prefix(ROUND);
-        let old_tips = cluster.ledger.scan(&tips_prefix, "").await.unwrap();
-        cluster.fill_round(&node, 1).await;
-        crash(node).await;
-        let view = create_view(&cluster, &FaultInjector::new());
-        view.refresh().await.unwrap();
-
-        let rollback = match old_tips.into_iter().next() {
-            Some(tip) => Transaction::new().put(tip.key, tip.value),
-            None => Transaction::new().delete_prefix(tips_prefix),
-        };
-        let _ = cluster.ledger.commit(rollback).await.unwrap();
-        let result = view.refresh().await;
-        assert!(
-            matches!(result, Err(AggregatorError::LedgerRewound)),
-            "{kept_count}"
-        );
+        let node = TestView::start(&cluster).await;
+        let delivery = (node.faults).inject_once(fault, |call| call.kind == CallKind::Watch);
+        let tick_count = tick_clock(&cluster).await;
+        delivery.wait_until_triggered().await;
+        cluster.ledger.maintain().await.unwrap();
+        let head = node.view.refresh().await;
+        assert_eq!(head.unwrap().clock.value.tick_count, tick_count);
+        assert_eq!(node.take_read_counts().1, 0, "{fault:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_watch_stays_silent_denies_no_receipt_and_becomes_unready() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    cluster.fetch_open_round(&stale).await;
+    let watch = block_watch(&stale.faults);
+    let phones = cluster.fill_round(&current, 1).await;
+    let path = phones[0].build_path();
+    assert_eq!(
+        get_code(stale.get(&path).await),
+        Some(ErrorCode::Unavailable)
+    );
+    wait_for_value(async || {
+        stale
+            .get(onesum_protocol::api::CURRENT_ROUND_PATH)
+            .await
+            .err()
+    })
+    .await;
+
+    watch.release().await;
+    cluster.assert_receipt(
+        &phones[0],
+        &wait_for_value(async || stale.get(&path).await.ok()).await,
+    );
+}
+
+/// The view must neither show the finished round open without its members, nor mark its log complete.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_missed_compacted_commits_continues_from_a_snapshot() {
+    let cluster = Cluster::new(2);
+    let writer = cluster.start_node().await;
+    cluster.fill_round(&writer, 1).await;
+    let node = TestView::start(&cluster).await;
+    let first_log = node.view.get_log(ROUND).unwrap();
+    let watch = block_watch(&node.faults);
+    let snapshots =
+        (node.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    cluster.fill_round(&writer, 1).await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&writer, ROUND).await;
+    cluster.fill_round(&writer, 3).await;
+    for _ in 0..2 {
+        cluster.ledger.maintain().await.unwrap();
+    }
+    snapshots.release().await;
+    watch.release().await;
+
+    assert_eq!(
+        node.view.refresh().await.unwrap().pending_round(),
+        ROUND.next()
+    );
+    assert_eq!(node.view.get_log(ROUND.next()).unwrap().count_members(), 3);
+    assert!(!first_log.is_complete());
+    assert_eq!(node.take_read_counts().1, 1);
+}
+
+/// The restore changes nothing in the head, and the ledger then passes the view's version again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_removes_only_batches_is_detected() {
+    for (kept_count, later_commit_count) in [(0, 0), (1, 0), (1, 1_000)] {
+        let cluster = Cluster::new(2);
+        let writer = cluster.start_node().await;
+        cluster.fill_round(&writer, kept_count).await;
+        let prefix = keys::build_log_prefix(ROUND);
+        let kept = cluster.ledger.scan(&prefix, "").await.unwrap();
+        cluster.fill_round(&writer, 1).await;
+        crash(writer).await;
+        let backup = cluster.ledger.create_snapshot();
+        let _applied = (cluster.ledger.commit(Transaction::new().put("other", ""))).await;
+        let node = TestView::start(&cluster).await;
+
+        let lost = backup
+            .scan(&prefix, "")
+            .await
+            .unwrap()
+            .split_off(kept.len());
+        let deletion = (lost.into_iter().map(|record| record.key))
+            .fold(Transaction::new(), Transaction::delete);
+        let _applied = backup.commit(deletion).await.unwrap();
+        for _ in 0..later_commit_count {
+            let _applied = backup.commit(Transaction::new().put("other", "")).await;
+        }
+        cluster.ledger.restore_snapshot(&backup);
+        node.assert_rewound().await;
+    }
+}
+
+/// Only the read of the position can show this restore, since the watch never reports it.
+#[tokio::test(start_paused = true)]
+async fn a_restore_behind_a_silent_watch_is_detected() {
+    for later_commit_count in [0, 1, 5] {
+        let cluster = Cluster::new(2);
+        let node = TestView::start(&cluster).await;
+        let backup = cluster.ledger.create_snapshot();
+        tick_clock(&cluster).await;
+        node.view.refresh().await.unwrap();
+        let watch = block_watch(&node.faults);
+        tick_clock(&cluster).await;
+        watch.wait_until_triggered().await;
+
+        for _ in 0..later_commit_count {
+            let _applied = backup.commit(Transaction::new().put("other", "")).await;
+        }
+        cluster.ledger.restore_snapshot(&backup);
+        node.assert_rewound().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_of_an_unfinished_rounds_log_is_detected() {
+    let cluster = Cluster::new(2);
+    let writer = cluster.start_node().await;
+    cluster.fill_round(&writer, 1).await;
+    let node = TestView::start(&cluster).await;
+    let deletion = Transaction::new().delete_prefix(keys::build_log_prefix(ROUND));
+    let _applied = cluster.ledger.commit(deletion).await.unwrap();
+    node.assert_rewound().await;
 }

@@ -2,7 +2,7 @@
 
 use onesum_protocol::api::{self, CurrentRound, ErrorCode};
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
-use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::testing::{Call, Fault, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
@@ -170,8 +170,7 @@ async fn a_late_batch_does_not_join_a_restored_round_that_lost_its_model() {
 async fn a_node_that_missed_an_outcome_and_its_rollback_accepts_no_model_for_that_round() {
     let cluster = Cluster::with_models(2);
     let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
-    let reads =
-        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    let reads = (stale.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
     reads.wait_until_triggered().await;
     let backup = cluster.ledger.create_snapshot();
     cluster.close_round().await;

@@ -16,6 +16,7 @@ async fn status_follows_an_outcome_that_no_leader_has_relayed() {
     let cluster = Cluster::new(2);
     let dependencies = cluster.open_dependencies(&FaultInjector::new());
     let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+    let _follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
     node.view.refresh().await.unwrap();
     let _probe = AbortOnDropHandle::new(tokio::spawn(node.clone().run_monitors()));
     assert_next_round(&node, RoundNumber::FIRST).await;

@@ -2,7 +2,7 @@
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, crash, get_code, is_outcome_write};
@@ -12,7 +12,7 @@ async fn a_finished_round_is_never_reported_as_pending() {
     for fault in [Fault::BlockBefore, Fault::BlockAfter, Fault::FailBefore] {
         let cluster = Cluster::new(2);
         let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
-        let reads = (stale.faults).inject_always(fault, |call| call.kind == CallKind::Scan);
+        let reads = (stale.faults).inject_always(fault, Call::is_scan_or_watch);
         reads.wait_until_triggered().await;
         cluster.close_round().await;
         cluster.fetch_outcome(&current, RoundNumber::FIRST).await;
@@ -36,8 +36,7 @@ async fn a_finished_round_is_never_reported_as_pending() {
 async fn a_node_that_missed_an_outcome_and_its_rollback_does_not_report_it_as_pending() {
     let cluster = Cluster::new(2);
     let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
-    let reads =
-        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    let reads = (stale.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
     reads.wait_until_triggered().await;
     let backup = cluster.ledger.create_snapshot();
     cluster.close_round().await;
@@ -81,8 +80,7 @@ async fn the_replicas_hold_an_outcome_before_the_ledger_does() {
 async fn a_node_that_missed_a_receipt_and_its_rollback_does_not_deny_it() {
     let cluster = Cluster::new(2);
     let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
-    let reads =
-        (stale.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    let reads = (stale.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
     reads.wait_until_triggered().await;
     let backup = cluster.ledger.create_snapshot();
     let phones = cluster.fill_round(&current, 1).await;

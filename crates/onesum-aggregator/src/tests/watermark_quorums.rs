@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber, SigningKey};
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::{wait_for_value, wait_until_async};
 use tokio::time::sleep;
 
@@ -109,8 +109,7 @@ async fn a_node_that_lacks_the_new_receipt_key_does_not_lower_a_watermark() {
     let phones = cluster.fill_round(&new_node, 1).await;
     let view = old_node.state.upgrade().unwrap().view.clone();
     view.refresh().await.unwrap();
-    let reads =
-        (old_node.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::Scan);
+    let reads = (old_node.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
     reads.wait_until_triggered().await;
     cluster.fill_round(&new_node, 2).await;
 
@@ -129,11 +128,8 @@ async fn a_slow_ledger_and_a_paused_replica_fail_no_lookup() {
     cluster.fill_round(&node, 1).await;
     cluster.enclave.replicas[3].set_paused(true);
     let delay_reads = async {
-        let block_reads = || {
-            (node.faults).inject_always(Fault::BlockAfter, |call| {
-                call.matches(CallKind::Scan, "head/")
-            })
-        };
+        let block_reads =
+            || (node.faults).inject_always(Fault::BlockAfter, |call| call.kind == CallKind::Scan);
         let mut reads = block_reads();
         loop {
             sleep(Duration::from_millis(1_200)).await;

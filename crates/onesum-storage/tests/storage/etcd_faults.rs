@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use onesum_storage::{Ledger, LedgerError, Transaction, open_ledger};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
@@ -123,6 +124,87 @@ fn set_fault(cluster: &mut EtcdCluster, index: usize, fault: MemberFault, is_act
         (MemberFault::Pause, false) => process.as_ref().unwrap().send_signal(Signal::CONT),
         (MemberFault::Isolate, _) => cluster.isolate_member(is_active.then_some(index)),
     }
+}
+
+/// Each watch is opened again when it fails, and is never abandoned for silence. With `--nocapture`
+/// this prints how long after the first commit past each fault the watch had delivered it.
+#[tokio::test]
+async fn a_watch_misses_no_commit_while_members_fail() {
+    let mut cluster = EtcdCluster::start(&[]).await;
+    let ledger = cluster.open_ledger("task").await;
+    let mut position = ledger.read_snapshot(&[]).await.unwrap().position;
+    let (mut commits, mut keys) = (ledger.watch(position), Vec::new());
+    for fault in [MemberFault::Kill, MemberFault::Pause, MemberFault::Isolate] {
+        let (index, start_time) = (cluster.find_leader().await, Instant::now());
+        set_fault(&mut cluster, index, fault, true);
+        let put = Transaction::new().put(format!("{fault:?}"), "");
+        wait_until_async("commits resume", async || {
+            ledger.commit(put.clone()).await.is_ok()
+        })
+        .await;
+        let (outage, target) = (
+            start_time.elapsed(),
+            ledger.read_snapshot(&[]).await.unwrap(),
+        );
+        while position.version < target.position.version {
+            match commits.next().await.unwrap() {
+                Ok(commit) => {
+                    position = commit.position;
+                    keys.extend(commit.changes.into_iter().map(|change| change.key));
+                }
+                Err(LedgerError::Unavailable(_)) => commits = ledger.watch(position),
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert_eq!(position, target.position);
+        println!(
+            "{fault:?}, outage: {outage:.2?}, then the watch: {:.2?}",
+            start_time.elapsed() - outage
+        );
+        set_fault(&mut cluster, index, fault, false);
+        let recovered = cluster.open_ledger_on_members("task", &[index]).await;
+        wait_until_async("the member serves again", async || {
+            recovered.get("key").await.is_ok()
+        })
+        .await;
+    }
+    // A commit with an unknown outcome may have applied too.
+    keys.dedup();
+    assert_eq!(keys, ["Kill", "Pause", "Isolate"]);
+}
+
+#[tokio::test]
+async fn a_watch_rejects_a_position_that_the_cluster_has_not_reached() {
+    let (original, restored) = tokio::join!(EtcdCluster::start(&[]), EtcdCluster::start(&[]));
+    let original = original.open_ledger_on_members("task", &[0]).await;
+    apply_transaction(&*original, Transaction::new().put("key", "")).await;
+    let position = original.read_snapshot(&[]).await.unwrap().position;
+    let restored = restored.open_ledger("task").await;
+    assert_eq!(
+        restored.watch(position).next().await,
+        Some(Err(LedgerError::PositionLost))
+    );
+}
+
+#[tokio::test]
+async fn a_dropped_watch_ends_at_its_member() {
+    let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
+    let ledger = cluster.open_ledger_on_members("task", &[0]).await;
+    let position = ledger.read_snapshot(&[]).await.unwrap().position;
+    apply_transaction(&*ledger, Transaction::new().put("key", "")).await;
+    let count_watchers = async || {
+        cluster
+            .read_metric(0, "etcd_debugging_mvcc_watcher_total")
+            .await
+    };
+    let mut commits = ledger.watch(position);
+    commits.next().await.unwrap().unwrap();
+    assert_eq!(count_watchers().await, Some(1.0));
+    drop(commits);
+    wait_until_async("the watch ends", async || {
+        count_watchers().await == Some(0.0)
+    })
+    .await;
 }
 
 /// The leader usually wins the selection, so this ledger knows only the followers. There is no

@@ -1,13 +1,15 @@
 //! The behaviour that every ledger must have.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
 use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{
     CommitStatus, Ledger, LedgerConfig, LedgerError, MAX_TRANSACTION_OPERATIONS,
-    MAX_TRANSACTION_SIZE, Transaction, open_ledger,
+    MAX_TRANSACTION_SIZE, Position, Transaction, open_ledger,
 };
 
 use crate::support::etcd::EtcdCluster;
@@ -56,6 +58,9 @@ async fn etcd_ledger_conforms() {
 
 /// Each ledger's name is a prefix of the previous one's, which must not make them overlap.
 async fn run_suite(create_ledger: impl AsyncFn(&str) -> Handles) {
+    check_watch_yields_whole_commits(create_ledger("ledger1234567890").await).await;
+    check_watch_of_large_commits(create_ledger("ledger123456789").await).await;
+    check_compaction_margin(create_ledger("ledger12345678").await).await;
     check_conditions(create_ledger("ledger1234567").await).await;
     check_versions_are_not_reused(create_ledger("ledger123456").await).await;
     check_key_ranges(create_ledger("ledger12345").await).await;
@@ -247,4 +252,86 @@ async fn check_concurrent_appends(handles: Handles) {
     for (index, value) in appends.into_iter().flatten() {
         assert_eq!(log[index], value);
     }
+}
+
+/// A snapshot and the commits after it give every later state, while another handle writes.
+async fn check_watch_yields_whole_commits([writer, reader]: Handles) {
+    let first = Transaction::new().put("a/0", "").put("b", "").put("c", "");
+    apply_transaction(&*writer, first).await;
+    let snapshot = reader.read_snapshot(&["b", "a/"]).await.unwrap();
+    let keys: Vec<_> = snapshot.records.iter().map(|record| &record.key).collect();
+    assert_eq!(keys, ["b", "a/0"]);
+
+    let mut commits = reader.watch(snapshot.position);
+    let mut copy: BTreeMap<_, _> = (writer.scan("", "").await.unwrap().into_iter())
+        .map(|record| (record.key, (record.value, record.version)))
+        .collect();
+    let transactions = [
+        Transaction::new()
+            .put("a/1", "x")
+            .put("a/10", "")
+            .delete("absent"),
+        Transaction::new().delete("a/1").put("b", "y"),
+        Transaction::new().delete_prefix("a/").delete("a/0"),
+        Transaction::new().put("b", "y"),
+    ];
+    for transaction in transactions {
+        let conflict = writer.commit(transaction.clone().require_absent("c")).await;
+        assert_eq!(conflict, Ok(CommitStatus::Conflict));
+        let version = apply_transaction(&*writer, transaction).await;
+        let commit = commits.next().await.unwrap().unwrap();
+        assert_eq!(commit.position.version, version);
+        for change in commit.changes {
+            match change.value {
+                Some(value) => drop(copy.insert(change.key, (value, version))),
+                None => drop(copy.remove(&change.key).unwrap()),
+            }
+        }
+        let current = reader.read_snapshot(&[""]).await.unwrap();
+        assert_eq!(current.position, commit.position);
+        let records = (current.records.into_iter())
+            .map(|record| (record.key, (record.value, record.version)));
+        assert_eq!(copy, records.collect());
+    }
+}
+
+/// etcd splits these into fragments, also within a transaction.
+async fn check_watch_of_large_commits([writer, reader]: Handles) {
+    let start = reader.read_snapshot(&[]).await.unwrap().position;
+    let value = generate_content(0, MAX_TRANSACTION_SIZE / 4);
+    for _ in 0..5 {
+        let puts = ["a", "b", "c"]
+            .into_iter()
+            .fold(Transaction::new(), |puts, key| puts.put(key, value.clone()));
+        apply_transaction(&*writer, puts).await;
+    }
+    let commits: Vec<_> = reader.watch(start).take(5).try_collect().await.unwrap();
+    assert!(commits.iter().all(|commit| commit.changes.len() == 3));
+    let end = reader.read_snapshot(&[]).await.unwrap().position;
+    assert_eq!(commits[4].position, end);
+    assert_ne!(commits[3].position.commit_id, end.commit_id);
+}
+
+async fn check_compaction_margin([writer, reader]: Handles) {
+    let read_next = async |position| reader.watch(position).next().await.unwrap();
+    apply_transaction(&*writer, Transaction::new().put("a", "")).await;
+    let first = reader.read_snapshot(&[]).await.unwrap().position;
+    apply_transaction(&*writer, Transaction::new().put("b", "")).await;
+    writer.maintain().await.unwrap();
+    let second = read_next(first).await.unwrap().position;
+
+    let version = apply_transaction(&*writer, Transaction::new().delete("a")).await;
+    writer.maintain().await.unwrap();
+    assert_eq!(read_next(first).await, Err(LedgerError::PositionLost));
+    assert_eq!(read_next(second).await.unwrap().position.version, version);
+
+    // A restored ledger has another commit at the same version.
+    let other_commit = Position {
+        commit_id: first.commit_id,
+        ..second
+    };
+    assert_eq!(
+        read_next(other_commit).await,
+        Err(LedgerError::PositionLost)
+    );
 }
