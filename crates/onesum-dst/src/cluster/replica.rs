@@ -1,4 +1,4 @@
-//! One replica's host. Like the launcher, it serves one call at a time, and replies only once the
+//! One replica's host. It serves one call at a time, and replies only once the
 //! enclave's state is on disk.
 
 use std::sync::Arc;
