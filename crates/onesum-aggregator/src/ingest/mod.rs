@@ -3,6 +3,8 @@
 mod admission;
 mod earlier_load;
 mod losses;
+mod pace;
+mod pending;
 mod staging;
 mod validation;
 
@@ -11,6 +13,7 @@ pub(crate) use admission::Admission;
 pub(crate) use admission::RATE_WINDOW;
 pub(crate) use earlier_load::estimate_member_rate;
 pub(crate) use losses::UploadLosses;
+pub(crate) use pending::PendingVerdicts;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
 pub(crate) use staging::{CompleteUpload, StagedBody, Staging, StagingError};

@@ -37,8 +37,12 @@ pub(crate) struct ProofCheck {
     validation: Arc<Validation>,
     challenge: RoundChallenge,
     entry: ValidEntry,
-    query: Option<StartedQuery>,
+    query: SharedQuery,
 }
+
+/// The query of one staged upload, which outlives its requests. Dropping the last clone cancels it.
+#[derive(Clone, Default)]
+pub(crate) struct SharedQuery(Arc<Mutex<Option<StartedQuery>>>);
 
 struct StartedQuery {
     query: ValidationQuery,
@@ -70,7 +74,7 @@ impl Validation {
             validation: Arc::clone(self),
             challenge: challenge.clone(),
             entry,
-            query: None,
+            query: SharedQuery::default(),
         }
     }
 
@@ -102,10 +106,15 @@ impl ProofCheck {
         self.challenge.create_validator(&self.entry)
     }
 
+    /// Uses `query`, which an earlier request of the same upload may have started.
+    pub fn adopt_query(&mut self, query: SharedQuery) {
+        self.query = query;
+    }
+
     /// Queries a replica in the background, unless that has begun. Call it near the end of the body:
     /// the reply then delays no receipt, and an upload that is abandoned earlier costs no query.
     pub fn start_query(&mut self, header: &Header) {
-        self.query.get_or_insert_with(|| {
+        self.query.0.lock().get_or_insert_with(|| {
             let query = self.challenge.build_query(&self.entry, header);
             let (quorum, sent_query) = (self.validation.quorum.clone(), query.clone());
             let fetch = async move { quorum.fetch_validation_reply(&sent_query, &[]).await };
@@ -118,14 +127,12 @@ impl ProofCheck {
 
     /// Gives the verdict on the proof, for which it waits as long as too few replicas answer.
     pub async fn finish(
-        mut self,
+        self,
         received: Result<ReceivedUpload, InvalidUpload>,
     ) -> Result<ProvenUpload, RefusedUpload> {
         let refuse = |error| build_refusal(self.entry.entry().device_id(), error);
         let received = received.map_err(refuse)?;
-        let started = self
-            .query
-            .take()
+        let started = (self.query.0.lock().take())
             .expect("an intact body has passed its header to start_query");
         let validation = &self.validation;
         let mut first_reply = started.reply.await.ok();

@@ -21,6 +21,7 @@ mod refusals;
 mod replica_probe;
 mod restored_ledger;
 mod results;
+mod retries;
 mod staging;
 mod stale_view;
 mod store_faults;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -89,6 +89,7 @@ pub struct TestReplica {
     enclave: Mutex<Option<Enclave<MemoryPlatform>>>,
     is_paused: watch::Sender<bool>,
     corrupts_validation: AtomicBool,
+    validation_reply_count: AtomicUsize,
 }
 
 /// A copy of a replica's disk.
@@ -164,6 +165,11 @@ impl TestReplica {
             .store(is_corrupted, Ordering::Relaxed);
     }
 
+    /// Counts the validation queries that the replica has answered with a share.
+    pub fn count_validation_replies(&self) -> usize {
+        self.validation_reply_count.load(Ordering::Relaxed)
+    }
+
     /// Sends one request directly, in the replica's epoch, as a hostile aggregator would.
     ///
     /// # Panics
@@ -187,12 +193,14 @@ impl TestReplica {
     /// Sends any bytes directly. Returns `None` if the replica is stopped.
     pub fn handle_frame(&self, request: &[u8]) -> Option<Vec<u8>> {
         let frame = self.enclave.lock().as_mut()?.handle_frame(request);
-        if self.corrupts_validation.load(Ordering::Relaxed)
-            && let Ok(mut reply) = Reply::from_bytes(&frame)
+        if let Ok(mut reply) = Reply::from_bytes(&frame)
             && let Reply::Validation(ValidationReply::Share(share)) = &mut reply
         {
-            share[0] ^= 1 << self.platform.replica_index;
-            return Some(reply.to_bytes());
+            self.validation_reply_count.fetch_add(1, Ordering::Relaxed);
+            if self.corrupts_validation.load(Ordering::Relaxed) {
+                share[0] ^= 1 << self.platform.replica_index;
+                return Some(reply.to_bytes());
+            }
         }
         Some(frame)
     }
@@ -203,6 +211,7 @@ impl TestReplica {
             enclave: Mutex::default(),
             is_paused: watch::Sender::new(false),
             corrupts_validation: AtomicBool::default(),
+            validation_reply_count: AtomicUsize::default(),
         };
         replica.restart();
         Arc::new(replica)

@@ -26,6 +26,6 @@ pub(crate) enum EvictionCause {
     RoundClosed,
     #[error("it sent nothing for {0:?}")]
     Idle(Duration),
-    #[error("it would take over {0:?} at its mean rate, and other uploads are waiting")]
+    #[error("its new bytes are {0:?} behind the minimum rate, and other uploads are waiting")]
     TooSlow(Duration),
 }

@@ -16,6 +16,7 @@ use super::pool::{ChunkPool, Slot, Usage};
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use crate::config::StagingConfig;
 use crate::error::Result;
+use crate::ingest::pace::Pace;
 use crate::ledger::LedgerView;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,11 +24,11 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// An upload that receives nothing for this long loses its prefix and its slot.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The idle timeout while other uploads are being turned away.
-const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// An upload is too slow if its mean rate would take more than this many rounds.
+/// The minimum rate sends a whole body in this many rounds.
 const MAX_UPLOAD_ROUND_COUNT: u32 = 2;
+
+/// While other uploads are refused, one that is this far behind the minimum rate loses its slot.
+const MAX_CONTENDED_LAG: Duration = Duration::from_secs(5);
 
 /// The share of a round for which the device of such an upload is suspended. It would otherwise
 /// take its slot back at once.
@@ -36,7 +37,7 @@ const SUSPENSION_ROUND_SHARE: f64 = 0.25;
 type UploadKey = (RoundNumber, DeviceId);
 
 pub(crate) struct Staging {
-    pool: Arc<ChunkPool>,
+    pub(super) pool: Arc<ChunkPool>,
     round_duration: Duration,
     devices: Mutex<HashMap<UploadKey, DeviceState>>,
     has_refused_since_sweep: AtomicBool,
@@ -132,7 +133,7 @@ impl Staging {
                 DeviceState::Suspended { until } => return *until > now,
             };
             let cause = (round < open_round).then_some(EvictionCause::RoundClosed);
-            let Some(cause) = cause.or_else(|| self.check_progress(upload, is_contended)) else {
+            let Some(cause) = cause.or_else(|| check_progress(upload, is_contended)) else {
                 return true;
             };
             upload.evict(cause);
@@ -145,21 +146,9 @@ impl Staging {
         });
     }
 
-    /// Returns why `upload` is too slow to keep its slot, if it is.
-    fn check_progress(&self, upload: &OpenUpload, is_contended: bool) -> Option<EvictionCause> {
-        let (age, total_bytes) = upload.measure_slot_use();
+    fn start_pace(&self) -> Pace {
         let max_duration = self.round_duration * MAX_UPLOAD_ROUND_COUNT;
-        let received_share = total_bytes as f64 / self.pool.upload_size() as f64;
-        let is_slow = received_share < age.div_duration_f64(max_duration);
-        if is_contended && age >= CONTENDED_IDLE_TIMEOUT && is_slow {
-            return Some(EvictionCause::TooSlow(max_duration));
-        }
-        let idle_timeout = if is_contended {
-            CONTENDED_IDLE_TIMEOUT
-        } else {
-            IDLE_TIMEOUT
-        };
-        (upload.measure_idle_time() >= idle_timeout).then_some(EvictionCause::Idle(idle_timeout))
+        Pace::new(self.upload_size() as f64 / max_duration.as_secs_f64())
     }
 
     /// The request starts under the lock of `devices`, so a sweep that removes its upload ends it.
@@ -184,7 +173,7 @@ impl Staging {
             Some(DeviceState::Suspended { .. }) if !self.has_spare_slot() => {
                 return Err(StagingError::Overloaded);
             }
-            _ => OpenUpload::new(*entry, self.acquire_slot()?),
+            _ => OpenUpload::new(*entry, self.acquire_slot()?, self.start_pace()),
         };
         let upload = Arc::new(upload);
         devices.insert(key, DeviceState::Uploading(Arc::clone(&upload)));
@@ -202,4 +191,12 @@ impl Staging {
             StagingError::Overloaded
         })
     }
+}
+
+/// Returns why `upload` is too slow to keep its slot, if it is.
+fn check_progress(upload: &OpenUpload, is_contended: bool) -> Option<EvictionCause> {
+    if is_contended && upload.measure_lag() >= MAX_CONTENDED_LAG {
+        return Some(EvictionCause::TooSlow(MAX_CONTENDED_LAG));
+    }
+    (upload.measure_idle_time() >= IDLE_TIMEOUT).then_some(EvictionCause::Idle(IDLE_TIMEOUT))
 }
