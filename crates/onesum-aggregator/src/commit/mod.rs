@@ -3,7 +3,6 @@
 mod appender;
 mod claims;
 mod committer;
-mod peer_interval;
 mod progress;
 mod queue;
 mod receipts;

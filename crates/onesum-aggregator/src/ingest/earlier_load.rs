@@ -4,8 +4,18 @@ use std::time::Duration;
 
 use crate::ledger::LedgerView;
 
-/// Estimates the members per second that each node has taken, unless the open round has none.
-pub(crate) fn estimate_member_rate(view: &LedgerView, round_duration: Duration) -> Option<f64> {
+/// The bytes per second of a typical device's link.
+const DEVICE_RATE: f64 = 1.25e6;
+
+/// Slower devices stay longer, and a round's peak is above its mean.
+const PEAK_FACTOR: f64 = 2.0;
+
+/// Estimates the most uploads that each node has had at once, unless the open round has no member.
+pub(crate) fn estimate_upload_count(
+    view: &LedgerView,
+    round_duration: Duration,
+    upload_size: usize,
+) -> Option<f64> {
     let head = view.head()?;
     let member_count = view.get_log(head.open_round()).ok()?.count_members();
     let elapsed = Duration::from_millis(head.clock.value.elapsed_ms);
@@ -15,5 +25,6 @@ pub(crate) fn estimate_member_rate(view: &LedgerView, round_duration: Duration) 
     // Early in a round few uploads have ended, so its own rate is too low.
     let open_rate = f64::from(member_count) / elapsed.as_secs_f64();
     let last_rate = f64::from(head.count_last_members()) / round_duration.as_secs_f64();
-    Some(open_rate.max(last_rate) / head.nodes.len().max(1) as f64)
+    let node_rate = open_rate.max(last_rate) / head.nodes.len().max(1) as f64;
+    Some(PEAK_FACTOR * node_rate * upload_size as f64 / DEVICE_RATE)
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 pub(crate) struct UploadLosses(AtomicBool);
 
 impl UploadLosses {
-    /// Notes that a valid entry was refused as overloaded, or that its body was lost in staging.
+    /// Notes that an upload was refused as overloaded, or that its body was lost in staging.
     pub fn record_loss(&self) {
         self.0.store(true, Relaxed);
     }

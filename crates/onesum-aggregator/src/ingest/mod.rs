@@ -3,15 +3,14 @@
 mod admission;
 mod earlier_load;
 mod losses;
-mod pace;
 mod pending;
 mod staging;
 mod validation;
 
 pub(crate) use admission::Admission;
 #[cfg(test)]
-pub(crate) use admission::RATE_WINDOW;
-pub(crate) use earlier_load::estimate_member_rate;
+pub(crate) use admission::MIN_UPLOAD_LIMIT;
+pub(crate) use earlier_load::estimate_upload_count;
 pub(crate) use losses::UploadLosses;
 pub(crate) use pending::PendingVerdicts;
 #[cfg(test)]

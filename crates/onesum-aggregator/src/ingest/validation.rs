@@ -8,21 +8,19 @@ use onesum_crypto::{Header, InvalidUpload, ProvenUpload, ReceivedUpload, Validat
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::{
     DeviceId, REPLICA_COUNT, Round, RoundChallenge, RoundNumber, SigningKey, ValidEntry,
-    ValidationQuery, ValidationReply,
+    ValidationReply,
 };
-use onesum_quorum::{Quorum, QuorumError};
+use onesum_quorum::Quorum;
 use parking_lot::Mutex;
 use prometheus::IntCounterVec;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use zeroize::Zeroizing;
 
+use super::staging::{IndexedReply, SharedQuery, StartedQuery};
 use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const CHALLENGE_SEED_CONTEXT: &str = "onesum v2 aggregator challenge seed";
-
-/// A reply with the index of its replica.
-type IndexedReply = (u8, ValidationReply);
 
 pub(crate) struct Validation {
     quorum: Quorum,
@@ -38,15 +36,6 @@ pub(crate) struct ProofCheck {
     challenge: RoundChallenge,
     entry: ValidEntry,
     query: SharedQuery,
-}
-
-/// The query of one staged upload, which outlives its requests. Dropping the last clone cancels it.
-#[derive(Clone, Default)]
-pub(crate) struct SharedQuery(Arc<Mutex<Option<StartedQuery>>>);
-
-struct StartedQuery {
-    query: ValidationQuery,
-    reply: AbortOnDropHandle<Result<IndexedReply, QuorumError>>,
 }
 
 impl Validation {
@@ -114,7 +103,7 @@ impl ProofCheck {
     /// Queries a replica in the background, unless that has begun. Call it near the end of the body:
     /// the reply then delays no receipt, and an upload that is abandoned earlier costs no query.
     pub fn start_query(&mut self, header: &Header) {
-        self.query.0.lock().get_or_insert_with(|| {
+        self.query.lock().get_or_insert_with(|| {
             let query = self.challenge.build_query(&self.entry, header);
             let (quorum, sent_query) = (self.validation.quorum.clone(), query.clone());
             let fetch = async move { quorum.fetch_validation_reply(&sent_query, &[]).await };
@@ -132,7 +121,7 @@ impl ProofCheck {
     ) -> Result<ProvenUpload, RefusedUpload> {
         let refuse = |error| build_refusal(self.entry.entry().device_id(), error);
         let received = received.map_err(refuse)?;
-        let started = (self.query.0.lock().take())
+        let started = (self.query.lock().take())
             .expect("an intact body has passed its header to start_query");
         let validation = &self.validation;
         let mut first_reply = started.reply.await.ok();

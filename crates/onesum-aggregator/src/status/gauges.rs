@@ -39,9 +39,11 @@ pub(super) fn collect_gauges(
         head.is_some_and(|head| head.is_led_by(process)).into(),
     );
     add(
-        "onesum_ingress_limit_bytes_per_second",
-        "The upload rate above which this node refuses new uploads, or 0 if it has no limit.",
-        admission.get_limit_rate().unwrap_or_default(),
+        "onesum_upload_limit",
+        "The uploads in progress at which this node refuses new ones, or 0 if it has no limit.",
+        admission
+            .compute_limit(usage.slot_count)
+            .unwrap_or_default() as f64,
     );
     add(
         "onesum_staging_slots",

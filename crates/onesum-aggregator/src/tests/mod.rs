@@ -1,6 +1,7 @@
 //! Whole aggregators on real sockets, over in-memory storage and in-process enclave replicas, so
 //! that any single storage call can fail, block or apply late.
 
+mod admission;
 mod announcements;
 mod claims;
 mod commits;
@@ -10,7 +11,6 @@ mod eviction;
 mod fuzzing;
 mod harness;
 mod imports;
-mod ingress_limit;
 mod interference;
 mod ledger_view;
 mod models;

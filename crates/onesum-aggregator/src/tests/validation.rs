@@ -9,7 +9,6 @@ use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, Phone, TestNode, crash, get_code, is_append};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
-use crate::ledger::ProcessId;
 
 fn prepare_faulty_phones(cluster: &Cluster, round: &Round) -> Vec<Phone> {
     let devices = (0..).map(|index| cluster.enclave.fixture.derive_device(index));
@@ -82,14 +81,11 @@ async fn wait_until_refusals_expire(node: &TestNode, round: RoundNumber) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refusals_are_no_batches_and_expire_after_retained_rounds_is_lowered() {
+async fn refusals_expire_after_retained_rounds_is_lowered() {
     let mut cluster = Cluster::new(11);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
     assert_refused(&node, &prepare_faulty_phones(&cluster, &round)[0]).await;
-    let log = node.state.upgrade().unwrap().view.get_log(round.number());
-    let batch_counts = log.unwrap().count_peer_batches(ProcessId(0));
-    assert_eq!(batch_counts.values().sum::<u32>(), 0);
 
     for number in 1..=3 {
         cluster.close_round().await;

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::error::{EvictionCause, StagingError};
+use super::pace::Pace;
 use super::pool::{ChunkPool, Slot, Usage};
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use crate::config::StagingConfig;
 use crate::error::Result;
-use crate::ingest::pace::Pace;
 use crate::ledger::LedgerView;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,6 +89,17 @@ impl Staging {
         self.start_request(round, entry, offset)?
             .open_writer(validator)
             .await
+    }
+
+    /// Whether the device has a slot, in which its next request would continue.
+    pub fn has_open_upload(&self, round: RoundNumber, device_id: DeviceId) -> bool {
+        let devices = self.devices.lock();
+        matches!(devices.get(&(round, device_id)), Some(DeviceState::Uploading(upload)) if !upload.is_finished())
+    }
+
+    /// Makes the next sweep evict the uploads that are too slow.
+    pub fn record_refusal(&self) {
+        self.has_refused_since_sweep.store(true, Relaxed);
     }
 
     /// Counts the bytes held for a device, and only those of `entry` if one is given.
@@ -187,7 +198,7 @@ impl Staging {
 
     fn acquire_slot(&self) -> Result<Slot, StagingError> {
         self.pool.try_acquire_slot().ok_or_else(|| {
-            self.has_refused_since_sweep.store(true, Relaxed);
+            self.record_refusal();
             StagingError::Overloaded
         })
     }

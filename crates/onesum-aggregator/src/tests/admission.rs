@@ -1,0 +1,71 @@
+//! Uploads at a node whose verdicts are late, or that has just started.
+
+use onesum_protocol::api::ErrorCode;
+use onesum_storage::testing::Fault;
+use onesum_testing::wait_until_async;
+
+use super::harness::{Cluster, TestNode, crash, get_code, is_append, send};
+use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
+use crate::ingest::MIN_UPLOAD_LIMIT;
+
+async fn fetch_upload_limit(node: &TestNode) -> usize {
+    let metrics = node.get("/metrics").await.unwrap();
+    let value = (str::from_utf8(&metrics).unwrap().lines())
+        .find_map(|line| line.strip_prefix("onesum_upload_limit "));
+    value.unwrap().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_verdicts_refuse_only_new_uploads_and_before_their_body() {
+    let cluster = Cluster::new(100);
+    let node = cluster.start_node().await;
+    let member = &cluster.fill_round(&node, 1).await[0];
+    let round = cluster.fetch_open_round(&node).await;
+    let phones = cluster.prepare_phones(&round, MIN_UPLOAD_LIMIT + 1);
+    let (refused, admitted) = phones.split_first().unwrap();
+    let (resuming, last_offset) = (&admitted[0], member.body.len() - 1);
+
+    let blocked = node.faults.inject_once(Fault::BlockBefore, is_append);
+    for phone in &admitted[1..] {
+        let _stream = send_prefix(&node, phone, phone.body.len()).await;
+        wait_for_prefix(&node, phone, last_offset).await;
+    }
+    wait_until_async("the node has a limit", async || {
+        fetch_upload_limit(&node).await == MIN_UPLOAD_LIMIT
+    })
+    .await;
+    let _stream = send_prefix(&node, resuming, 40).await;
+    wait_for_prefix(&node, resuming, 40).await;
+    let _stream = send_prefix(&node, resuming, resuming.body.len()).await;
+    wait_for_prefix(&node, resuming, last_offset).await;
+
+    let reply = read_reply(send_prefix(&node, refused, 0).await).await;
+    assert!(reply.starts_with("HTTP/1.1 503"), "{reply}");
+    assert!(reply.contains(r#""code":"overloaded""#), "{reply}");
+    assert!(reply.contains("retry-after: "), "{reply}");
+    // An offset does not get past the limit, and a member gets its receipt again.
+    let refusal = send(node.build_resumed_upload(refused, 40)).await;
+    assert_eq!(get_code(refusal), Some(ErrorCode::Overloaded));
+    cluster.assert_receipt(member, &node.upload(member).await.unwrap());
+
+    blocked.release().await;
+    for phone in admitted {
+        let receipt = send(node.build_resumed_upload(phone, last_offset)).await;
+        cluster.assert_receipt(phone, &receipt.unwrap());
+    }
+    cluster.assert_receipt(refused, &node.upload(refused).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_starts_during_a_busy_round_has_a_limit() {
+    let cluster = Cluster::new(1_000);
+    let node = cluster.start_node().await;
+    assert_eq!(fetch_upload_limit(&node).await, 0);
+    cluster.fill_round(&node, 10).await;
+    crash(node).await;
+    cluster.set_elapsed_ms(|_| 1).await;
+
+    // Ten uploads of 76 kB in a millisecond take over 600 devices' links.
+    let node = cluster.start_node().await;
+    assert!(fetch_upload_limit(&node).await > 600);
+}
