@@ -148,6 +148,7 @@ pub(crate) struct AggregatorSettings {
 #[serde(deny_unknown_fields)]
 pub(crate) struct StagingLimits {
     pub memory_bytes: Option<u64>,
+    pub resident_bytes: Option<u64>,
     pub spill_bytes: u64,
 }
 

@@ -65,6 +65,8 @@ pub struct InitOptions {
     pub memory_budget_bytes: Option<u64>,
     /// The part of that for uploads in progress. The default is what the budget leaves.
     pub staging_memory_bytes: Option<u64>,
+    /// The part of that which is always resident. The default follows the load.
+    pub staging_resident_bytes: Option<u64>,
     /// Each aggregator's disk space for uploads in progress. The default fits the machine.
     pub staging_spill_bytes: Option<u64>,
     /// The enclave binary to pin. The default is the one beside the current executable.
@@ -94,6 +96,7 @@ impl InitOptions {
         hosts: None,
         memory_budget_bytes: None,
         staging_memory_bytes: None,
+        staging_resident_bytes: None,
         staging_spill_bytes: None,
         enclave_binary: None,
         enrolment_key: None,
@@ -330,6 +333,7 @@ fn choose_aggregator_settings(
     }
     let staging = StagingLimits {
         memory_bytes: options.staging_memory_bytes,
+        resident_bytes: options.staging_resident_bytes,
         spill_bytes: options
             .staging_spill_bytes
             .unwrap_or_else(|| match options.hosts {

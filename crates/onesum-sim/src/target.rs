@@ -207,6 +207,7 @@ impl Target {
             backend: settings.backend,
             tls: settings.tls,
             staging_memory_bytes: settings.staging_memory_bytes,
+            staging_resident_bytes: settings.staging_resident_bytes,
             staging_spill_bytes: settings.staging_spill_bytes,
             ..defaults
         };

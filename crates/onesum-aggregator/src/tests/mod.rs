@@ -23,6 +23,7 @@ mod restored_ledger;
 mod results;
 mod retries;
 mod staging;
+mod staging_memory;
 mod stale_view;
 mod store_faults;
 mod validation;

@@ -4,7 +4,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Task, TaskParameters};
-use onesum_testing::wait_until_async;
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
 use super::harness::{Cluster, get_code};
@@ -98,22 +97,4 @@ async fn excess_long_polls_are_refused_and_the_others_outlast_the_uploads() {
     cluster.fill_round(&node, 20).await;
     cluster.close_round().await;
     assert_eq!(polls.map(get_code).collect::<Vec<_>>().await, [None; 300]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn staging_memory_is_released_after_a_round_that_did_not_need_it() {
-    let cluster = Cluster::new(10);
-    let node = cluster.start_node().await;
-    let staging = node.state.upgrade().unwrap().staging.clone();
-    cluster.fill_round(&node, 20).await;
-    assert!(staging.measure_usage().allocated_bytes > 0);
-    for _ in 0..2 {
-        let round = cluster.read_head().await.open_round();
-        cluster.close_round().await;
-        cluster.fetch_outcome(&node, round).await;
-    }
-    wait_until_async("the memory is released", async || {
-        staging.measure_usage().allocated_bytes == 0
-    })
-    .await;
 }

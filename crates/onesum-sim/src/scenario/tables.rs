@@ -42,6 +42,8 @@ pub struct ClusterSettings {
     pub tls: bool,
     /// Each aggregator's memory budget for open uploads.
     pub staging_memory_bytes: Option<u64>,
+    /// The part of that budget that is resident from the start.
+    pub staging_resident_bytes: Option<u64>,
     /// Each aggregator's disk budget for open uploads.
     pub staging_spill_bytes: Option<u64>,
 }

@@ -71,6 +71,9 @@ pub struct Arguments {
     /// The part of that for uploads in progress [default: what the budget leaves]
     #[arg(long, value_name = "N")]
     staging_memory_mib: Option<u32>,
+    /// The part of that which is always resident [default: follows the load]
+    #[arg(long, value_name = "N")]
+    staging_resident_mib: Option<u32>,
     /// Each aggregator's disk space for uploads in progress [default: fits the machine]
     #[arg(long, value_name = "N")]
     staging_spill_mib: Option<u32>,
@@ -132,6 +135,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         hosts: arguments.hosts.as_deref().map(Host::read_all).transpose()?,
         memory_budget_bytes: arguments.memory_budget_mib.map(convert_mib),
         staging_memory_bytes: arguments.staging_memory_mib.map(convert_mib),
+        staging_resident_bytes: arguments.staging_resident_mib.map(convert_mib),
         staging_spill_bytes: arguments.staging_spill_mib.map(convert_mib),
         ..base
     };

@@ -105,6 +105,7 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
             + shared_chunk_count * chunk_size;
         let config = StagingConfig {
             memory_bytes: Some(memory_bytes),
+            resident_bytes: None,
             spill_bytes: (further_chunk_count - shared_chunk_count) * chunk_size,
             spill_directory: directory.path().to_owned(),
         };
