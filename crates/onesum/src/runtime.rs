@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -12,7 +13,25 @@ const BLOCKING_TASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs `future` to completion on a new multi-threaded runtime.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
+    run_to_completion(&mut Builder::new_multi_thread(), future)
+}
+
+/// Like [`block_on`], with `thread_count` workers instead of one per core.
+pub fn block_on_threads<T>(
+    thread_count: usize,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    run_to_completion(
+        Builder::new_multi_thread().worker_threads(thread_count),
+        future,
+    )
+}
+
+fn run_to_completion<T>(
+    builder: &mut Builder,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let runtime = (builder.enable_all().build()).context("cannot start the async runtime")?;
     let result = runtime.block_on(future);
     runtime.shutdown_timeout(BLOCKING_TASK_TIMEOUT);
     result
@@ -23,7 +42,7 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
 pub fn block_on_current_thread<T>(
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
+    let runtime = Builder::new_current_thread()
         .enable_all()
         .build()
         .context("cannot start the async runtime")?;

@@ -21,6 +21,9 @@ use crate::{heap, runtime};
 /// File descriptors that clients' connections must leave for storage and for links to other nodes.
 const RESERVED_FILE_COUNT: u64 = 512;
 
+/// The threads of an aggregator's background tasks, which mostly wait. Uploads and additions have their own.
+const BACKGROUND_THREAD_COUNT: usize = 2;
+
 #[derive(clap::Args)]
 #[group(id = "node")]
 pub struct Arguments {
@@ -45,9 +48,14 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
     let host_share_bytes = measure_memory_share(Path::new(".."))?;
     arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
     heap::configure_for_aggregator();
-    serve_node(config, async |config, shutdown| {
+    if let Some(thread_count) = config.thread_count {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get());
+        builder.build_global().context("cannot start a thread")?;
+    }
+    let serving = serve_node(config, async |config, shutdown| {
         onesum_aggregator::run_aggregator(config, host_share_bytes, shutdown).await
-    })
+    });
+    runtime::block_on_threads(BACKGROUND_THREAD_COUNT, serving)
 }
 
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -55,7 +63,7 @@ pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
     fit_open_file_limit(&mut config.server);
     // The launcher only relays frames, so its threads seldom contend for the heap.
     heap::use_single_arena();
-    serve_node(config, onesum_launcher::run_launcher)
+    runtime::block_on(serve_node(config, onesum_launcher::run_launcher))
 }
 
 pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
@@ -64,7 +72,7 @@ pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     arguments.confine_process(&AccessPolicy::for_store(&config))?;
     // One thread serves every connection, while up to hundreds do file I/O and allocate little.
     heap::use_single_arena();
-    serve_node(config, onesum_storage::run_store)
+    runtime::block_on(serve_node(config, onesum_storage::run_store))
 }
 
 /// Replaces this process with etcd, which inherits its confinement.
@@ -115,17 +123,15 @@ impl ConfinedArguments {
     }
 }
 
-fn serve_node<C, E: Into<anyhow::Error>>(
+async fn serve_node<C, E: Into<anyhow::Error>>(
     config: C,
     run: impl AsyncFnOnce(C, CancellationToken) -> Result<(), E>,
 ) -> anyhow::Result<ExitCode> {
     heap::start_heap_trimmer().context("cannot start a thread")?;
-    runtime::block_on(async {
-        run(config, runtime::listen_for_shutdown()?)
-            .await
-            .map_err(Into::into)?;
-        Ok(ExitCode::SUCCESS)
-    })
+    run(config, runtime::listen_for_shutdown()?)
+        .await
+        .map_err(Into::into)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Raises the open-file limit to its maximum, and lowers `max_connections` to fit within it.
