@@ -15,6 +15,7 @@ use url::Url;
 
 use crate::process::NodeProcess;
 use crate::readiness::Prober;
+use crate::topology::count_one_host_ports;
 use crate::{
     ClusterError, InitOptions, Link, Node, PortReservation, Role, create_deployment_with_routes,
     files, layout, logs, manifest,
@@ -88,7 +89,7 @@ impl Cluster {
                 "a deployment on reserved ports has one host; leave hosts unset".to_owned(),
             ));
         }
-        let ports = PortReservation::acquire()?;
+        let ports = PortReservation::acquire_ports(count_one_host_ports(options.aggregator_count))?;
         options.base_port = ports.get_base_port();
         options
             .enclave_binary

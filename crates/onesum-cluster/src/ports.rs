@@ -12,12 +12,12 @@ use crate::{ClusterError, Node};
 /// default, and at 16,384 on some hosts.
 const RESERVABLE_PORTS: Range<u16> = 8_192..16_384;
 
-/// A block of consecutive loopback ports that no other reservation, in any process, overlaps.
+/// Consecutive loopback ports, in whole blocks, that no other reservation, in any process, overlaps.
 pub struct PortReservation {
     base_port: u16,
-    /// An abstract socket name has the scope of a port, the network namespace, and the kernel
-    /// releases it however the process ends.
-    _lock: UnixDatagram,
+    /// One for each block. An abstract socket name has the scope of a port, the network namespace,
+    /// and the kernel releases it however the process ends.
+    _locks: Vec<UnixDatagram>,
 }
 
 impl PortReservation {
@@ -26,30 +26,45 @@ impl PortReservation {
 
     /// Reserves a block whose ports are all free.
     pub fn acquire() -> Result<Self, ClusterError> {
+        Self::acquire_ports(1)
+    }
+
+    /// Reserves the fewest consecutive blocks that have `port_count` ports, which are all free.
+    pub(crate) fn acquire_ports(port_count: usize) -> Result<Self, ClusterError> {
         let base_ports = RESERVABLE_PORTS.step_by(Self::PORT_COUNT.into());
         // Starting at a block that depends on the pid makes it unlikely that a client of a
         // deployment that has just stopped reaches the next one.
-        let (block_count, offset) = (base_ports.len(), std::process::id() as usize);
+        let (total_count, offset) = (base_ports.len(), std::process::id() as usize);
         let mut candidates = base_ports
             .cycle()
-            .skip(offset % block_count)
-            .take(block_count);
+            .skip(offset % total_count)
+            .take(total_count);
+        let block_count = port_count.div_ceil(Self::PORT_COUNT.into());
         candidates
-            .find_map(Self::try_acquire)
+            .find_map(|base_port| Self::try_acquire(base_port, block_count))
             .ok_or(ClusterError::NoFreePorts)
     }
 
-    /// Returns the block's first port.
+    /// Returns the first port.
     pub fn get_base_port(&self) -> u16 {
         self.base_port
     }
 
-    fn try_acquire(base_port: u16) -> Option<Self> {
+    fn try_acquire(base_port: u16, block_count: usize) -> Option<Self> {
+        let blocks = (base_port..RESERVABLE_PORTS.end).step_by(Self::PORT_COUNT.into());
+        let _locks: Vec<_> = blocks
+            .take(block_count)
+            .map_while(Self::lock_block)
+            .collect();
+        (_locks.len() == block_count).then_some(Self { base_port, _locks })
+    }
+
+    fn lock_block(base_port: u16) -> Option<UnixDatagram> {
         let name = SocketAddr::from_abstract_name(format!("onesum-ports-{base_port}")).ok()?;
-        let _lock = UnixDatagram::bind_addr(&name).ok()?;
+        let lock = UnixDatagram::bind_addr(&name).ok()?;
         (base_port..base_port + Self::PORT_COUNT)
             .all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
-            .then_some(Self { base_port, _lock })
+            .then_some(lock)
     }
 }
 
@@ -72,5 +87,14 @@ mod tests {
     fn reservations_do_not_overlap() {
         let [first, second] = [(); 2].map(|()| PortReservation::acquire().unwrap());
         assert!(first.base_port.abs_diff(second.base_port) >= PortReservation::PORT_COUNT);
+    }
+
+    #[test]
+    fn a_large_reservation_excludes_others_from_each_of_its_blocks() {
+        let reservation = PortReservation::acquire_ports(129).unwrap();
+        for block_index in 0..3 {
+            let base_port = reservation.base_port + block_index * PortReservation::PORT_COUNT;
+            assert!(PortReservation::try_acquire(base_port, 1).is_none());
+        }
     }
 }
