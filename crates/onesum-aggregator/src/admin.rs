@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use onesum_protocol::{
     DeviceId, EpochChain, OWNER_THRESHOLD, RoundNumber, SignedEpoch, SigningKey, Trust,
     generate_secret,
@@ -13,7 +12,7 @@ use onesum_storage::{CommitStatus, Ledger, open_ledger};
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head, RoundLog, build_epoch_start, keys, read_revoked_devices};
+use crate::ledger::{Clock, Head, RoundLog, build_epoch_start, read_revoked_devices};
 use crate::recovery::{KnownState, plan_epoch};
 
 /// An operator's connection to the ledger. Every command can be repeated after an error.
@@ -44,14 +43,8 @@ impl Admin {
             let head = self.read_head().await?;
             let head =
                 head.filter(|head| (head.pending_round()..head.open_round()).contains(&round));
-            let transaction = head
-                .ok_or(AggregatorError::NotAbortable(round))?
-                .require_pending_round();
-            if self
-                .ledger
-                .commit(transaction.put(keys::build_abort_key(round), Bytes::new()))
-                .await?
-                != CommitStatus::Conflict
+            let head = head.ok_or(AggregatorError::NotAbortable(round))?;
+            if self.ledger.commit(head.build_abort_request(round)).await? != CommitStatus::Conflict
             {
                 return Ok(());
             }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onesum_protocol::api::encode_base64;
-use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Document, Round, RoundNumber, Trust};
+use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::error::Result;
 use crate::jitter::Jitter;
-use crate::ledger::{Head, LedgerView, ProcessId, Versioned, keys};
+use crate::ledger::{Head, LedgerView, ProcessId, read_announcement};
 use crate::retry::FailureLog;
 
 /// How long a missing announcement waits for the leader before another node fetches it. This covers
@@ -91,12 +91,11 @@ impl Announcements {
             return Ok(true);
         }
         for offset in 0..DESCRIPTOR_LOOKAHEAD {
-            let key = keys::build_announcement_key(first_round.advance_by(offset));
-            if let Some(record) = self.ledger.get(&key).await? {
-                let announcement: Announcement = Versioned::decode(&record)?.value;
-                if announcement.certificate.statement.task_digest == task.digest() {
-                    return Ok(true);
-                }
+            let round = first_round.advance_by(offset);
+            if let Some(announcement) = read_announcement(&*self.ledger, round).await?
+                && announcement.certificate.statement.task_digest == task.digest()
+            {
+                return Ok(true);
             }
         }
         Ok(false)
@@ -109,9 +108,7 @@ impl Announcements {
         round: RoundNumber,
     ) -> Result<Arc<AnnouncedRound>> {
         let announcement = self.quorum.fetch_announcement(round).await?;
-        let put = head
-            .require_pending_round()
-            .put(keys::build_announcement_key(round), announcement.to_bytes());
+        let put = head.build_announcement(round, &announcement);
         // A conflict leaves the ledger without it. A node that needs it then asks the enclave.
         let _ = self.ledger.commit(put).await?;
         self.remember_announcement(head, &announcement)
@@ -125,17 +122,11 @@ impl Announcements {
         if let Some(announced) = self.get(round) {
             return Ok(Some(announced));
         }
-        let Some(record) = self
-            .ledger
-            .get(&keys::build_announcement_key(round))
-            .await?
-        else {
+        let Some(announcement) = read_announcement(&*self.ledger, round).await? else {
             return Ok(None);
         };
         // One that names an enclave binary which has since left the trust file is fetched again.
-        Ok(self
-            .remember_announcement(head, &Versioned::decode(&record)?.value)
-            .ok())
+        Ok(self.remember_announcement(head, &announcement).ok())
     }
 
     fn remember_announcement(

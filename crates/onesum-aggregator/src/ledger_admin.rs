@@ -1,18 +1,18 @@
 //! An operator's commands whose effect must outlast a restore of the ledger. Each returns only once
 //! three replicas hold a mark of it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
 use onesum_quorum::{Quorum, QuorumError, ReplicaError};
-use onesum_storage::{CommitStatus, Ledger, MAX_TRANSACTION_OPERATIONS, Transaction};
+use onesum_storage::{CommitStatus, Ledger};
 
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Clock, Head, Lineage, build_epoch_start, keys, read_revoked_devices};
+use crate::ledger::{
+    Clock, Head, Lineage, build_epoch_start, read_revoked_devices, write_revocations,
+};
 use crate::recovery::{LedgerMarks, LostRevocations};
 
 /// An operator's connection to the ledger and the replicas. Every command can be repeated after an error.
@@ -85,7 +85,7 @@ impl LedgerAdmin {
             let start = build_epoch_start(None, &self.trust.task, Clock::start(round_duration));
             let _read_back = self.ledger.commit(start).await?;
         }
-        self.write_revocations(revoked_devices, true).await?;
+        write_revocations(&*self.ledger, revoked_devices, true).await?;
         self.marks
             .adopt_ledger(revocation_count, lost_revocations)
             .await
@@ -111,7 +111,7 @@ impl LedgerAdmin {
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
         self.read_head().await?;
         loop {
-            self.write_revocations(device_ids, is_revoked).await?;
+            write_revocations(&*self.ledger, device_ids, is_revoked).await?;
             let confirmation = self.confirm_revocations(device_ids, is_revoked).await;
             if confirmation.map_err(|error| AggregatorError::RevocationUnconfirmed(error.into()))? {
                 return Ok(());
@@ -147,29 +147,6 @@ impl LedgerAdmin {
             }
             _ => Ok(false),
         }
-    }
-
-    async fn write_revocations(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
-        // A transaction may not write a key twice.
-        let mut device_ids = device_ids.to_vec();
-        device_ids.sort_unstable();
-        device_ids.dedup();
-        let put = |transaction: Transaction, key: String| transaction.put(key, Bytes::new());
-        // Each device takes up to two operations: its own key and its shard's.
-        for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
-            let version_keys: BTreeSet<_> = (group.iter().copied())
-                .map(keys::build_revocation_shard_key)
-                .chain([keys::REVOCATIONS.into()])
-                .collect();
-            let notification = version_keys.into_iter().fold(Transaction::new(), put);
-            let device_keys = group.iter().copied().map(keys::build_revocation_key);
-            let transaction = match is_revoked {
-                true => device_keys.fold(notification, put),
-                false => device_keys.fold(notification, Transaction::delete),
-            };
-            let _unconditional = self.ledger.commit(transaction).await?;
-        }
-        Ok(())
     }
 
     /// Fails if the ledger belongs to another task.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
-use onesum_storage::{BlobName, BlobStore, Ledger, Transaction};
+use onesum_storage::{BlobName, BlobStore, Ledger};
 use prometheus::IntCounter;
 use tokio::time::{sleep, timeout};
 
@@ -18,7 +18,7 @@ use crate::blobs::{
 use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
-use crate::ledger::{Head, LedgerView, ProcessId, keys};
+use crate::ledger::{Head, LedgerView, ProcessId, delete_refusals};
 use crate::probes::StoreProbe;
 use crate::results::Archive;
 use crate::retry::FailureLog;
@@ -168,8 +168,7 @@ impl Maintenance {
 
     async fn delete_refusals(&self, rounds: BTreeSet<RoundNumber>) -> Result<()> {
         for round in rounds {
-            let deletion = Transaction::new().delete_prefix(keys::build_refusals_prefix(round));
-            let _unconditional = self.ledger.commit(deletion).await?;
+            delete_refusals(&*self.ledger, round).await?;
         }
         Ok(())
     }

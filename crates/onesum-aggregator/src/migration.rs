@@ -8,7 +8,7 @@ use onesum_storage::CommitStatus;
 
 use crate::admin::Admin;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Clock, Head, build_epoch_start, keys};
+use crate::ledger::{Clock, Head, build_epoch_start};
 
 /// The progress of a ledger that any release wrote.
 #[derive(Clone, Debug)]
@@ -80,9 +80,8 @@ impl Admin {
         round_duration: Duration,
     ) -> Result<Option<Self>> {
         let head = &snapshot.head;
-        let migration = build_epoch_start(Some(head), &trust.task, Clock::start(round_duration))
-            .require_version(keys::CLOCK, head.clock.version);
-        let status = self.ledger.commit(migration).await?;
+        let start = build_epoch_start(Some(head), &trust.task, Clock::start(round_duration));
+        let status = self.ledger.commit(head.require_same_clock(start)).await?;
         Ok((status != CommitStatus::Conflict)
             .then(|| Self::new(Arc::clone(&self.ledger), trust.clone())))
     }

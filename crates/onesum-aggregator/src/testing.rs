@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{Document, RoundNumber};
+use onesum_protocol::RoundNumber;
 use onesum_storage::CommitStatus;
 
 use crate::admin::Admin;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head, keys};
+use crate::ledger::{Clock, Head};
 use crate::round::get_deadline_ms;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -49,10 +49,7 @@ impl Admin {
                 elapsed_ms,
                 ..head.clock.value
             };
-            let update = head
-                .require_open_round()
-                .require_version(keys::CLOCK, head.clock.version)
-                .put(keys::CLOCK, clock.to_bytes());
+            let update = head.build_clock_update(clock);
             if self.ledger.commit(update).await? != CommitStatus::Conflict {
                 break;
             }

@@ -6,7 +6,7 @@ use onesum_storage::{CommitStatus, Ledger, Transaction};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Refusals, RoundLog, keys};
+use crate::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Refusals, RoundLog, put_refusals};
 use crate::retry::FailureLog;
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
@@ -41,11 +41,10 @@ impl Appender<'_> {
     /// Also stores a copy that outlives the log.
     pub async fn append_refusals(&self, refusals: &Refusals) -> Result<AppendResult> {
         let batch_index = self.log.count_batches(self.process);
-        let key = keys::build_refusals_key(self.log.round(), self.process, batch_index);
         self.append_record(
             refusals,
             || async { Ok(()) },
-            |transaction| transaction.put(key, refusals.to_bytes()),
+            |transaction| put_refusals(transaction, self.log.round(), batch_index, refusals),
         )
         .await
     }

@@ -1,13 +1,14 @@
-//! This process's copy of the revoked devices.
+//! The revoked devices, and this process's copy of them.
 //!
 //! The list can have a million ids, so it has a task of its own, and a change rereads only its
 //! shard: the ids with the same first byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use onesum_protocol::DeviceId;
-use onesum_storage::{Ledger, Version};
+use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
 
 use super::keys;
@@ -92,4 +93,32 @@ pub(crate) async fn read_revoked_devices(
         .iter()
         .filter_map(|record| record.key.strip_prefix(keys::REVOKED_PREFIX)?.parse().ok());
     Ok(device_ids.collect())
+}
+
+/// Revokes or reinstates the devices, in several transactions if they are many.
+pub(crate) async fn write_revocations(
+    ledger: &dyn Ledger,
+    device_ids: &[DeviceId],
+    is_revoked: bool,
+) -> Result<()> {
+    // A transaction may not write a key twice.
+    let mut device_ids = device_ids.to_vec();
+    device_ids.sort_unstable();
+    device_ids.dedup();
+    let put = |transaction: Transaction, key: String| transaction.put(key, Bytes::new());
+    // Each device takes up to two operations: its own key and its shard's.
+    for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
+        let version_keys: BTreeSet<_> = (group.iter().copied())
+            .map(keys::build_revocation_shard_key)
+            .chain([keys::REVOCATIONS.into()])
+            .collect();
+        let notification = version_keys.into_iter().fold(Transaction::new(), put);
+        let device_keys = group.iter().copied().map(keys::build_revocation_key);
+        let transaction = match is_revoked {
+            true => device_keys.fold(notification, put),
+            false => device_keys.fold(notification, Transaction::delete),
+        };
+        let _unconditional = ledger.commit(transaction).await?;
+    }
+    Ok(())
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
@@ -13,7 +12,7 @@ use super::marks::{HeldMarks, LedgerMarks, collect_marks};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Clock, Head, LedgerView, keys};
+use crate::ledger::{Clock, Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
 use crate::probes::{ReplicaProbe, ReplicaReport};
@@ -205,7 +204,7 @@ impl Reconciler {
             head.require_open_round()
         };
         for &round in plan.lost_rounds.difference(&head.lost_rounds) {
-            transaction = transaction.put(keys::build_lost_key(round), Bytes::new());
+            transaction = Head::put_lost_round(transaction, round);
         }
         transaction = match &evidence.last_outcome {
             Some(certificate) if plan.pending_round > head.pending_round() => {

@@ -8,7 +8,7 @@ use onesum_storage::Ledger;
 use tokio::sync::Mutex;
 
 use crate::error::Result;
-use crate::ledger::{Refusals, Versioned, keys};
+use crate::ledger::read_refusals;
 
 /// The lock keeps a flood of requests to one read of the ledger at a time.
 pub(crate) struct RefusalReader(Mutex<Arc<dyn Ledger>>);
@@ -21,10 +21,7 @@ impl RefusalReader {
     /// Returns one refusal per device, a confirmed one if there is any, by ascending id.
     pub async fn read_refusals(&self, round: RoundNumber) -> Result<Vec<RefusedUpload>> {
         let ledger = self.0.lock().await;
-        let mut uploads = Vec::new();
-        for record in ledger.scan(&keys::build_refusals_prefix(round), "").await? {
-            uploads.extend(Versioned::<Refusals>::decode(&record)?.value.uploads);
-        }
+        let mut uploads = read_refusals(&**ledger, round).await?;
         uploads.sort_by_key(|upload| (upload.device_id, !upload.is_confirmed));
         uploads.dedup_by_key(|upload| upload.device_id);
         Ok(uploads)

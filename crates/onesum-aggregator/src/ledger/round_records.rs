@@ -1,0 +1,77 @@
+//! Reads and writes the records of one round that are outside the head and the log.
+
+use bytes::Bytes;
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{Announcement, Document, RoundNumber};
+use onesum_storage::{Ledger, Transaction};
+
+use super::head::Head;
+use super::keys;
+use super::records::{Claim, ProcessId, Refusals};
+use super::versioned::Versioned;
+use crate::error::Result;
+
+impl Head {
+    /// Builds the transaction that stores the announcement of `round`, unless a round has ended.
+    pub fn build_announcement(
+        &self,
+        round: RoundNumber,
+        announcement: &Announcement,
+    ) -> Transaction {
+        (self.require_pending_round())
+            .put(keys::build_announcement_key(round), announcement.to_bytes())
+    }
+
+    /// Builds the transaction that permits the abort of `round`, unless a round has ended.
+    pub fn build_abort_request(&self, round: RoundNumber) -> Transaction {
+        (self.require_pending_round()).put(keys::build_abort_key(round), Bytes::new())
+    }
+
+    /// Builds the transaction that replaces the claim of `process` while the open round is open.
+    pub fn build_claim(&self, process: ProcessId, claim: &Claim) -> Transaction {
+        let key = keys::build_claim_key(self.open_round(), process);
+        self.require_open_round().put(key, claim.to_bytes())
+    }
+}
+
+/// Reads the announcement of `round` without verifying it.
+pub(crate) async fn read_announcement(
+    ledger: &dyn Ledger,
+    round: RoundNumber,
+) -> Result<Option<Announcement>> {
+    let record = ledger.get(&keys::build_announcement_key(round)).await?;
+    (record.map(|record| Ok(Versioned::decode(&record)?.value))).transpose()
+}
+
+pub(crate) async fn has_abort_request(ledger: &dyn Ledger, round: RoundNumber) -> Result<bool> {
+    Ok(ledger.get(&keys::build_abort_key(round)).await?.is_some())
+}
+
+/// Extends `transaction` to store a copy, which outlives the log, of its record at `batch_index`.
+pub(crate) fn put_refusals(
+    transaction: Transaction,
+    round: RoundNumber,
+    batch_index: u32,
+    refusals: &Refusals,
+) -> Transaction {
+    let key = keys::build_refusals_key(round, refusals.process, batch_index);
+    transaction.put(key, refusals.to_bytes())
+}
+
+/// Reads every stored refusal of `round`. A device may have several.
+pub(crate) async fn read_refusals(
+    ledger: &dyn Ledger,
+    round: RoundNumber,
+) -> Result<Vec<RefusedUpload>> {
+    let mut uploads = Vec::new();
+    for record in ledger.scan(&keys::build_refusals_prefix(round), "").await? {
+        uploads.extend(Versioned::<Refusals>::decode(&record)?.value.uploads);
+    }
+    Ok(uploads)
+}
+
+pub(crate) async fn delete_refusals(ledger: &dyn Ledger, round: RoundNumber) -> Result<()> {
+    let deletion = Transaction::new().delete_prefix(keys::build_refusals_prefix(round));
+    let _unconditional = ledger.commit(deletion).await?;
+    Ok(())
+}
