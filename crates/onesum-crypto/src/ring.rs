@@ -43,6 +43,22 @@ pub(crate) fn sample_mask_polynomial(
     );
 }
 
+/// Writes the evaluations of `g_b`, below 4q.
+pub(crate) fn sample_hash_polynomial(
+    round: &RoundParameters,
+    block_index: usize,
+    prime: Prime,
+    values: &mut [u32],
+) {
+    sample_polynomial(
+        "onesum v2 hash polynomial",
+        &round.digest,
+        block_index,
+        prime,
+        values,
+    );
+}
+
 /// Writes the evaluations of `key`, scaled for [`multiply_by_key`].
 pub(crate) fn transform_key(prime: Prime, key: &KeySum, factor: u32, values: &mut [u32]) {
     i32::write_residues(prime, &key.0, values);
@@ -140,13 +156,7 @@ impl<'a> RingHasher<'a> {
     /// Adds the `N` coefficients of a padded block, and overwrites them.
     pub fn add_block(&mut self, block_index: usize, prime: Prime, residues: &mut [u32]) {
         transform_forward(prime, residues);
-        sample_polynomial(
-            "onesum v2 hash polynomial",
-            &self.round.digest,
-            block_index,
-            prime,
-            &mut self.multiplier,
-        );
+        sample_hash_polynomial(self.round, block_index, prime, &mut self.multiplier);
         add_products(
             prime,
             &mut self.sums[prime.index],
@@ -171,14 +181,14 @@ impl<'a> RingHasher<'a> {
         for (&prime, terms) in primes.iter().zip(self.sums.iter_mut()) {
             scale_residues(prime, terms, prime.compute_crt_factor(primes, DEGREE, 0));
             transform_inverse(prime, terms);
-            let reciprocal = u128::MAX / u128::from(prime.value);
+            let reciprocal = compute_reciprocal(prime);
             for (fraction, term) in fractions.iter_mut().zip(terms) {
                 *fraction = fraction.wrapping_add(reciprocal * u128::from(*term));
             }
         }
         fractions[..length]
             .iter()
-            .map(|fraction| (fraction >> (u128::BITS - HASH_BITS)) as u32)
+            .map(|fraction| truncate_fraction(*fraction))
             .collect()
     }
 
@@ -195,9 +205,28 @@ impl<'a> RingHasher<'a> {
     }
 }
 
-/// Whether each coefficient of `hash` exceeds that of `hash_sum` by at most `tolerance`, modulo 2^32.
+/// Returns `floor(2^128 / q)`.
+pub(crate) fn compute_reciprocal(prime: Prime) -> u128 {
+    u128::MAX / u128::from(prime.value)
+}
+
+/// Returns a coefficient of a hash from its `sum(term * floor(2^128 / q))`.
+pub(crate) fn truncate_fraction(fraction: u128) -> u32 {
+    (fraction >> (u128::BITS - HASH_BITS)) as u32
+}
+
+/// Yields the indices at which `hash` exceeds `hash_sum` by more than `tolerance`, modulo 2^32.
+pub(crate) fn list_mismatches(
+    hash: &[u32],
+    hash_sum: &[u64],
+    tolerance: u32,
+) -> impl Iterator<Item = usize> {
+    (hash.iter().zip(hash_sum).enumerate())
+        .filter(move |(_, (value, sum))| value.wrapping_sub(**sum as u32) > tolerance)
+        .map(|(index, _)| index)
+}
+
+/// Whether [`list_mismatches`] finds none.
 pub(crate) fn is_within_tolerance(hash: &[u32], hash_sum: &[u64], tolerance: u32) -> bool {
-    hash.iter()
-        .zip(hash_sum)
-        .all(|(value, sum)| value.wrapping_sub(*sum as u32) <= tolerance)
+    list_mismatches(hash, hash_sum, tolerance).next().is_none()
 }

@@ -27,6 +27,8 @@ pub enum Fault {
     FlippedBit,
     /// The commitment is that of another hash. Only the batch check finds it.
     WrongCommitment,
+    /// One coefficient of `h` is wrong, and the commitment matches it. Only the batch check finds it.
+    WrongHash,
     /// One noise coefficient is four times the bound on the noise's norm.
     OversizedNoise,
     /// One value is three times the norm bound.
@@ -35,13 +37,19 @@ pub enum Fault {
 
 impl Fault {
     /// Every fault.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::WrongKey,
         Self::FlippedBit,
         Self::WrongCommitment,
+        Self::WrongHash,
         Self::OversizedNoise,
         Self::OversizedNorm,
     ];
+
+    /// Whether the upload's proof holds, so that only the batch check refuses it.
+    pub fn has_valid_proof(self) -> bool {
+        matches!(self, Self::WrongCommitment | Self::WrongHash)
+    }
 }
 
 /// An intermediate value of an upload, in the order of computation. Later ones derive from the
@@ -127,6 +135,11 @@ pub fn prepare_faulty_upload(
             }
             (Fault::WrongCommitment, Part::Commitment(commitment)) => {
                 *commitment += commit_hash(layout, &[1])
+            }
+            // No batch's tolerance hides an error of this size, and two of them do not cancel.
+            (Fault::WrongHash, Part::Hash(hash)) => {
+                let coefficient = &mut hash[position % hash.len()];
+                *coefficient = coefficient.wrapping_add(1_000_003)
             }
             (Fault::OversizedNoise, Part::Noise(noise)) => {
                 noise[position % noise.len()] = 4 * layout.noise_bound().cast_signed()

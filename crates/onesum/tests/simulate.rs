@@ -55,6 +55,7 @@ downloads = { member_share = 0.02, window_share = 0.0 }
 wrong_key_share = 0.01
 flipped_bit_share = 0.01
 wrong_commitment_share = 0.01
+wrong_hash_share = 0.01
 oversized_noise_share = 0.01
 oversized_norm_share = 0.01
 wrong_model_share = 0.01
@@ -175,7 +176,7 @@ fn run_faulty_phones(assignment: &str) -> Report {
     for round in &report.rounds {
         let mut faulty_counts = round.measures.traffic.behaviors.0.clone();
         faulty_counts.retain(|behavior, _| behavior.is_faulty());
-        assert_eq!(faulty_counts.len(), 6);
+        assert_eq!(faulty_counts.len(), 7);
         assert_eq!(round.measures.traffic.rejected.0, faulty_counts);
         assert_eq!(
             u64::from(round.member_count),

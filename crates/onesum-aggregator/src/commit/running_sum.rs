@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::parallel::check_batch;
+use onesum_crypto::parallel::{BatchAdder, BatchVerdicts};
 use onesum_crypto::{RoundParameters, UploadError};
 use onesum_protocol::{Digest, Round, RoundNumber};
 use onesum_runtime::run_blocking;
@@ -50,6 +50,7 @@ pub(super) struct RunningSum {
     committed: Option<StoredSum>,
     /// The committed sum, decoded, plus the batch that is being saved.
     working: Option<Sum>,
+    adder: BatchAdder,
     attempt_count: u64,
     spare_sums: Vec<Arc<BlobBuffer>>,
 }
@@ -63,6 +64,7 @@ impl RunningSum {
             round: RoundNumber::FIRST,
             committed: None,
             working: None,
+            adder: BatchAdder::default(),
             attempt_count: 0,
             spare_sums: Vec::new(),
         }
@@ -88,23 +90,23 @@ impl RunningSum {
         let mut checkpoint = self.take_buffer().map_err(AggregatorError::Staging)?;
         let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
         let (working, parameters) = (self.working.take(), round.to_parameters());
+        let mut adder = std::mem::take(&mut self.adder);
         let addition = run_blocking(move || {
             let mut sum = match working {
                 Some(sum) => sum,
                 None => decode_sum(&parameters, committed.as_deref())?,
             };
-            let outcome = check_batch(&parameters, uploads)?;
-            let accepted = sum.add_batch(outcome.accepted)?;
+            let BatchVerdicts { accepted, refused } = adder.add_uploads(&mut sum, uploads)?;
             sum.write_checkpoint(&mut checkpoint);
             let batch = CheckedBatch {
                 accepted,
-                refused: outcome.refused,
+                refused,
                 checkpoint: Arc::new(checkpoint),
             };
-            Result::<_>::Ok((sum, batch))
+            Result::<_>::Ok((sum, adder, batch))
         });
-        let (sum, batch) = addition.await?;
-        self.working = Some(sum);
+        let (sum, adder, batch) = addition.await?;
+        (self.working, self.adder) = (Some(sum), adder);
         Ok(batch)
     }
 

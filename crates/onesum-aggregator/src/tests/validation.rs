@@ -57,7 +57,7 @@ async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
         assert!(refusal.is_confirmed);
         assert_eq!(
             refusal.reason == RefusalReason::Commitment,
-            fault == UploadFault::WrongCommitment
+            fault.has_valid_proof()
         );
     }
     let counts = node

@@ -1,5 +1,9 @@
 //! Batch checks, running sums and checkpoints.
 
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use onesum_crypto::testing::Part;
 use onesum_crypto::*;
 use rand::prelude::*;
 
@@ -37,7 +41,7 @@ fn swapped_commitments_pass_together_and_removing_one_forces_a_recheck() {
 }
 
 #[test]
-fn halves_of_a_failing_batch_are_accepted_and_verify_with_errors_above_member_count() {
+fn uploads_of_a_failing_batch_are_accepted_and_verify_with_errors_above_member_count() {
     let round = TestRound::new(2, 32, 1000, None);
     let staged: Vec<_> = (0..8)
         .map(|_| round.stage_with_hash_error(&[1, -2], 1))
@@ -78,7 +82,7 @@ fn low_hash_fails_alone_and_passes_among_honest_uploads() {
 }
 
 #[test]
-fn bisection_refuses_exactly_the_faulty_uploads_and_reports_damage_in_storage() {
+fn check_refuses_exactly_the_faulty_uploads_and_reports_damage_in_storage() {
     let round = TestRound::new(2, 32, 1000, None);
     let mut staged: Vec<_> = (0..13).map(|_| round.stage_honest(&[1, 2])).collect();
     for index in [0, 12] {
@@ -112,6 +116,103 @@ fn bisection_refuses_exactly_the_faulty_uploads_and_reports_damage_in_storage() 
         check_batch(&round.parameters, staged.iter().collect()),
         Err(BatchError::Read(_))
     ));
+}
+
+/// Counts the bytes that a check reads.
+struct MeteredUpload<'a>(&'a Staged, &'a AtomicUsize);
+
+impl StagedUpload for MeteredUpload<'_> {
+    fn proven_upload(&self) -> &ProvenUpload {
+        self.0.proven_upload()
+    }
+
+    fn read_range<'a>(
+        &'a self,
+        range: Range<usize>,
+        scratch: &'a mut Vec<u8>,
+    ) -> std::io::Result<&'a [u8]> {
+        self.1.fetch_add(range.len(), Ordering::Relaxed);
+        self.0.read_range(range, scratch)
+    }
+}
+
+fn stage_with_hash_errors(round: &TestRound, values: &[i32], errors: &[(usize, i32)]) -> Staged {
+    let upload = round.prepare_altered(values, |part| {
+        if let Part::Hash(hash) = part {
+            for &(index, error) in errors {
+                let coefficient = &mut hash[index % hash.len()];
+                *coefficient = coefficient.wrapping_add_signed(error);
+            }
+        }
+    });
+    round.stage_upload(upload).unwrap()
+}
+
+/// Every second upload of 32 has the errors that `list_errors` gives for its index.
+fn assert_read_count(
+    dimension: usize,
+    list_errors: impl Fn(usize) -> Vec<(usize, i32)>,
+    max_reads_per_body: usize,
+) {
+    let (round, values) = (
+        TestRound::new(dimension, 32, 1000, None),
+        vec![1; dimension],
+    );
+    let staged = Vec::from_iter((0..16).flat_map(|index| {
+        let faulty = stage_with_hash_errors(&round, &values, &list_errors(index));
+        [round.stage_honest(&values), faulty]
+    }));
+    let honest = Vec::from_iter(staged.iter().step_by(2));
+    let run_check = |batch: &[&Staged]| {
+        let byte_count = AtomicUsize::new(0);
+        let uploads = batch
+            .iter()
+            .map(|staged| MeteredUpload(staged, &byte_count));
+        let outcome = check_batch(&round.parameters, uploads.collect()).unwrap();
+        let mut sum = RunningSum::new(&round.parameters);
+        sum.add_batch(outcome.accepted).unwrap();
+        (
+            round.encode_checkpoint(&sum),
+            byte_count.load(Ordering::Relaxed) / batch.len(),
+        )
+    };
+    let (expected, body_size) = run_check(&honest);
+    let (checkpoint, bytes_per_body) = run_check(&Vec::from_iter(&staged));
+    assert!(checkpoint == expected);
+    assert!(
+        bytes_per_body <= max_reads_per_body * body_size,
+        "{bytes_per_body} bytes were read for each body of {body_size}"
+    );
+}
+
+#[test]
+fn wrong_hashes_in_half_of_a_batch_cost_three_reads_of_each_body() {
+    // The larger layout has several blocks, and a hash of every coefficient.
+    for dimension in [2, 100_000] {
+        assert_read_count(dimension, |index| vec![(index * 1092, i32::MIN)], 3);
+        assert_read_count(dimension, |index| vec![(index, -100)], 3);
+    }
+}
+
+#[test]
+fn wrong_hashes_that_evade_the_screen_cost_at_most_six_reads_of_each_body() {
+    let list_errors = |index| match index {
+        0 => vec![(0, 1000)],
+        _ => vec![(2 * index, 1000), (2 * index + 1, -1000)],
+    };
+    assert_read_count(2, list_errors, 6);
+}
+
+#[test]
+fn commitment_that_matched_only_with_a_wrong_hash_is_refused_with_it() {
+    let round = TestRound::new(2, 32, 1000, None);
+    let mut first = round.stage_with_hash_error(&[1, 2], 1000).upload;
+    let mut second = round.prepare_honest(&[3, 4]);
+    std::mem::swap(&mut first.claim.commitment, &mut second.claim.commitment);
+    let uploads = [first, second, round.prepare_honest(&[5, 6])];
+    let staged = uploads.map(|upload| round.stage_upload(upload).unwrap());
+    let published = round.publish_sum([staged.iter().collect()]);
+    assert_eq!(published.verify_result().unwrap(), [5, 6]);
 }
 
 #[test]
@@ -188,10 +289,19 @@ fn parallel_operations_match_at_full_size() {
     let expected = round.publish_sum([staged.iter().collect()]);
 
     let (mut sum, mut key_sum) = (RunningSum::new(&round.parameters), KeySum::default());
-    let outcome = parallel::check_batch(&round.parameters, staged.iter().collect()).unwrap();
-    for member in sum.add_batch(outcome.accepted).unwrap() {
-        key_sum.add_seed(&Seed::from_bytes(member.upload.seed));
+    let faulty = round.stage_with_hash_error(&values, 1000);
+    let mut adder = parallel::BatchAdder::default();
+    for batch in [
+        vec![&staged[0], &faulty, &staged[1]],
+        vec![&faulty],
+        vec![&staged[2]],
+    ] {
+        for member in adder.add_uploads(&mut sum, batch).unwrap().accepted {
+            key_sum.add_seed(&Seed::from_bytes(member.upload.seed));
+        }
     }
+    let empty_sum = RunningSum::new(&round.parameters);
+    let sum = parallel::add_checkpoint(empty_sum, &round.encode_checkpoint(&sum)).unwrap();
     let sum = sum.close(3, &expected.certified.commitment_sum).unwrap();
     assert_eq!(
         parallel::compute_digest(&sum),

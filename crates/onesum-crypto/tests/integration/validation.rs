@@ -24,7 +24,7 @@ fn each_fault_is_refused_by_its_check() {
                 prepare_faulty_upload(round, id, seed, update, body, fault)
             });
             let staged = round.stage_upload(upload);
-            if fault == Fault::WrongCommitment {
+            if fault.has_valid_proof() {
                 let outcome =
                     check_batch(&round.parameters, vec![staged.as_ref().unwrap()]).unwrap();
                 assert_eq!(outcome.refused[0].1, InvalidUpload::Commitment.into());

@@ -97,12 +97,13 @@ impl Planner {
         }
     }
 
-    /// Only a wrong commitment passes the proof's check and makes a batch fail, so it is the most frequent.
+    /// Only a wrong commitment or hash passes the proof's check and makes a batch fail, so those are the most frequent.
     fn draw_invalid_behavior(&mut self) -> Behavior {
         let behaviors = [
             (Behavior::WrongKey, 1),
             (Behavior::FlippedBit, 1),
-            (Behavior::WrongCommitment, 4),
+            (Behavior::WrongCommitment, 2),
+            (Behavior::WrongHash, 2),
             (Behavior::OversizedNoise, 1),
             (Behavior::OversizedNorm, 1),
         ];

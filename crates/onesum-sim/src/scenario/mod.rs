@@ -199,7 +199,7 @@ impl Scenario {
             dropouts.before_upload_share, dropouts.during_upload_share, dropouts.silent_share,
             dropouts.one_byte_short_share, dropouts.after_upload_share,
             retries.broken_connection_share, retries.lost_reply_share, retries.duplicate_share, retries.heavy_share,
-            faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share,
+            faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share, faulty.wrong_hash_share,
             faulty.oversized_noise_share, faulty.oversized_norm_share, faulty.wrong_model_share,
             downloads.member_share, downloads.verify_share, downloads.window_share,
             generator.unmodified_share, faults.deadline_share);

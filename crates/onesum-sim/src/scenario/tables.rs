@@ -198,6 +198,8 @@ pub struct FaultyPhones {
     pub flipped_bit_share: f64,
     /// Signs the commitment of another update.
     pub wrong_commitment_share: f64,
+    /// Sends a wrong hash of its masked update, and signs the commitment of that hash.
+    pub wrong_hash_share: f64,
     /// Adds noise of four times the permitted norm.
     pub oversized_noise_share: f64,
     /// Sends an update of three times the permitted norm.
@@ -212,6 +214,7 @@ impl FaultyPhones {
         self.wrong_key_share
             + self.flipped_bit_share
             + self.wrong_commitment_share
+            + self.wrong_hash_share
             + self.oversized_noise_share
             + self.oversized_norm_share
             + self.wrong_model_share
