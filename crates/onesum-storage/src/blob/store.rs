@@ -1,7 +1,7 @@
 //! Reads and writes on a majority of replicas.
 //!
-//! Invariant: a put returns only once its blob is durable on a majority, and a get returns only
-//! content that matches its digest.
+//! Invariant: a put returns only once its blob is durable on a majority, or on two replicas if it is
+//! transient, and a get returns only content that matches its digest.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -19,7 +19,10 @@ use super::name::{
 use super::replica::Replica;
 use super::{Backend, BackendConfig, BackendError, BlobError, BlobName, MAX_BLOB_SIZE};
 
-/// Immutable blobs on a majority of an odd number of backends. Clones share their connections.
+/// The copies of a transient blob, which survive the loss of any one backend.
+const TRANSIENT_COPY_COUNT: usize = 2;
+
+/// Immutable blobs on a majority of the backends. Clones share their connections.
 ///
 /// Every call has a bounded timeout. A minority of slow or dead backends delays a call by at most
 /// half a second, or by one second while healthy transfers are slow, and retains bounded memory.
@@ -45,11 +48,12 @@ impl BlobStore {
         Self::from_backends(backends.collect::<Result<_, _>>()?)
     }
 
-    /// Builds a store on an odd number of distinct backends.
+    /// Builds a store on one backend, or on at least three distinct ones.
     pub fn from_backends(backends: Vec<Arc<dyn Backend>>) -> Result<Self, BlobError> {
-        if backends.len().is_multiple_of(2) {
+        // With two, the loss of either would stop all writes.
+        if matches!(backends.len(), 0 | 2) {
             return Err(BlobError::Configuration(format!(
-                "{} backends are configured; use an odd number, such as 1, 3 or 5",
+                "{} backends are configured; use 1, or at least 3",
                 backends.len()
             )));
         }
@@ -73,20 +77,22 @@ impl BlobStore {
 
     /// Writes `content` to every backend, and returns once it is durable on a majority.
     pub async fn put(&self, directory: &str, content: Bytes) -> Result<BlobName, BlobError> {
-        let writes = self.put_copies(directory, content, self.replicas.len());
+        let (initial_count, required_count) = (self.replicas.len(), self.get_majority_count());
+        let writes = self.put_copies(directory, content, initial_count, required_count);
         Ok(writes.await?.0)
     }
 
-    /// Like [`put`](Self::put), but writes to more than a majority only if a backend fails or is
-    /// slow. For a blob that is deleted within seconds: with three backends it saves a third of
-    /// the work. [`repair`](Self::repair) adds the remaining copies to one that stays.
+    /// Returns once `content` is durable on two backends, and writes to another only if one fails
+    /// or is slow. For a blob that is deleted within seconds: each backend's share of the writes
+    /// falls as backends are added. [`repair`](Self::repair) adds copies to one that stays.
     pub async fn put_transient(
         &self,
         directory: &str,
         content: Bytes,
     ) -> Result<BlobName, BlobError> {
+        let copy_count = TRANSIENT_COPY_COUNT.min(self.replicas.len());
         let (name, first_copy_duration) = self
-            .put_copies(directory, content, self.get_majority_count())
+            .put_copies(directory, content, copy_count, copy_count)
             .await?;
         self.hedge_delay.record_write(first_copy_duration);
         Ok(name)
@@ -128,7 +134,8 @@ impl BlobStore {
     /// Returns the sorted names in `directory` and below it; `""` is the root.
     ///
     /// The result is the union over at least a majority, so it includes every blob that was put
-    /// and not deleted. It may include blobs whose put or delete reached only some backends.
+    /// and not deleted. It may include blobs whose put or delete reached only some backends. With
+    /// more than four backends, it lacks a transient blob if neither of its two answers in time.
     pub async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BlobError> {
         let directory = parse_list_directory(directory)?;
         let mut listings = FanOut::start_all(self.replicas.to_vec(), |replica| {
@@ -181,6 +188,7 @@ impl BlobStore {
         directory: &str,
         content: Bytes,
         initial_count: usize,
+        required_count: usize,
     ) -> Result<(BlobName, Duration), BlobError> {
         validate_directory(directory)?;
         if content.len() > MAX_BLOB_SIZE {
@@ -194,18 +202,23 @@ impl BlobStore {
         let mut writes = FanOut::start(replicas, initial_count, hedge_delay, |replica| {
             replica.put(name.clone(), content.clone())
         });
-        writes.wait_for_successes(self.get_majority_count()).await?;
+        writes.wait_for_successes(required_count).await?;
         let first_copy_duration = writes.first_success_duration.unwrap_or_default();
         writes.detach_remaining(content.len());
         Ok((name, first_copy_duration))
     }
 
-    /// Orders the replicas by preference for `name`, degraded ones last. The digest spreads the
-    /// load, and sends a reader first to a replica that `put_transient` wrote.
+    /// Orders the replicas by rendezvous hashing of `name`, degraded ones last.
+    ///
+    /// A reader thus starts at a replica that `put_transient` wrote, whatever the configured order
+    /// is, and a degraded replica's share is spread over all others. It goes on through the whole
+    /// list, so it also finds a blob that was placed under another list or rule.
     fn order_replicas(&self, name: &BlobName) -> Vec<Arc<Replica>> {
         let mut replicas = self.replicas.to_vec();
-        replicas.rotate_left(usize::from(name.digest[0]) % self.replicas.len());
-        replicas.sort_by_cached_key(|replica| replica.is_degraded());
+        replicas.sort_by_cached_key(|replica| {
+            let score = blake3::keyed_hash(&name.digest, replica.name.as_bytes());
+            (replica.is_degraded(), *score.as_bytes())
+        });
         replicas
     }
 }

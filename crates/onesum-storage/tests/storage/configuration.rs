@@ -30,8 +30,8 @@ fn unusable_backends_are_rejected() {
         url: url.parse().unwrap(),
     };
     for (backends, expected) in [
-        (vec![], "odd number"),
-        (vec![directory("a"), directory("b")], "odd number"),
+        (vec![], "at least 3"),
+        (vec![directory("a"), directory("b")], "at least 3"),
         (
             vec![directory("a"), directory("b"), directory("./a/")],
             "configured twice",

@@ -128,7 +128,7 @@ async fn only_reads_succeed_without_a_majority() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn transient_put_writes_a_majority_and_repair_adds_the_rest() {
+async fn transient_put_writes_two_copies_and_repair_adds_the_rest() {
     let fixture = Fixture::new();
     fixture
         .store
@@ -140,6 +140,59 @@ async fn transient_put_writes_a_majority_and_repair_adds_the_rest() {
     assert_eq!(fixture.count_calls(CallKind::GetBlob), 1);
     assert_eq!(fixture.store.repair("").await.unwrap().copied_count, 1);
     assert_eq!(fixture.count_copies().await, 3);
+}
+
+fn create_backends(count: usize) -> Vec<MemoryBackend> {
+    Vec::from_iter((0..count).map(|index| MemoryBackend::new(format!("store-{index}"))))
+}
+
+fn open_store<'a>(
+    backends: impl Iterator<Item = &'a MemoryBackend>,
+    faults: &FaultInjector,
+) -> BlobStore {
+    let wrapped = backends.map(|backend| faults.wrap_backend(Arc::new(backend.clone())));
+    BlobStore::from_backends(wrapped.collect()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn transient_blobs_spread_two_copies_over_any_count_of_backends() {
+    const BLOB_COUNT: usize = 400;
+    for backend_count in [3, 4, 9] {
+        let (backends, faults) = (create_backends(backend_count), FaultInjector::new());
+        let store = open_store(backends.iter(), &faults);
+        let mut names = Vec::new();
+        for index in 0..BLOB_COUNT {
+            let content = Bytes::from(index.to_string());
+            names.push(store.put_transient("checkpoints", content).await.unwrap());
+        }
+        assert_eq!(faults.take_calls().len(), 2 * BLOB_COUNT);
+        for backend in &backends {
+            let copy_count = backend.list("checkpoints").await.unwrap().len();
+            assert!(
+                copy_count * backend_count < 2 * BLOB_COUNT * 5 / 4,
+                "{copy_count}"
+            );
+        }
+
+        // A reader with another order, and with one backend replaced, needs at most two reads.
+        let replacement = MemoryBackend::new("replacement");
+        let store = open_store(backends[1..].iter().rev().chain([&replacement]), &faults);
+        for name in &names {
+            store.get(name).await.unwrap();
+            assert!(faults.take_calls().len() <= 2);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn get_finds_a_copy_on_any_backend() {
+    let name = compute_name("checkpoints", &CONTENT);
+    for index in 0..5 {
+        let backends = create_backends(5);
+        backends[index].put(&name, CONTENT).await.unwrap();
+        let store = open_store(backends.iter(), &FaultInjector::new());
+        assert_eq!(store.get(&name).await, Ok(CONTENT));
+    }
 }
 
 #[tokio::test(start_paused = true)]
