@@ -109,8 +109,8 @@ fn compute_reserved_bytes(task: &Task) -> u64 {
     let encoded_list = member_count * Entry::SIZE as u64;
     let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
-    // Beside the spares: two checkpoints, the working sum, and the sums of a batch and of its part.
-    let running_sums = (5 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+    // Beside the spares: two checkpoints, the working sum, and the sum of a batch.
+    let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
     let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
     // The checkpoints are freed before the sum is unmasked and encoded.
     let finalization = masked_sum

@@ -36,6 +36,19 @@ impl Executor {
             .map(move |start| start..item_count.min(start + length))
     }
 
+    /// Runs two jobs, at once on a pool.
+    pub fn run_pair<A: Send, B: Send>(
+        self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match self {
+            Self::CurrentThread => (first(), second()),
+            #[cfg(feature = "parallel")]
+            Self::ThreadPool => rayon::join(first, second),
+        }
+    }
+
     /// Returns the result of each job, in order.
     pub fn run_jobs<J: Send, R: Send>(
         self,

@@ -43,6 +43,18 @@ impl Quorum {
         })
     }
 
+    /// Returns the `commitment_sum` that a release of `members` would have, without a vote. The
+    /// replicas have added the commitments as the entries arrived.
+    pub async fn fetch_commitment_sum(
+        &self,
+        round: &Round,
+        members: &SharedMembers,
+    ) -> Result<[u8; 32], QuorumError> {
+        let members = &RoundMembers::new(round.number(), round.model_digest(), members);
+        let release = self.describe_release(members, Digest([0; 32])).await?;
+        Ok(release.commitment_sum)
+    }
+
     /// Decides the release of `members`, which must be the closed round's whole list, and fetches
     /// its key. It can be repeated until the round has an outcome. Replicas are first sent the
     /// entries that they lack, however long that takes while it progresses.

@@ -309,7 +309,8 @@ fn parallel_operations_match_at_full_size() {
     );
     let result = parallel::decode_result(&sum, &key_sum);
     assert!(result.to_bytes() == expected.bytes);
-    let verified = parallel::verify_result(result, &expected.certified).unwrap();
+    parallel::verify_result(&result, &expected.certified).unwrap();
+    let verified = result.verify(&expected.certified).unwrap();
     assert!(
         verified
             .into_iter()
