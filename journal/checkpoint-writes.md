@@ -86,3 +86,28 @@ stay in the L2 cache (49 to 52 ms).
 All of the changes above: 1.5 to 1.8 times the floor on directories, and 1.4 times on store servers.
 The server's own hash is 6 ms of that floor. It stays, because it turns corruption in the
 aggregator's memory, or a truncated upload, into a failed put instead of a lost checkpoint.
+
+## Two copies at any count of stores
+
+`put_transient` wrote to a majority, so a fourth and fifth store added a copy and relieved nobody. It now writes two copies, and orders
+the stores by a hash of their names and the blob's digest. A test counts the writes for 3, 4 and 9 stores.
+
+| Option | Why not, or why |
+|---|---|
+| Record the stores in the batch | A new record format. A reader would still have to search after a repair or a replacement. |
+| Rotate the list by the digest, as before | A lost store's whole share goes to one neighbor, and the order depends on the configured list |
+| **Rendezvous hashing** | Neither. A read goes on through every store, so it finds the checkpoints of earlier releases. |
+
+With five stores a checkpoint used to survive the loss of two, and now that of one until it is repaired. Repair still copies a checkpoint
+that stays for seconds to every store.
+
+At three stores only the commit interval changes the traffic. These are computed, for three aggregators at 2,000,000 values:
+
+| `commit_interval_ms` | MB/s to each of 3 stores | Of 6 | Receipt p99 at full load, s |
+|---:|---:|---:|---|
+| 500 | 55 | 27 | 1.00 (0.87-1.29), measured |
+| **750** | 37 | 18 | 1.25 (1.12-1.54), estimated |
+| 1,000 | 27 | 14 | 1.50 (1.37-1.79), estimated |
+
+The estimate adds the difference of the intervals, as one aggregator showed: 0.94 s at an interval of 0.74 s, and 1.70 s at 1.48 s.
+One second would meet the target for the stores and miss the one for receipts, so the default is 750.
