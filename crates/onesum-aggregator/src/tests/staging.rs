@@ -45,6 +45,14 @@ async fn a_broken_upload_resumes_from_any_held_offset() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_body_above_the_limit_of_deferred_validation_gets_a_receipt() {
+    let cluster = Cluster::new(3_000_000);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1).await;
+    assert!(phones[0].body.len() > (16 << 20) + CHUNK_SIZE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_retry_supersedes_a_silent_request_and_the_close_ends_one() {
     let cluster = Cluster::new(100);
     let node = cluster.start_node().await;
