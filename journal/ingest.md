@@ -179,3 +179,55 @@ and 14.0 after (`--rate 25 --count 250`, side by side on 8 vCPUs).
 
 I had suspected the last partial burst instead, and it never waited. The reply followed the last packet within 25 ms in every variant.
 `onesum-transport`'s `tests/bursts.rs` checks this with a paused clock, so that the timer cannot hide a mark that is too high.
+
+## With validation
+
+Validation doubled the cost, so six more changes were tried. Variants ran side by side in the benchmark, with
+[resident staging](resident-staging.md), on a 32-vCPU Zen 5 guest at a load average of 130 to 360. Each pass had 60 to 100 uploads of 14 MB.
+Figures are the aggregator's CPU ms per upload in the second pass of three runs. Only rows of one table compare.
+
+### Hashing at completion
+
+Two uploads in five were abandoned halfway. Figures are for the HTTP threads, per started upload.
+
+| Variant | ms |
+|---|---|
+| Hash and fold each chunk as it fills | 12.1, 11.4, 11.5 |
+| **Hash and fold the complete body** | 10.3, 10.4, 10.3 |
+| And non-temporal stores, with a fence after each frame | 11.6, 12.4, 10.8 |
+| And non-temporal stores without a fence, which is unsound | 11.4, 11.0, 11.3 |
+
+Without abandoned uploads the gain is within noise: 15.1, 13.9 and 15.6 ms before, and 14.8, 13.1 and 15.3 after. The price is about 5 ms on a receipt.
+
+I expected non-temporal stores to gain 1 ms, as they had in a prototype on Zen 4, and they lost as much. The fence is not the whole cause.
+That prototype also read the body past hyper, in larger pieces. They were removed, with their `unsafe`.
+
+### Thread pools
+
+| Background, HTTP and addition threads | Process, ms |
+|---|---|
+| 32, 32, 32 | 27.7, 28.0, 26.5 |
+| **2, 32, 32** | 25.6, 26.1, 27.9 |
+| 2, 10, 10 | 26.2, 28.0, 24.5 |
+| **2, 4, 4** | 23.5, 26.5, 24.0 |
+| 2, 2, 2 | 25.1, 32.2, 24.1 |
+
+Two background threads are within noise by themselves, and are the default because those tasks mostly wait. Four threads in each other pool
+saved 5% to 15%. That is the setting `thread_count` and not the default, since a pool that is too small caps throughput, and the load is not known at start-up.
+
+### AES-GCM without AVX-512
+
+AWS-LC uses VAES only together with AVX-512, which Zen 3 lacks. `OPENSSL_ia32cap=:~0x10000` masked it here.
+
+| Cipher suites | HTTP threads, ms |
+|---|---|
+| AWS-LC with AVX-512 | 15.5, 14.2, 14.1 |
+| AWS-LC without | 18.9, 17.3, 18.5 |
+| **ring**, which uses VAES with AVX2 | 16.1, 14.5, 15.5 |
+
+Nodes take ring's cipher suites on such a processor, and keep AWS-LC's key exchange and signatures. It was not measured on a real Zen 3.
+
+### A shared tick
+
+With links of 7 Mbit/s, whose bursts end by the timer, the HTTP threads took 14.3, 15.7 and 14.6 ms. Rounding the timers to a shared 25 ms tick
+gave 14.7, 15.4 and 14.7, and with bursts of 2 MiB 14.6, 16.0 and 14.5. Neither was kept. A saturated host has few idle threads to wake, so an idle one may differ.
