@@ -54,7 +54,7 @@ impl From<AggregatorError> for RequestError {
         };
         let detail = match cause {
             AggregatorError::RoundInGap { .. } => return Self::new(ErrorCode::RoundInGap, error),
-            AggregatorError::OutcomeLost(_) => return Self::new(ErrorCode::ResultExpired, error),
+            AggregatorError::OutcomeLost(_) => return Self::new(ErrorCode::OutcomeLost, error),
             AggregatorError::Quorum(_) => {
                 "too few enclave replicas answered the aggregator; retry here or at another node"
             }

@@ -383,8 +383,10 @@ pub enum ErrorCode {
     RoundInGap,
     /// The device is not in the round's member list.
     NotMember,
-    /// The sum and member list have passed their retention, or the stores lost the whole round.
+    /// The sum and member list have passed their retention. The outcome certificate remains.
     ResultExpired,
+    /// Every store has lost the round's certificate. Only the restore of a backup can return it.
+    OutcomeLost,
     /// Final: the request is of protocol version 1, which has ended.
     UpgradeRequired,
     /// The staging budget is used up, or the network link is saturated.
@@ -418,6 +420,7 @@ impl ErrorCode {
             | Self::RoundFull
             | Self::RoundInGap
             | Self::ResultExpired
+            | Self::OutcomeLost
             | Self::UpgradeRequired => (410, false),
             Self::Overloaded | Self::Unavailable | Self::Unknown => (503, true),
         }

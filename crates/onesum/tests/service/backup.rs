@@ -243,7 +243,7 @@ async fn certificate_that_every_store_has_lost_gets_a_final_error() {
     let base_path = service.cluster.get_trust().build_base_path().unwrap();
     let path = base_path + &build_outcome_path(RoundNumber(1));
     let reply = service.fetch_text(&path).await;
-    assert!(reply.contains("result_expired"), "{reply}");
+    assert!(reply.contains("outcome_lost"), "{reply}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
