@@ -1,5 +1,7 @@
 # Admission on a saturated link
 
+This rate controller was [replaced by a limit on uploads](admission-by-latency.md).
+
 ## Problem
 
 On [separate machines](separate-machines.md), one aggregator of ten had 80% of the bandwidth that its share

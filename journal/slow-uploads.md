@@ -31,3 +31,20 @@ Both rules stay. An upload and a suspension are two states of one map entry, und
 
 On a node that stays over half full, a phone that stalls for its first 5 s still waits out its suspension or goes to another node.
 The rate is judged against the node's configured round duration, not against an extended round.
+
+## The mean rate was not enough
+
+A phone that sent half of its body and then a byte a second had a good mean rate for a whole round. One that restarted at byte 0 was never idle.
+So the mean rate and the short idle timeout are now one rule: the lag behind a minimum rate, which new bytes reduce but never below zero.
+A bad stretch of under 5 s costs nothing. Repeated bytes count after the first restart only, so an app that restarts once keeps its slot,
+which it did not before. The price is that a phone that is silent for 5 s at a full node is now suspended there too.
+
+Each request also started its own validation query. The query now belongs to the staged upload. A complete body stays known until its verdict,
+and a lookup reports it as one byte short, so clients of 0.2.0 should also attach to it with one byte.
+
+| One aggregator, on a loaded host | d969c7a | Now |
+|---|---|---|
+| 240 phones stall at 50% on 199 slots: honest receipts in 30 s, one run | 0 of 70 | 70 of 70, after 5.7 s (at most 10.5) |
+| They restart at 88% once a second, one run | 0 of 70 | 70 of 70, after 5.4 s (at most 9.2) |
+| 10 phones resume at 90% for 8 s, with 2,000,000 values: enclave CPU, s | 6.2, 6.1, 4.7 | 0.09, 0.15, 0.11 |
+| Queries for an entry that resumes 50 times | 51 | At most one to each replica |

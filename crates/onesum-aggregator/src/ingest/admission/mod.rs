@@ -8,7 +8,7 @@
 //! A latency that does not fall with the number of uploads has another cause, such as distant
 //! storage. It raises the target instead.
 //!
-//! An admitted upload is never slowed here. `journal/admission.md` has the measurements.
+//! An admitted upload is never slowed here. `journal/admission-by-latency.md` has the measurements.
 
 use std::sync::Arc;
 use std::time::Duration;
