@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, stream};
 
 use super::{Call, CallKind, FaultInjector};
 use crate::{
-    Backend, BackendError, BlobName, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId,
-    Position, Record, Snapshot, Transaction,
+    Backend, BackendError, BlobName, Commit, CommitStatus, CommitStream, Ledger, LedgerError,
+    LedgerId, Position, Record, Snapshot, Transaction,
 };
 
 impl FaultInjector {
@@ -70,13 +70,21 @@ impl Ledger for Faulty<dyn Ledger> {
         .await
     }
 
+    /// A delivery is a call once its commit exists. Like any effect, it reads the ledger only when its
+    /// fault permits, so one that was blocked during a restore yields no discarded commit.
     fn watch(&self, position: Position) -> CommitStream<'_> {
-        let commits = self.inner.watch(position).and_then(|commit| {
+        let commits = stream::try_unfold(position, async |position| {
+            let changes = read_next_commit(self.inner.clone(), position)
+                .await?
+                .changes;
             let call = Call {
                 kind: CallKind::Watch,
-                keys: (commit.changes.iter().map(|change| change.key.clone())).collect(),
+                keys: changes.into_iter().map(|change| change.key).collect(),
             };
-            (self.faults).run_call(call, LedgerError::Unavailable, future::ok(commit))
+            let effect = read_next_commit(self.inner.clone(), position);
+            let commit = (self.faults.run_call(call, LedgerError::Unavailable, effect)).await?;
+            let position = commit.position;
+            Ok(Some((commit, position)))
         });
         commits.boxed()
     }
@@ -156,6 +164,14 @@ pub fn list_written_keys(transaction: &Transaction) -> Vec<String> {
     operations
         .map(|operation| operation.get_key().to_owned())
         .collect()
+}
+
+async fn read_next_commit(
+    ledger: Arc<dyn Ledger>,
+    position: Position,
+) -> Result<Commit, LedgerError> {
+    let next = ledger.watch(position).next().await;
+    next.expect("a watch ends only after an error")
 }
 
 fn describe_call(kind: CallKind, key: impl ToString) -> Call {
