@@ -1,6 +1,7 @@
 //! The etcd ledger while members fail or the quota runs out.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -184,6 +185,47 @@ async fn a_watch_rejects_a_position_that_the_cluster_has_not_reached() {
         restored.watch(position).next().await,
         Some(Err(LedgerError::PositionLost))
     );
+}
+
+/// Older etcd releases skip the compacted events of a watch whose queue is full, without an error.
+#[tokio::test]
+async fn a_slow_watch_that_is_compacted_fails_instead_of_skipping_commits() {
+    // The large commits fill the HTTP/2 window, so that reading one frees one slot of the member's
+    // queue. The others fill that queue of 128 responses.
+    const LARGE_COMMIT_INDICES: Range<usize> = 1..20;
+    const COMMIT_COUNT: usize = 200;
+    const SLOW_READ_COUNT: usize = 4;
+    let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
+    let reader = cluster.open_ledger_on_members("task", &[0]).await;
+    let writer = cluster.open_ledger("task").await;
+    let put_record = async |index: usize| {
+        let size = usize::from(LARGE_COMMIT_INDICES.contains(&index)) * (256 << 10);
+        let put = Transaction::new().put(index.to_string(), vec![0; size]);
+        apply_transaction(&*writer, put).await;
+    };
+    let mut commits = reader.watch(reader.read_snapshot(&[]).await.unwrap().position);
+    put_record(0).await;
+    commits.next().await.unwrap().unwrap();
+    for index in 1..COMMIT_COUNT {
+        put_record(index).await;
+    }
+    for _ in 0..2 {
+        writer.maintain().await.unwrap();
+    }
+
+    for index in 1..=COMMIT_COUNT {
+        match commits.next().await.unwrap() {
+            Ok(commit) => assert_eq!(commit.changes[0].key, index.to_string()),
+            Err(error) => return assert_eq!(error, LedgerError::PositionLost),
+        }
+        // The queue stays full for longer than the 100 ms between the member's checks of slow watches.
+        if index <= SLOW_READ_COUNT {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        if index == SLOW_READ_COUNT {
+            put_record(COMMIT_COUNT).await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -2,6 +2,9 @@
 //!
 //! Progress notifications are not used: in older releases of 3.4 and 3.5, one can overtake the events that it
 //! claims to follow. The commit id shows how far a watch must get instead.
+//!
+//! Those releases can also skip a slow watch's compacted events without an error. So a watch checks that
+//! it gets every put of the commit id. See `journal/skipped-watch-events.md`.
 
 use tonic::{Code, Status, Streaming};
 
@@ -9,7 +12,7 @@ use super::cluster::Cluster;
 use super::maintenance::is_compacted;
 use super::member::Member;
 use super::messages::{
-    EVENT_DELETE, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
+    EVENT_DELETE, Event, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
 };
 use crate::ledger::history::collect_commits;
 use crate::ledger::{Change, Commit, CommitId, LedgerError, Position, Version, get_prefix_end};
@@ -20,6 +23,8 @@ pub struct Watch<'a> {
     member_index: usize,
     responses: Streaming<WatchResponse>,
     position: Position,
+    /// The puts of the commit id up to `position`.
+    put_count: i64,
 }
 
 impl<'a> Watch<'a> {
@@ -33,17 +38,20 @@ impl<'a> Watch<'a> {
             let member = &cluster.members[member_index];
             let responses = create_watch(member, key_prefix, position.version).await?;
             // Read second: a restore either precedes this read, or ends the watch's connection.
-            let commit_id = read_commit_id(member, key_prefix, position.version).await?;
-            Ok((member_index, responses, commit_id))
+            let stored_id = read_commit_id(member, key_prefix, position.version).await?;
+            Ok((member_index, responses, stored_id))
         });
         match opened.await {
-            Ok((member_index, responses, commit_id)) if commit_id == position.commit_id => {
+            Ok((member_index, responses, (commit_id, put_count)))
+                if commit_id == position.commit_id =>
+            {
                 Ok(Self {
                     cluster,
                     key_prefix,
                     member_index,
                     responses,
                     position,
+                    put_count,
                 })
             }
             Ok(_) => Err(LedgerError::PositionLost),
@@ -75,7 +83,8 @@ impl<'a> Watch<'a> {
                 break;
             }
         }
-        let last_version = self.position.version;
+        events.retain(|event| Version(event.entry.modification_revision) > self.position.version);
+        self.check_continuity(&events)?;
         let changes = events.into_iter().filter_map(|event| {
             let change = Change {
                 key: event.entry.key.strip_prefix(self.key_prefix)?.to_owned(),
@@ -83,8 +92,18 @@ impl<'a> Watch<'a> {
             };
             Some((Version(event.entry.modification_revision), change))
         });
-        let new_changes = changes.filter(|(version, _)| *version > last_version);
-        Ok(collect_commits(&mut self.position, new_changes))
+        Ok(collect_commits(&mut self.position, changes))
+    }
+
+    /// Fails if a commit with a put is missing before or among `events`.
+    fn check_continuity(&mut self, events: &[Event]) -> Result<(), LedgerError> {
+        for event in (events.iter()).filter(|event| event.entry.key == self.key_prefix) {
+            self.put_count += 1;
+            if event.entry.put_count != self.put_count {
+                return Err(LedgerError::PositionLost);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -109,19 +128,19 @@ async fn create_watch(
     Ok(responses)
 }
 
+/// Returns the commit id at `version`, and the count of its puts.
 async fn read_commit_id(
     member: &Member,
     key_prefix: &str,
     version: Version,
-) -> Result<CommitId, Status> {
+) -> Result<(CommitId, i64), Status> {
     let request = RangeRequest {
         revision: version.0,
         ..RangeRequest::for_key(key_prefix)
     };
     let entry = member.send_request(request).await?.entries.pop();
-    Ok(CommitId::from_value(
-        entry.as_ref().map(|entry| &*entry.value),
-    ))
+    let commit_id = CommitId::from_value(entry.as_ref().map(|entry| &*entry.value));
+    Ok((commit_id, entry.map_or(0, |entry| entry.put_count)))
 }
 
 async fn receive_response(
