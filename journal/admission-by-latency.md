@@ -9,7 +9,7 @@ the queue for the replicas grew past the time that a phone waits. Phones sent th
 
 A node limits its uploads in progress, by the mean time from a last byte to its verdict. That time includes validation, the batch check,
 the commit and the watermark. [The architecture](../docs/architecture.md#admission) has the rule. It needs no comparison with other nodes
-and no call from the committer. It is about as long as the code that it replaces, with 9 constants and 3 ratios for 17.
+and no call from the committer. It is about a quarter shorter than the code that it replaces, and still has 10 constants and a few ratios.
 
 ## In a model
 
@@ -45,7 +45,7 @@ a second. The new build also has faster validation kernels. Every finished round
 | | New | 30 | 292 | 88%; 97% | 68; 81 | 101 |
 | 9,000, about 2 times | d969c7a | 75 | 120 | 10%; 14% | 7,473; 4,627 | 320 |
 | | New | 31 | 196 | 99%; 99.6% | 0; 53 | 162 |
-| 18,000, about 4 times | d969c7a | 156; over 170 | 115 | 1%; 4% | 36,812; 33,895 | 1,400 |
+| 18,000, about 4 times | d969c7a | 156; did not end | 115 | 1%; 4% | 36,812; 33,895 | 1,400 |
 | | New | 30; 33 | 184, 183 | 76%, 72%; 98%, 98% | 805, 772; 51, 82 | 65, 44 |
 
 The old rounds took every phone only because their clock stopped. Near capacity the limit cost 2.5% of the members: they were told to return
