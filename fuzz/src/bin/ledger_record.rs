@@ -12,9 +12,7 @@ mod records;
 use migration::{ClockV1, NodeRecordV1, ScheduleV1};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
-use records::{
-    Batch, Claim, Clock, FinalizerLease, NodeRecord, Refusals, RoundModel, Schedule,
-};
+use records::{Batch, Claim, Clock, FinalizerLease, NodeRecord, Refusals, RoundModel, Schedule};
 
 struct Format {
     build_seed: fn() -> Vec<u8>,
