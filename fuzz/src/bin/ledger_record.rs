@@ -19,7 +19,7 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 12] = [
+const FORMATS: [Format; 11] = [
     describe_format::<Batch, Batch>(),
     describe_format::<Claim, Claim>(),
     describe_format::<Clock, Clock>(),
