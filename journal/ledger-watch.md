@@ -50,3 +50,5 @@ includes the reads, so nodes committed 30 to 50% more often. The likely cause of
 Four runs admitted 1,087 to 1,249 members, against 1,425 to 1,704 with polling; in a fifth the median receipt took 1.04 s against 0.64 s.
 It did not recur in a later build, where the launcher stores its state beside the enclave and admission follows the latency of receipts.
 Side by side, that build had 1,774 members and a median of 1.5 s, and polling 1,704 and 5.1 s. With less load, both had 0.3 s.
+
+A review then found that this etcd can skip the events of a slow watcher without an error: see [skipped-watch-events.md](skipped-watch-events.md).

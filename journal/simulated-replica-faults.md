@@ -67,4 +67,4 @@ permit the abort, which fails if that node crashes too.
 - A device's witness need not be delivered: another's may have halted the task first, and a halted service presents no round to refute.
 - `contested_decision` missed the loss of votes at a restart, because a replica gets them back from any peer that kept running. It now restarts all four more often.
 - `late-batch-ignores-model.patch` is no longer caught by seeds 0..1200. A lost model is now written back from the replicas, which is probably why. A named test catches it.
-- `restore-halts-task.patch` is no longer caught by the `storage_loss` seeds in 0..1200. Its halts probably came from deleted checkpoints, which the finalizer now aborts by itself. It needs a named test.
+- `restore-halts-task.patch` is no longer caught by the `storage_loss` seeds in 0..1200. Its halts probably came from deleted checkpoints, which the finalizer now aborts by itself. A named test catches it.
