@@ -120,6 +120,16 @@ impl Document for EpochChain {
 }
 
 impl EpochChain {
+    /// Verifies every link from epoch 0 of `task`, and returns the last epoch's task.
+    pub fn verify_links(&self, task: &Task, owner_keys: &[PublicKey]) -> Result<Task, EpochError> {
+        if self.0.len() > MAX_EPOCH_COUNT {
+            return Err(EpochError::TooLong(self.0.len()));
+        }
+        (self.0.iter()).try_fold(task.root().clone(), |task, link| {
+            link.verify_link(&task, owner_keys)
+        })
+    }
+
     /// The last epoch's `recovery_count`, which is 0 in epoch 0.
     pub fn recovery_count(&self) -> u64 {
         self.0.last().map_or(0, |link| link.epoch.recovery_count)
@@ -151,15 +161,8 @@ impl Trust {
     ///
     /// The result may be older than `self`. A device calls [`Self::advance_to`] instead.
     pub fn with_epochs(&self, chain: &EpochChain) -> Result<Self, EpochError> {
-        if chain.0.len() > MAX_EPOCH_COUNT {
-            return Err(EpochError::TooLong(chain.0.len()));
-        }
-        let mut task = self.task.root().clone();
-        for link in &chain.0 {
-            task = link.verify_link(&task, &self.owner_keys)?;
-        }
         Ok(Self {
-            task,
+            task: chain.verify_links(&self.task, &self.owner_keys)?,
             ..self.clone()
         })
     }

@@ -65,7 +65,7 @@ impl Harness {
             return Ok(None);
         }
         let (log, check) =
-            EventLog::start(&fleet.trust.task, scenario, options.history_path.as_deref())?;
+            EventLog::start(&fleet.trust, scenario, options.history_path.as_deref())?;
         let hostile_observer = config_path.map(|path| {
             HostileObserver::new(
                 &path,

@@ -69,7 +69,10 @@ pub async fn run_scenario(
     if scenario.faults.has_faults() && scenario.deployment.is_set() {
         return Err(SimulationError::FaultsOnDeployment);
     }
-    let target = Target::open(&scenario, &options.program)?;
+    let mut target = Target::open(&scenario, &options.program)?;
+    let fetching = target.fetch_epochs();
+    (options.shutdown.run_until_cancelled(fetching).await)
+        .unwrap_or(Err(SimulationError::Interrupted))?;
     let corruptor = match target.get_cluster().zip(scenario.faults.corrupted_replica) {
         Some((cluster, index)) => Some(ReplyCorruptor::start(cluster, index).await?),
         None => None,

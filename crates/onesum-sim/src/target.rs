@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{HttpTransport, read_key_file, read_trust_file};
+use onesum_client::{Client, HttpTransport, read_key_file, read_trust_file};
 use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions, ProcessEntry, Role, layout};
 use onesum_protocol::{SigningKey, Trust};
 use parking_lot::Mutex;
@@ -67,6 +67,15 @@ impl Target {
             true => Self::open_deployment(scenario),
             false => Self::create_cluster(scenario, program),
         }
+    }
+
+    /// Advances `trust` to a running deployment's latest epoch.
+    pub async fn fetch_epochs(&mut self) -> Result<(), SimulationError> {
+        if self.get_cluster().is_none() {
+            let client = Client::new(self.trust.clone(), self.urls.clone())?;
+            self.trust = client.fetch_epochs().await?;
+        }
+        Ok(())
     }
 
     /// Returns the run's own cluster, if it has one.

@@ -257,16 +257,16 @@ fn traffic_counts_resent_bytes_latency_and_lateness() {
 #[test]
 fn a_history_file_reads_back() {
     let (mut bytes, event) = (Vec::new(), Event::Phone(Case::new().record));
-    let (task, scenario) = (
-        Fixture::new(1).trust.task,
+    let (trust, scenario) = (
+        Fixture::new(1).trust,
         Scenario::from_toml("phone_count = 1").unwrap(),
     );
-    let mut writer = HistoryWriter::new(&mut bytes, task.clone(), scenario.clone()).unwrap();
+    let mut writer = HistoryWriter::new(&mut bytes, &trust, scenario.clone()).unwrap();
     writer.append_events(std::slice::from_ref(&event)).unwrap();
     let (header, events) = read_history(&bytes[..]).unwrap();
     assert_eq!(
         (header.task.digest(), header.scenario),
-        (task.digest(), scenario)
+        (trust.task.digest(), scenario)
     );
     assert!(events.map(Result::unwrap).eq([event]));
 

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use onesum_cluster::{Cluster, InitOptions};
+use onesum_cluster::{Cluster, Deployment, InitOptions, RecoveryOptions};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
@@ -234,6 +234,59 @@ async fn unexpected_aborts_of_consecutive_rounds_exit_with_code_3() {
 }
 
 #[tokio::test]
+async fn a_recovered_deployment_passes_the_run_and_the_check_of_its_history() {
+    let _permit = cores::reserve_cores().await;
+    let temporary = create_directory();
+    let directory = temporary.path();
+    let options = InitOptions {
+        dimension: 101,
+        round_seconds: 3600,
+        ..InitOptions::default()
+    };
+    let (path, program) = (directory.join("cluster"), get_program());
+    let mut cluster = Cluster::create(&path, program.as_ref(), options).unwrap();
+    let deployment = Deployment::open(&path).unwrap();
+    let options = RecoveryOptions::default();
+    let task = deployment.recover(program.as_ref(), &options).await;
+    let first_round = task.unwrap().parameters().first_round.0;
+    cluster.start_all().unwrap();
+    (cluster.wait_until_ready(Duration::from_secs(120)).await).unwrap();
+
+    let arguments = format!(
+        "scenario.toml {} --history history.jsonl --start-round {}",
+        format_target_arguments(&cluster),
+        first_round + 1
+    );
+    let mut run = start_simulate(directory, &arguments);
+    let mut lines = BufReader::new(run.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("waiting for round")));
+    close_round(&cluster, first_round);
+    wait_for_members(&cluster).await;
+    close_round(&cluster, first_round + 1);
+    assert_exit_code(run, 0);
+    assert_exit_code(start_simulate(directory, "--check history.jsonl"), 0);
+}
+
+fn format_target_arguments(cluster: &Cluster) -> String {
+    let urls: String = (cluster.get_aggregator_urls().iter())
+        .map(|url| format!(" --url {url}"))
+        .collect();
+    format!("--trust cluster/trust.toml --enrolment-key cluster/authority/enrolment.key{urls}")
+}
+
+/// Waits until the open round has more members than one of two shards has phones.
+async fn wait_for_members(cluster: &Cluster) {
+    let status_url = cluster.get_aggregator_urls()[0].join(STATUS_PATH).unwrap();
+    let http_client = onesum_transport::build_client(None).unwrap();
+    wait_until_async("the open round has 1,200 members", async || {
+        let response = http_client.get(status_url.clone()).send().await.unwrap();
+        let status: Status = response.json().await.unwrap();
+        (status.open_round).is_some_and(|round| round.member_count >= 1_200)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn shards_of_a_running_deployment_merge_into_one_report() {
     let _permit = cores::reserve_cores().await;
     let temporary = create_directory();
@@ -251,13 +304,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
         .await
         .unwrap();
 
-    let urls: String = cluster
-        .get_aggregator_urls()
-        .iter()
-        .map(|url| format!(" --url {url}"))
-        .collect();
-    let target =
-        format!("--trust cluster/trust.toml --enrolment-key cluster/authority/enrolment.key{urls}");
+    let target = format_target_arguments(&cluster);
     let mut shards = [0, 1].map(|index| {
         start_simulate(
             directory,
@@ -271,14 +318,7 @@ async fn shards_of_a_running_deployment_merge_into_one_report() {
         assert!(lines.any(|line| line.unwrap().contains("waiting for round 2")));
     }
     close_round(&cluster, 1);
-    let status_url = cluster.get_aggregator_urls()[0].join(STATUS_PATH).unwrap();
-    let http_client = onesum_transport::build_client(None).unwrap();
-    wait_until_async("round 2 has members of both shards", async || {
-        let response = http_client.get(status_url.clone()).send().await.unwrap();
-        let status: Status = response.json().await.unwrap();
-        (status.open_round).is_some_and(|round| round.member_count >= 1_200)
-    })
-    .await;
+    wait_for_members(&cluster).await;
     close_round(&cluster, 2);
     shards
         .into_iter()

@@ -157,7 +157,7 @@ mod base64_bytes {
     }
 }
 
-mod base64_borsh {
+pub(super) mod base64_borsh {
     use borsh::{BorshDeserialize, BorshSerialize};
     use serde::{Deserializer, Serializer, de, ser};
 

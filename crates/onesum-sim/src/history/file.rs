@@ -2,10 +2,11 @@
 
 use std::io::{self, BufRead, Write};
 
-use onesum_protocol::Task;
+use onesum_protocol::{EpochChain, PublicKey, Task, Trust};
 use serde::{Deserialize, Serialize};
 
 use super::Event;
+use super::events::base64_borsh;
 use crate::Scenario;
 
 /// The format version on the first line of a history file.
@@ -16,8 +17,14 @@ pub const HISTORY_VERSION: u32 = 1;
 pub struct HistoryHeader {
     /// See [`HISTORY_VERSION`].
     pub version: u32,
-    /// The task, with the replicas' voting keys.
+    /// The task, with the replicas' voting keys. [`read_history`] advances it through `epochs`.
     pub task: Task,
+    /// The epochs that had begun before the run.
+    #[serde(default, with = "base64_borsh")]
+    epochs: EpochChain,
+    /// The keys that authorize `epochs`.
+    #[serde(default)]
+    owner_keys: Vec<PublicKey>,
     /// The scenario, whose seed gives every plain update.
     pub scenario: Scenario,
 }
@@ -27,11 +34,13 @@ pub struct HistoryWriter<W>(W);
 
 impl<W: Write> HistoryWriter<W> {
     /// Writes the header.
-    pub fn new(output: W, task: Task, scenario: Scenario) -> io::Result<Self> {
+    pub fn new(output: W, trust: &Trust, scenario: Scenario) -> io::Result<Self> {
         let mut writer = Self(output);
         writer.write_line(&HistoryHeader {
             version: HISTORY_VERSION,
-            task,
+            task: trust.task.clone(),
+            epochs: trust.task.to_chain(),
+            owner_keys: trust.owner_keys.clone(),
             scenario,
         })?;
         Ok(writer)
@@ -66,7 +75,9 @@ pub fn read_history(
             "it has format version {version}; expected {HISTORY_VERSION}"
         )));
     }
-    let header: HistoryHeader = serde_json::from_str(&first_line)?;
+    let mut header: HistoryHeader = serde_json::from_str(&first_line)?;
+    header.task =
+        (header.epochs.verify_links(&header.task, &header.owner_keys)).map_err(io::Error::other)?;
     header.scenario.validate().map_err(io::Error::other)?;
     let events = lines.zip(2..).map(|(line, line_number): (_, u64)| {
         serde_json::from_str(&line?)

@@ -5,7 +5,7 @@ use std::io::BufWriter;
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 
-use onesum_protocol::Task;
+use onesum_protocol::Trust;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -36,21 +36,19 @@ impl EventLog {
     }
 
     pub(crate) fn start(
-        task: &Task,
+        trust: &Trust,
         scenario: &Scenario,
         history_path: Option<&Path>,
     ) -> Result<(Self, PendingCheck), SimulationError> {
         let create_file = |path: &Path| {
             let writer = File::create(path)
-                .and_then(|file| {
-                    HistoryWriter::new(BufWriter::new(file), task.clone(), scenario.clone())
-                })
+                .and_then(|file| HistoryWriter::new(BufWriter::new(file), trust, scenario.clone()))
                 .map_err(|error| SimulationError::from_file(path, error))?;
             let path = path.to_owned();
             Ok::<_, SimulationError>(HistoryFile { path, writer })
         };
         let file = history_path.map(create_file).transpose()?;
-        let checker = Checker::new(task.clone(), scenario);
+        let checker = Checker::new(trust.task.clone(), scenario);
         let (log, receiver) = Self::create_channel();
         let task = spawn_blocking(move || consume_events(receiver, file, checker));
         Ok((log, PendingCheck(task)))
