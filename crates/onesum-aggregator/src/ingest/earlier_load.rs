@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::admission::TARGET_LATENCY;
 use crate::ledger::LedgerView;
 
 /// The bytes per second of a typical device's link.
@@ -26,5 +27,7 @@ pub(crate) fn estimate_upload_count(
     let open_rate = f64::from(member_count) / elapsed.as_secs_f64();
     let last_rate = f64::from(head.count_last_members()) / round_duration.as_secs_f64();
     let node_rate = open_rate.max(last_rate) / head.nodes.len().max(1) as f64;
-    Some(PEAK_FACTOR * node_rate * upload_size as f64 / DEVICE_RATE)
+    // An upload stays in progress until its verdict, which for a small one is most of its time.
+    let transfer_seconds = PEAK_FACTOR * upload_size as f64 / DEVICE_RATE;
+    Some(node_rate * (transfer_seconds + TARGET_LATENCY.as_secs_f64()))
 }

@@ -69,3 +69,17 @@ async fn a_node_that_starts_during_a_busy_round_has_a_limit() {
     let node = cluster.start_node().await;
     assert!(fetch_upload_limit(&node).await > 600);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_start_limit_counts_small_uploads_that_await_their_verdict() {
+    let cluster = Cluster::new(1_000);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 10).await;
+    crash(node).await;
+    cluster.set_elapsed_ms(|_| 25).await;
+
+    // At 200 uploads a second on each of two nodes, only 12 are in transfer at once.
+    let node = cluster.start_node().await;
+    let upload_limit = fetch_upload_limit(&node).await;
+    assert!(upload_limit >= 200, "upload_limit is {upload_limit}");
+}

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The target of the mean latency, besides the mean wait for the next commit.
-const TARGET_LATENCY: Duration = Duration::from_secs(1);
+pub(super) const TARGET_LATENCY: Duration = Duration::from_secs(1);
 /// The highest raised target. Twice this is the time for which a request waits.
 const MAX_TARGET_LATENCY: Duration = Duration::from_secs(5);
 /// A raised target, as a multiple of the latency that the load does not explain.
