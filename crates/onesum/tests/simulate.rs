@@ -241,6 +241,7 @@ async fn a_recovered_deployment_passes_the_run_and_the_check_of_its_history() {
     let options = InitOptions {
         dimension: 101,
         round_seconds: 3600,
+        has_models: Some(true),
         ..InitOptions::default()
     };
     let (path, program) = (directory.join("cluster"), get_program());
@@ -252,17 +253,15 @@ async fn a_recovered_deployment_passes_the_run_and_the_check_of_its_history() {
     cluster.start_all().unwrap();
     (cluster.wait_until_ready(Duration::from_secs(120)).await).unwrap();
 
+    // The epoch's first round awaits its model, so the run joins it. It has no previous outcome.
     let arguments = format!(
-        "scenario.toml {} --history history.jsonl --start-round {}",
+        "scenario.toml {} --history history.jsonl --set assign_models=true \
+         --set deployment.trainer_key='cluster/authority/trainer.key'",
         format_target_arguments(&cluster),
-        first_round + 1
     );
-    let mut run = start_simulate(directory, &arguments);
-    let mut lines = BufReader::new(run.stderr.as_mut().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().contains("waiting for round")));
-    close_round(&cluster, first_round);
+    let run = start_simulate(directory, &arguments);
     wait_for_members(&cluster).await;
-    close_round(&cluster, first_round + 1);
+    close_round(&cluster, first_round);
     assert_exit_code(run, 0);
     assert_exit_code(start_simulate(directory, "--check history.jsonl"), 0);
 }

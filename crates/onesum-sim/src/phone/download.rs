@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use onesum_client::{Client, ClientError, ResultFiles, Transport, Wait};
+use onesum_client::{Client, ClientError, ResultFiles, Transport, Wait, find_previous_round};
 use onesum_protocol::api::build_sum_path;
 use onesum_protocol::{AbortReason, Document, Receipt, Verdict, VerifiedOutcome};
 use tokio::time::{Instant, timeout};
@@ -88,7 +88,7 @@ impl Phone {
             sum: Some(client.download_sum(&outcome).await?),
             ..ResultFiles::default()
         };
-        if let Some(previous_round) = round.previous() {
+        if let Some(previous_round) = find_previous_round(&outcome) {
             files.previous_outcome = Some(encode(
                 &client
                     .fetch_outcome(previous_round, Wait::UntilFinal)
