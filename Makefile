@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust test-seeds build-fuzz fuzz test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -45,8 +45,11 @@ test-rust: build-tests
 
 # Runs SEEDS in the deterministic simulation, on every core.
 SEEDS := 0..1200
-test-seeds:
-	cargo run --release --locked --package onesum-dst -- run $(SEEDS)
+test-seeds: build-seeds
+	$(TARGET_DIRECTORY)/release/onesum-dst run $(SEEDS)
+
+build-seeds:
+	cargo build --release --locked --package onesum-dst
 
 # Runs each of FUZZ_TARGETS for FUZZ_SECONDS on one core. Sanitizers need a nightly toolchain.
 FUZZ_TARGETS := $(basename $(notdir $(wildcard fuzz/src/bin/*.rs)))

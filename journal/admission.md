@@ -84,3 +84,9 @@ The HTTP stack went on sending a body after an early reply, and the server's lin
 simulator's link cut the body, which hid this. The client now ends the body itself. `Expect: 100-continue` would
 save the first packets too, for a round trip on every upload. From its third refusal the client also pauses between
 URLs, so that a long list does not multiply its requests. Neither change was measured by itself.
+
+## The start limit with small uploads
+
+A fault run on separate machines found that a total restart refused up to 40% of the phones on idle servers. The start limit counted only the
+time to transfer an upload, but a small one spends most of its time waiting for its verdict. With that wait included, the interrupted round had
+1,838 to 1,845 members instead of 1,122 to 1,169, in alternating runs of 2,000 phones. The full-size load was not run again.
