@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use onesum_client::DeviceStore;
-use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor, Values, f16};
+use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor, Values, bf16, f16};
 use parking_lot::Mutex;
 
 use crate::buffer::{copy_elements, copy_to_output};
@@ -21,6 +21,7 @@ pub enum DataType {
     Float64,
     Int32,
     Int64,
+    Bfloat16,
 }
 
 impl From<DataType> for onesum_tensors::DataType {
@@ -31,6 +32,7 @@ impl From<DataType> for onesum_tensors::DataType {
             DataType::Float64 => Self::Float64,
             DataType::Int32 => Self::Int32,
             DataType::Int64 => Self::Int64,
+            DataType::Bfloat16 => Self::BFloat16,
         }
     }
 }
@@ -62,6 +64,7 @@ impl TensorSet {
             DataType::Float64 => copy_elements::<f64>(owner, elements)?.into(),
             DataType::Int32 => copy_elements::<i32>(owner, elements)?.into(),
             DataType::Int64 => copy_elements::<i64>(owner, elements)?.into(),
+            DataType::Bfloat16 => copy_elements::<bf16>(owner, elements)?.into(),
         };
         let shape: Vec<_> = shape.into_iter().map(|length| length as usize).collect();
         self.0.lock().push(Tensor::new(name, shape, values));
@@ -96,8 +99,8 @@ impl WeightedMean {
         self.0.total_weight
     }
 
-    /// Writes a tensor with the schema's type, in the layout that `addTensor` takes. `output` must have
-    /// exactly the tensor's size.
+    /// Writes a tensor with the schema's type, or `float32` for `bfloat16`, in the layout that
+    /// `addTensor` takes. `output` must have exactly the tensor's size.
     pub fn copy_tensor(&self, name: &str, output: &mut [u8]) -> Result<(), OnesumError> {
         let owner = format!("tensor {name:?}");
         match self.0.tensors.iter().find(|tensor| tensor.name == name) {

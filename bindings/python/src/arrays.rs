@@ -7,7 +7,7 @@ use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
 use onesum_crypto::{Layout, UpdateError};
 use onesum_protocol::{ModelDigest, Update};
-use onesum_tensors::{DataType, Tensor, Values, f16};
+use onesum_tensors::{DataType, Tensor, Values, bf16, f16};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyMapping;
@@ -79,6 +79,7 @@ pub(crate) struct BorrowedTensor<'py> {
 }
 
 enum TypedArray<'py> {
+    BFloat16(PyReadonlyArrayDyn<'py, i16>),
     Float16(PyReadonlyArrayDyn<'py, f16>),
     Float32(PyReadonlyArrayDyn<'py, f32>),
     Float64(PyReadonlyArrayDyn<'py, f64>),
@@ -88,9 +89,10 @@ enum TypedArray<'py> {
 
 impl<'py> BorrowedTensor<'py> {
     pub fn new(name: String, value: &Bound<'py, PyAny>) -> PyResult<Self> {
-        let array = convert_to_array(value)?;
+        let (array, type_name) = convert_tensor(value)?;
         let shape = array.shape().to_vec();
-        let array = match get_data_type(&name, &array)? {
+        let array = match parse_data_type(&name, &type_name)? {
+            DataType::BFloat16 => TypedArray::BFloat16(borrow_array(&array)?),
             DataType::Float16 => TypedArray::Float16(borrow_array(&array)?),
             DataType::Float32 => TypedArray::Float32(borrow_array(&array)?),
             DataType::Float64 => TypedArray::Float64(borrow_array(&array)?),
@@ -102,6 +104,9 @@ impl<'py> BorrowedTensor<'py> {
 
     pub fn as_tensor(&self) -> PyResult<Tensor<'_>> {
         let values: Values<'_> = match &self.array {
+            TypedArray::BFloat16(array) => {
+                bytemuck::cast_slice::<_, bf16>(array.as_slice()?).into()
+            }
             TypedArray::Float16(array) => array.as_slice()?.into(),
             TypedArray::Float32(array) => array.as_slice()?.into(),
             TypedArray::Float64(array) => array.as_slice()?.into(),
@@ -118,6 +123,10 @@ pub(crate) fn export_tensor<'py>(
     tensor: Tensor<'static>,
 ) -> PyResult<Bound<'py, PyAny>> {
     let array = match tensor.values {
+        Values::BFloat16(values) => (values.iter().map(|value| value.to_f32()))
+            .collect::<Vec<_>>()
+            .into_pyarray(py)
+            .into_any(),
         Values::Float16(values) => values.into_owned().into_pyarray(py).into_any(),
         Values::Float32(values) => values.into_owned().into_pyarray(py).into_any(),
         Values::Float64(values) => values.into_owned().into_pyarray(py).into_any(),
@@ -145,12 +154,33 @@ pub(crate) fn convert_to_array<'py>(
     Ok(numpy.call_method1("asarray", (value,))?.cast_into()?)
 }
 
-/// Returns the element type of the tensor `name`, whatever its byte order.
-pub(crate) fn get_data_type(name: &str, array: &Bound<'_, PyUntypedArray>) -> PyResult<DataType> {
+/// Returns an array and the name of its element type, whatever its byte order. A PyTorch tensor may
+/// require gradients or be on another device. NumPy has no `bfloat16`, so that array holds its bits.
+pub(crate) fn convert_tensor<'py>(
+    value: &Bound<'py, PyAny>,
+) -> PyResult<(Bound<'py, PyUntypedArray>, String)> {
+    let (py, bfloat16) = (value.py(), DataType::BFloat16.to_string());
+    let mut value = value.clone();
+    if value.hasattr("detach")? {
+        value = value.call_method0("detach")?.call_method0("cpu")?;
+        if value.getattr("dtype")?.str()? == "torch.bfloat16" {
+            let bits = value.call_method1("view", (py.import("torch")?.getattr("int16")?,))?;
+            return Ok((convert_to_array(&bits)?, bfloat16));
+        }
+    }
+    let mut array = convert_to_array(&value)?;
     let type_name: String = array.dtype().getattr("name")?.extract()?;
+    if type_name == bfloat16 {
+        array = (array.call_method1("view", (numpy::dtype::<i16>(py),))?).cast_into()?;
+    }
+    Ok((array, type_name))
+}
+
+/// Parses the element type of the tensor `name`.
+pub(crate) fn parse_data_type(name: &str, type_name: &str) -> PyResult<DataType> {
     type_name.parse().map_err(|_| {
         let message = format!(
-            "tensor {name:?} has type {type_name}; expected float16, float32, float64, int32 or int64"
+            "tensor {name:?} has type {type_name}; expected bfloat16, float16, float32, float64, int32 or int64"
         );
         TensorError::new_err((message, name.to_owned()))
     })

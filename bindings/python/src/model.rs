@@ -7,7 +7,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyMapping;
 
-use crate::arrays::{borrow_element_bytes, convert_to_array, list_items};
+use crate::arrays::{borrow_element_bytes, convert_tensor, list_items};
 use crate::errors::IntoPyResult;
 
 /// Returns the digest of named tensors with the training `settings`, or of a model file's contents.
@@ -58,8 +58,7 @@ fn compute_digest(model: &Bound<'_, PyAny>, settings: &[u8]) -> PyResult<ModelDi
 fn hash_tensors(tensors: &Bound<'_, PyMapping>, settings: &[u8]) -> PyResult<ModelDigest> {
     let mut hasher = ModelHasher::default();
     for (name, value) in list_items(tensors)? {
-        let array = convert_to_array(&value)?;
-        let dtype: String = array.dtype().getattr("name")?.extract()?;
+        let (array, dtype) = convert_tensor(&value)?;
         let (shape, bytes) = (array.shape().to_vec(), borrow_element_bytes(&name, &array)?);
         let elements = bytes.as_slice()?;
         let add_tensor = || hasher.add_bytes(&name, &dtype, &shape, elements);

@@ -15,8 +15,8 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyMapping};
 
 use crate::arrays::{
-    BorrowedTensor, borrow_array, convert_to_array, export_read_only, export_tensor, get_data_type,
-    list_items,
+    BorrowedTensor, borrow_array, convert_tensor, convert_to_array, export_read_only,
+    export_tensor, list_items, parse_data_type,
 };
 use crate::device::Device;
 use crate::errors::{IntoPyResult, InvalidUpdateError, SchemaError};
@@ -49,11 +49,11 @@ impl Schema {
         let mut max_magnitudes = max_magnitudes.unwrap_or_default();
         let mut specs = Vec::new();
         for (name, value) in list_items(tensors)? {
-            let array = convert_to_array(&value)?;
+            let (array, type_name) = convert_tensor(&value)?;
             specs.push(TensorSpec {
                 clip: clips.remove(&name),
                 max_magnitude: max_magnitudes.remove(&name),
-                ..TensorSpec::new(&name, get_data_type(&name, &array)?, array.shape())
+                ..TensorSpec::new(&name, parse_data_type(&name, &type_name)?, array.shape())
             });
         }
         if let Some(name) = clips.keys().chain(max_magnitudes.keys()).min() {

@@ -14,7 +14,8 @@ use crate::{DataType, DecodeError, Schema, Tensor, Values};
 /// The weighted mean of a round's updates.
 #[derive(Clone, Debug, PartialEq)]
 pub struct WeightedMean {
-    /// The tensors, with the schema's order, types and shapes.
+    /// The tensors, with the schema's order, types and shapes. The mean of a `bfloat16` tensor is
+    /// `float32`, since 8 bits would lose most of it.
     pub tensors: Vec<Tensor<'static>>,
     /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
     pub total_weight: u64,
@@ -92,7 +93,9 @@ fn decode_floats(sums: &[i64], dtype: DataType, scale: f64, clip: f64) -> Values
         .map(|&sum| clamp_magnitude(sum as f64 * scale, clip));
     match dtype {
         DataType::Float16 => means.map(f16::from_f64).collect::<Vec<_>>().into(),
-        DataType::Float32 => means.map(|mean| mean as f32).collect::<Vec<_>>().into(),
+        DataType::BFloat16 | DataType::Float32 => {
+            means.map(|mean| mean as f32).collect::<Vec<_>>().into()
+        }
         _ => means.collect::<Vec<_>>().into(),
     }
 }

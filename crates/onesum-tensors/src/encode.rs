@@ -279,6 +279,7 @@ fn seed_rounding(tensor: &Tensor<'_>, start_index: usize, key: &[u8; 32]) -> Xos
 
 fn compute_squared_norm(values: &Values<'_>, clip: f64) -> f64 {
     match values {
+        Values::BFloat16(values) => sum_clipped_squares(values, clip),
         Values::Float16(values) => sum_clipped_squares(values, clip),
         Values::Float32(values) => sum_clipped_squares(values, clip),
         Values::Float64(values) => sum_clipped_squares(values, clip),
@@ -294,6 +295,7 @@ fn encode_floats(
     output: &mut [i32],
 ) -> Result<usize, NotFinite> {
     match values {
+        Values::BFloat16(values) => quantizer.quantize_halves(values, output),
         Values::Float16(values) => quantizer.quantize_halves(values, output),
         Values::Float32(values) => quantizer.quantize(values, output),
         Values::Float64(values) => quantizer.quantize(values, output),

@@ -128,3 +128,21 @@ pub enum DecodeError {
     #[error("the sum has {actual} values, but the schema's dimension is {expected}")]
     WrongLength { expected: usize, actual: usize },
 }
+
+/// Why tensors cannot be read from a safetensors file, or written to one.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum SafetensorsError {
+    #[error("the safetensors format is violated: {0}")]
+    Format(String),
+    #[error("tensor {name:?} has the unsupported type {dtype}")]
+    UnsupportedType { name: String, dtype: String },
+    #[error("tensor {0:?} was given twice")]
+    Duplicate(String),
+}
+
+impl From<safetensors::SafeTensorError> for SafetensorsError {
+    fn from(error: safetensors::SafeTensorError) -> Self {
+        Self::Format(error.to_string())
+    }
+}

@@ -1,6 +1,5 @@
 //! Clipping and unbiased stochastic rounding. The inner loop has no branch, so it vectorizes.
 
-use half::f16;
 use half::slice::HalfFloatSliceExt;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -53,11 +52,14 @@ impl Quantizer<'_> {
     }
 
     /// Like [`Self::quantize`]. Converting a slice at a time uses the processor's instructions.
-    pub(crate) fn quantize_halves(
+    pub(crate) fn quantize_halves<T>(
         &mut self,
-        input: &[f16],
+        input: &[T],
         output: &mut [i32],
-    ) -> Result<usize, NotFinite> {
+    ) -> Result<usize, NotFinite>
+    where
+        [T]: HalfFloatSliceExt,
+    {
         let mut widened = [0_f32; BLOCK_LENGTH];
         let mut clipped_count = 0;
         for (block_index, (input, output)) in input

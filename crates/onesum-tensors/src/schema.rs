@@ -391,7 +391,7 @@ fn choose_limit(spec: &TensorSpec, parameters: &SchemaParameters) -> Result<Limi
     };
     match spec.dtype {
         DataType::Float16 => choose_float(f16::MAX.into()),
-        DataType::Float32 | DataType::Float64 => choose_float(MAX_CLIP),
+        DataType::BFloat16 | DataType::Float32 | DataType::Float64 => choose_float(MAX_CLIP),
         DataType::Int32 => choose_integer(i32::MIN.unsigned_abs().into()),
         DataType::Int64 => choose_integer(i64::MIN.unsigned_abs()),
     }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use half::f16;
+use half::{bf16, f16};
 use serde::{Deserialize, Serialize};
 
 /// An element type. Its text form is NumPy's name.
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 #[strum(serialize_all = "lowercase")]
 #[allow(missing_docs, reason = "the names are NumPy's")]
 pub enum DataType {
+    BFloat16,
     Float16,
     Float32,
     Float64,
@@ -24,6 +25,7 @@ pub enum DataType {
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "the names are NumPy's")]
 pub enum Values<'a> {
+    BFloat16(Cow<'a, [bf16]>),
     Float16(Cow<'a, [f16]>),
     Float32(Cow<'a, [f32]>),
     Float64(Cow<'a, [f64]>),
@@ -98,4 +100,4 @@ macro_rules! implement_values {
     };
 }
 
-implement_values!(Float16: f16, Float32: f32, Float64: f64, Int32: i32, Int64: i64);
+implement_values!(BFloat16: bf16, Float16: f16, Float32: f32, Float64: f64, Int32: i32, Int64: i64);
