@@ -23,7 +23,7 @@
 //! | `ingest` | Admission, staging within a fixed budget, and the check of each proof. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
 //!
-//! I/O and randomness come from [`Dependencies`], and time from Tokio's clock, so a simulation can
+//! I/O, randomness and the wall clock come from [`Dependencies`], and time from Tokio's clock, so a simulation can
 //! run an [`Aggregator`] deterministically. `docs/architecture.md` gives the argument for each promise.
 
 mod admin;
@@ -65,7 +65,7 @@ mod tests;
 pub use admin::Admin;
 pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
-    INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig,
+    INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig, WallClock,
 };
 pub use error::{AggregatorError, LedgerMismatch};
 pub use ledger_admin::LedgerAdmin;

@@ -83,12 +83,15 @@ impl Timeline {
     /// quarters of `round_duration` after a restart of all aggregators.
     /// That extension ends at two durations.
     pub fn list_early_closes(&self, round_duration: Duration) -> Vec<String> {
-        let mut previous_deadline = None;
+        let mut next_grid_point = None;
         let describe_close = |(round, times): (_, &RoundTimes)| {
-            // The time from a deadline to its close counts towards the next round, up to half of it.
-            let flush_time = times.opened_at - previous_deadline.unwrap_or(times.opened_at);
-            let deadline = times.opened_at + round_duration - flush_time.min(round_duration / 2);
-            previous_deadline = Some(deadline);
+            // The lag behind the grid counts towards a round, up to a fifth of it.
+            let grid_point = next_grid_point
+                .unwrap_or(times.opened_at)
+                .min(times.opened_at);
+            next_grid_point = Some(grid_point + round_duration);
+            let lag = times.opened_at - grid_point;
+            let deadline = times.opened_at + round_duration - lag.min(round_duration / 5);
             let closed_at = times.closed_at.filter(|_| !times.may_close_early)?;
             if closed_at < deadline {
                 let remaining = deadline - closed_at;

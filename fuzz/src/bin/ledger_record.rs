@@ -1,4 +1,4 @@
-//! A ledger value of either format version.
+//! A ledger value of any format version.
 
 #![no_main]
 
@@ -9,7 +9,7 @@ mod migration;
 #[allow(dead_code)]
 mod records;
 
-use migration::{ClockV1, NodeRecordV1, ScheduleV1};
+use migration::{ClockV1, ClockV2, NodeRecordV1, ScheduleV1};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
 use records::{Batch, Claim, Clock, FinalizerLease, NodeRecord, Refusals, RoundModel, Schedule};
@@ -19,11 +19,12 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 11] = [
+const FORMATS: [Format; 12] = [
     describe_format::<Batch, Batch>(),
     describe_format::<Claim, Claim>(),
     describe_format::<Clock, Clock>(),
     describe_format::<ClockV1, Clock>(),
+    describe_format::<ClockV2, Clock>(),
     describe_format::<FinalizerLease, FinalizerLease>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),

@@ -1,4 +1,4 @@
-//! Reads the records of format version 1. The next write of each replaces it with the current one.
+//! Reads the records of earlier format versions. The next write of each replaces it with the current one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Digest, Document, RoundNumber};
@@ -58,6 +58,38 @@ impl From<ClockV1> for Clock {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ClockV2 {
+    duration_ms: u64,
+    elapsed_ms: u64,
+    underfilled_ms: u64,
+    restart_ms: Option<u64>,
+    loss_ms: Option<u64>,
+    leader: Option<ProcessId>,
+    tick_count: u64,
+}
+
+impl Document for ClockV2 {
+    const NAME: &'static str = Clock::NAME;
+    const MAGIC: [u8; 4] = Clock::MAGIC;
+    const VERSION: u8 = 2;
+}
+
+impl From<ClockV2> for Clock {
+    fn from(old: ClockV2) -> Self {
+        Self {
+            duration_ms: old.duration_ms,
+            elapsed_ms: old.elapsed_ms,
+            underfilled_ms: old.underfilled_ms,
+            restart_ms: old.restart_ms,
+            loss_ms: old.loss_ms,
+            leader: old.leader,
+            tick_count: old.tick_count,
+            grid_phase_ms: None,
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct NodeRecordV1 {
     /// The first round that the node has not flushed.
     next_round: RoundNumber,
@@ -71,5 +103,28 @@ impl Document for NodeRecordV1 {
 impl From<NodeRecordV1> for NodeRecord {
     fn from(old: NodeRecordV1) -> Self {
         Self::new(old.next_round)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_of_format_version_2_keeps_its_facts_and_has_no_grid() {
+        let times_ms = ([180_000_u64, 5_000, 4_000], Some(3_000_u64), None::<u64>);
+        let fields = borsh::to_vec(&(times_ms, Some(7_u128), 9_u64)).unwrap();
+        let stored = ClockV2::from_bytes(&[b"1SLC\x02", &fields[..]].concat()).unwrap();
+        let expected = Clock {
+            duration_ms: 180_000,
+            elapsed_ms: 5_000,
+            underfilled_ms: 4_000,
+            restart_ms: Some(3_000),
+            loss_ms: None,
+            leader: Some(ProcessId(7)),
+            tick_count: 9,
+            grid_phase_ms: None,
+        };
+        assert_eq!(Clock::from(stored), expected);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use onesum_protocol::RoundNumber;
 use tokio::time::Instant;
 
-use crate::ledger::{Clock, ProcessId};
+use crate::ledger::Clock;
 
 /// A longer gap between two observations was a pause or an outage, and is not intake time.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
@@ -27,12 +27,11 @@ pub(super) struct IntakeTime {
 }
 
 impl IntakeTime {
-    /// Takes the open round and its clock as `process` read them at `now`. Returns whether the node
+    /// Takes the open round and its clock as the node read them at `now`. Returns whether the node
     /// could take uploads ever since the previous observation.
     pub fn observe_clock(
         &mut self,
         now: Instant,
-        process: ProcessId,
         round: RoundNumber,
         clock: &Clock,
         is_taking_uploads: bool,
@@ -47,9 +46,6 @@ impl IntakeTime {
             // A record is already old when it is read. Both it and this node's estimate are lower
             // bounds, so the larger one stays: otherwise each change of leader would lose that age.
             self.recorded.max(self.elapsed + gap.unwrap_or_default())
-        } else if clock.leader == Some(process) {
-            // This process computed the record no later than at the previous observation.
-            self.recorded + gap.unwrap_or_default()
         } else {
             self.recorded
         };

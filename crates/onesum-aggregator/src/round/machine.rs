@@ -10,6 +10,7 @@ use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
 use tokio::time::Instant;
 
 use super::deadline::{compute_deadline_ms, find_last_loss_ms};
+use super::grid::{compute_head_start_ms, compute_phase_ms};
 use super::intake_time::IntakeTime;
 use super::lease::{LeaseObserver, LeaseState};
 use crate::ledger::{Clock, NodeRecord, ProcessId};
@@ -24,6 +25,8 @@ const FOLLOWER_CLOSE_DELAY_MS: u64 = FLUSH_TIMEOUT_MS + 500;
 /// The ledger and this node at one time.
 pub(super) struct Observation<'a> {
     pub now: Instant,
+    /// This node's wall clock, which may be wrong.
+    pub unix_time_ms: u64,
     pub round: RoundNumber,
     pub clock: Clock,
     pub nodes: &'a BTreeMap<String, NodeRecord>,
@@ -110,7 +113,6 @@ impl RoundMachine {
         let is_taking_uploads = availability == Availability::TakingUploads;
         let was_interrupted = !(self.intake_time).observe_clock(
             now,
-            self.process,
             round,
             &clock,
             is_taking_uploads,
@@ -188,6 +190,13 @@ impl RoundMachine {
             tick_count: observation.clock.tick_count.wrapping_add(1),
             ..observation.clock
         };
+        // A wait for the model is no outage, so the grid begins anew where the intake does.
+        if observation.is_awaiting_model {
+            clock.grid_phase_ms = None;
+        } else if observation.availability == Availability::TakingUploads {
+            let phase_ms = compute_phase_ms(&clock, observation.unix_time_ms);
+            clock.grid_phase_ms.get_or_insert(phase_ms);
+        }
         let is_flushed = observation.is_flushed(recorded_deadline_ms);
         let has_flush_timed_out = !is_flushed && overdue_ms >= Some(FLUSH_TIMEOUT_MS);
         match lease {
@@ -207,22 +216,27 @@ impl RoundMachine {
         if observation.compute_deadline_ms(&clock) > recorded_deadline_ms {
             return Some(ClockWrite::Update(clock));
         }
-        match overdue_ms {
-            Some(overdue_ms) if is_flushed || has_flush_timed_out => {
-                let next = Clock::start(self.round_duration);
-                // The flush counts towards the next round, so that deadlines keep their period.
-                let elapsed_ms = match observation.will_await_model {
-                    true => 0,
-                    false => overdue_ms.min(next.duration_ms / 2),
-                };
-                Some(ClockWrite::Close(Clock {
-                    elapsed_ms,
-                    leader: clock.leader,
-                    tick_count: clock.tick_count,
-                    ..next
-                }))
-            }
-            _ => is_write_due.then_some(ClockWrite::Update(clock)),
+        if overdue_ms.is_some() && (is_flushed || has_flush_timed_out) {
+            return Some(ClockWrite::Close(
+                self.build_next_clock(observation, &clock),
+            ));
+        }
+        is_write_due.then_some(ClockWrite::Update(clock))
+    }
+
+    /// Returns the clock of the round that opens when that of `clock` closes.
+    fn build_next_clock(&self, observation: &Observation, clock: &Clock) -> Clock {
+        let next = Clock::start(self.round_duration);
+        let grid_phase_ms = (clock.grid_phase_ms)
+            .filter(|_| next.duration_ms == clock.duration_ms && !observation.will_await_model);
+        Clock {
+            elapsed_ms: grid_phase_ms.map_or(0, |phase_ms| {
+                compute_head_start_ms(phase_ms, next.duration_ms, observation.unix_time_ms)
+            }),
+            grid_phase_ms,
+            leader: clock.leader,
+            tick_count: clock.tick_count,
+            ..next
         }
     }
 }

@@ -4,6 +4,7 @@
 //! deadline, and a write whose reply is lost loses nothing. Only `scheduler` does I/O.
 
 mod deadline;
+mod grid;
 mod intake_time;
 mod lease;
 mod machine;

@@ -28,6 +28,8 @@ struct Simulation {
     /// The backlog of the last node.
     backlog: Duration,
     lost_reply_count: u32,
+    /// Each node's wall clock at the start.
+    start_unix_times_ms: [u64; 3],
     machines: BTreeMap<usize, RoundMachine>,
     close_seconds: Vec<f64>,
 }
@@ -46,6 +48,7 @@ impl Simulation {
             last_model_round: RoundNumber(u64::MAX),
             backlog: Duration::ZERO,
             lost_reply_count: 0,
+            start_unix_times_ms: [1_800_000_012_345; 3],
             machines: BTreeMap::new(),
             close_seconds: vec![],
         };
@@ -71,6 +74,7 @@ impl Simulation {
         let machine = self.machines.get_mut(&index).unwrap();
         let writes = machine.handle_observation(&Observation {
             now: self.start + self.now,
+            unix_time_ms: self.start_unix_times_ms[index] + self.now.as_millis() as u64,
             round,
             clock: self.clock,
             nodes: &self.records,
@@ -101,6 +105,13 @@ impl Simulation {
             machine.handle_ledger_failure();
         }
         writes
+    }
+
+    /// Returns how long each round but the first was open, in milliseconds.
+    fn list_open_times_ms(&self) -> Vec<u64> {
+        (self.close_seconds.windows(2))
+            .map(|pair| ((pair[1] - pair[0]) * 1e3).round() as u64)
+            .collect()
     }
 
     fn restart(&mut self, nodes: Range<usize>) {
@@ -167,6 +178,81 @@ fn an_outage_pauses_the_round() {
     simulation.run(100.0, 0..0, 1_000);
     simulation.run(12.0, 0..3, 1_000);
     assert_eq!(simulation.close_seconds, [110.2]);
+}
+
+#[test]
+fn deadlines_return_to_their_grid_after_an_outage_of_any_length() {
+    for (outage_seconds, has_restarted, short_round_count) in [
+        (41.0, false, 2),
+        (41.0, true, 4),
+        (170.0, false, 5),
+        (86_400.0 + 20.0, false, 1),
+    ] {
+        let mut simulation = Simulation::new(180);
+        simulation.run(140.0, 0..3, 1_000);
+        simulation.now += Duration::from_secs_f64(outage_seconds);
+        simulation.restart(0..3 * usize::from(has_restarted));
+        simulation.run(1_500.0, 0..3, 1_000);
+        let open_times_ms = simulation.list_open_times_ms();
+        let (short, normal) = open_times_ms.split_at(short_round_count);
+        assert!(
+            short.iter().all(|ms| (144_000..179_000).contains(ms)),
+            "{short:?}"
+        );
+        assert!(normal.iter().all(|&ms| ms == 180_000), "{normal:?}");
+        let offset_seconds = simulation.close_seconds.last().unwrap() % 180.0;
+        assert!(offset_seconds < 0.3, "{offset_seconds}");
+    }
+}
+
+#[test]
+fn wrong_wall_clocks_cost_a_round_at_most_a_fifth() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut simulation = Simulation::new(20);
+    for _ in 0..300 {
+        simulation.start_unix_times_ms = [(); 3].map(|()| rng.random_range(0..u64::MAX / 2));
+        simulation.run(7.0, 0..3, 1_000);
+    }
+    let open_times_ms = simulation.list_open_times_ms();
+    assert!(
+        open_times_ms
+            .iter()
+            .all(|ms| (16_000..=20_200).contains(ms)),
+        "{open_times_ms:?}"
+    );
+}
+
+#[test]
+fn a_leader_whose_wall_clock_is_slightly_behind_shortens_no_round() {
+    let mut simulation = Simulation::new(180);
+    simulation.run(100.0, 0..3, 1_000);
+    simulation.start_unix_times_ms[1] -= 3_000;
+    simulation.run(900.0, 1..3, 1_000);
+    assert!(
+        simulation
+            .list_open_times_ms()
+            .iter()
+            .all(|&ms| ms >= 180_000)
+    );
+}
+
+#[test]
+fn a_wait_for_the_model_or_another_duration_begins_a_new_grid() {
+    let mut simulation = Simulation::new(20);
+    simulation.last_model_round = RoundNumber(1);
+    simulation.run(27.0, 0..3, 0);
+    simulation.last_model_round = RoundNumber(9);
+    simulation.run(50.0, 0..3, 0);
+    simulation.round_duration = Duration::from_secs(30);
+    simulation.restart(0..2);
+    simulation.run(5.0, 0..3, 0);
+    simulation.restart(2..3);
+    simulation.run(70.0, 0..3, 0);
+    let open_seconds = simulation
+        .list_open_times_ms()
+        .into_iter()
+        .map(|ms| ms / 1_000);
+    assert_eq!(open_seconds.collect::<Vec<_>>(), [27, 20, 20, 30, 30]);
 }
 
 #[test]

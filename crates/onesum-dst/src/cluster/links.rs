@@ -61,12 +61,14 @@ pub(super) fn connect_dependencies(
         )) as _
     };
     let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
+    let clock = cluster.clock;
     Dependencies {
         ledger: Arc::new(LedgerLink(connect(Host::Ledger), ledger)),
         blobs: BlobStore::from_backends((0..STORE_COUNT).map(connect_store).collect())
             .expect("the stores have distinct names"),
         quorum: Quorum::with_links(trust, std::array::from_fn(connect_replica)),
         rng: rand::make_rng(),
+        wall_clock: Arc::new(move || Duration::from_micros(clock.read().0)),
     }
 }
 
