@@ -22,6 +22,6 @@ spending its budget on early `unavailable` replies during an outage.
 
 | Option | Why not |
 |---|---|
-| `Expect: 100-continue` | A round trip on every upload, and not every HTTP stack has it |
+| `Expect: 100-continue` | A round trip on every upload, and not every HTTP stack has it. It [later replaced](admission-window.md) the body's wait, which did not cover a first send. |
 | `retry-on 503` in HAProxy | It needs the whole request in its buffer |
 | `hash-balance-factor` | It moves a device by the count of connections, which loses its prefix |

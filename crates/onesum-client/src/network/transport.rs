@@ -1,21 +1,25 @@
 //! The seam below the retry logic: one HTTP exchange.
 
 use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
 use std::{io, iter};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
-use http::header::USER_AGENT;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use http::header::{EXPECT, USER_AGENT};
 use http::uri::Scheme;
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use url::{Host, Url};
 
 use super::connector::{Connector, Roots, build_connector};
@@ -24,6 +28,9 @@ use crate::{ClientError, RequestError};
 /// hyper takes the next chunk of a body only while it holds fewer bytes than this. It also bounds a
 /// reply's headers, and each read of its body.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
+
+/// The wait for `100 Continue`, after which a body is sent anyway. A proxy may not forward it.
+const CONTINUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 type RequestBody = UnsyncBoxBody<Bytes, io::Error>;
 
@@ -44,6 +51,8 @@ pub trait Transport: Send + Sync + 'static {
 }
 
 /// HTTP/1.1 with rustls. Clones share one connection pool.
+///
+/// The body of a `PUT` waits for `100 Continue`, so a refused upload sends only its headers.
 #[derive(Clone, Debug)]
 pub struct HttpTransport(Client<Connector, RequestBody>);
 
@@ -75,8 +84,11 @@ impl HttpTransport {
 impl Transport for HttpTransport {
     async fn send(
         &self,
-        request: Request<Option<BodyStream>>,
+        mut request: Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError> {
+        if request.method() == Method::PUT {
+            defer_body(&mut request);
+        }
         let mut request = request.map(|body| match body {
             Some(chunks) => StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync(),
             None => RequestBody::default(),
@@ -88,6 +100,26 @@ impl Transport for HttpTransport {
             .map_err(|error| classify_error(&error, is_plaintext))?;
         Ok(response.map(|body| body.into_data_stream().map_err(io::Error::other).boxed()))
     }
+}
+
+/// Makes the body of `request` wait until the server asks for it.
+fn defer_body(request: &mut Request<Option<BodyStream>>) {
+    let Some(body) = request.body_mut().take() else {
+        return;
+    };
+    let continued = Arc::new(Notify::new());
+    let notifier = Arc::clone(&continued);
+    hyper::ext::on_informational(request, move |response| {
+        if response.status() == StatusCode::CONTINUE {
+            notifier.notify_one();
+        }
+    });
+    (request.headers_mut()).insert(EXPECT, HeaderValue::from_static("100-continue"));
+    let wait_for_continue = async move {
+        let _ = timeout(CONTINUE_TIMEOUT, continued.notified()).await;
+        body
+    };
+    *request.body_mut() = Some(wait_for_continue.flatten_stream().boxed());
 }
 
 /// The outer errors of an HTTP stack only repeat that the request failed.

@@ -4,15 +4,14 @@
 //! returns the receipt or the offset to resume from. A stall is judged by progress, never by total
 //! time; `journal/stall-detection.md` gives the reasons.
 //!
-//! `overloaded` leaves nothing unknown, so it is followed by another send. That one holds its body
-//! back for as long as a refusal may take, so an overloaded service receives only headers.
+//! `overloaded` leaves nothing unknown, so it is followed by another send.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::select_ok;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use http::Method;
 use http::header::CONTENT_LENGTH;
 use onesum_protocol::api::ErrorCode;
@@ -55,9 +54,6 @@ const MAX_PROBED_OTHER_COUNT: usize = 2;
 const SEND_BUDGET_BODY_COUNT: u64 = 10;
 const MIN_SEND_BUDGET_BYTES: u64 = 16 << 20;
 
-/// A send after a refusal holds its body back for twice the time of that refusal, up to this.
-const MAX_BODY_DELAY: Duration = Duration::from_secs(1);
-
 /// Counts the `overloaded` replies that an upload has had from a URL. Aggregators ignore it. A load
 /// balancer hashes it with the path, so that a refused device reaches another aggregator.
 pub const ROUTE_HEADER: &str = "onesum-route";
@@ -82,7 +78,6 @@ impl Aggregators {
             longest_prefixes: vec![0; self.urls().len()],
             routes: vec![0; self.urls().len()],
             spent_bytes: 0,
-            body_delay: Duration::ZERO,
             sends_without_progress: 0,
             may_restart: true,
         };
@@ -104,8 +99,6 @@ struct Uploader<'a> {
     routes: Vec<u32>,
     /// The body bytes of all sends but those refused as `overloaded`.
     spent_bytes: u64,
-    /// How long the next send holds its body back.
-    body_delay: Duration,
     /// Sends in a row that added nothing to a prefix.
     sends_without_progress: u32,
     /// Whether `wrong_digest` is still put down to a corrupted prefix.
@@ -275,15 +268,7 @@ impl Uploader<'_> {
         // So the body ends when this function returns and drops the guard.
         let (_body_guard, guard_dropped) = oneshot::channel::<()>();
         let stream = self.stream_body(offset, Arc::clone(&progress));
-        let body_delay = std::mem::take(&mut self.body_delay);
-        let stream = async move {
-            if !body_delay.is_zero() {
-                sleep(body_delay).await;
-            }
-            stream
-        };
-        let stream = stream.flatten_stream().take_until(guard_dropped).boxed();
-        let started_at = Instant::now();
+        let stream = stream.take_until(guard_dropped).boxed();
         let path = ticket.build_path();
         let exchange =
             self.aggregators
@@ -296,9 +281,6 @@ impl Uploader<'_> {
         let sent_bytes = progress.sent_bytes.load(Ordering::Relaxed);
         let code =
             (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
-        if matches!(code, Some(ErrorCode::Overloaded | ErrorCode::Unavailable)) {
-            self.body_delay = (2 * started_at.elapsed()).min(MAX_BODY_DELAY);
-        }
         if code == Some(ErrorCode::Overloaded) {
             self.routes[url_index] += 1;
         } else {

@@ -2,18 +2,19 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use axum::Router;
 use axum::extract::Request;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use onesum_client::{Client, ClientError, RequestError, SubmitOptions};
+use onesum_client::{Client, ClientError, HttpTransport, RequestError, SubmitOptions, Transport};
 use onesum_protocol::Trust;
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{Server, ServerConfig, ServerTls};
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
@@ -185,4 +186,47 @@ async fn the_transport_takes_a_body_only_as_fast_as_it_is_sent() {
         let lead_bytes = taken_bytes.load(Ordering::Relaxed) - chunk_index * CHUNK_BYTES;
         assert!(lead_bytes <= MAX_LEAD_BYTES, "{lead_bytes} bytes ahead");
     }
+}
+
+/// Sends a `PUT` to a server that answers its headers with `first_reply`, and any body with 200.
+/// Returns the status, and whether the transport took the body.
+async fn send_put(first_reply: &'static str) -> (StatusCode, bool) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut socket, mut head) = (listener.accept().await?.0, Vec::new());
+        while !head.ends_with(b"\r\n\r\n") {
+            head.push(socket.read_u8().await?);
+        }
+        assert!(String::from_utf8_lossy(&head).contains("expect: 100-continue"));
+        socket.write_all(first_reply.as_bytes()).await?;
+        socket.read_u8().await?;
+        (socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")).await
+    });
+    let is_taken = Arc::new(AtomicBool::new(false));
+    let taken_flag = Arc::clone(&is_taken);
+    let body = stream::iter([Ok(vec![0].into())])
+        .inspect(move |_| taken_flag.store(true, Ordering::Relaxed));
+    let request = http::Request::put(&url).header("content-length", 1);
+    let transport = HttpTransport::new(None, &[url.parse().unwrap()]).unwrap();
+    let response = transport.send(request.body(Some(body.boxed())).unwrap());
+    let status = response.await.unwrap().status();
+    (status, is_taken.load(Ordering::Relaxed))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_is_sent_only_when_the_server_asks_for_it() {
+    // The paused clock does not advance while a blocking task runs, so no timeout releases the body.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    let refusal = "HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n";
+    let expected = (StatusCode::SERVICE_UNAVAILABLE, false);
+    assert_eq!(send_put(refusal).await, expected);
+    let continuation = "HTTP/1.1 100 Continue\r\n\r\n";
+    assert_eq!(send_put(continuation).await, (StatusCode::OK, true));
+}
+
+#[tokio::test]
+async fn a_body_is_sent_to_a_server_that_ignores_the_expect_header() {
+    assert_eq!(send_put("").await, (StatusCode::OK, true));
 }
