@@ -34,15 +34,20 @@ impl Installation {
     }
 
     pub fn run_command(&self, arguments: &str) -> anyhow::Result<()> {
-        let output = Command::new(&self.binary)
-            .current_dir(&self.directory)
-            .args(arguments.split(' '))
-            .output()?;
-        ensure!(
-            output.status.success(),
-            "onesum {arguments}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(())
+        run_command(&self.binary, self.directory.path(), arguments)
     }
+}
+
+/// Runs `binary` in `directory`, with `arguments` split at spaces.
+pub fn run_command(binary: &Path, directory: &Path, arguments: &str) -> anyhow::Result<()> {
+    let output = Command::new(binary)
+        .current_dir(directory)
+        .args(arguments.split(' '))
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "onesum {arguments}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +14,9 @@ use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method};
 use tokio::time::{sleep, timeout};
 
+use crate::haproxy::build_haproxy_command;
 use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_mode, get_program};
 
-const SAMPLE_CONFIG: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy.cfg");
 const CONCURRENT_DEVICE_COUNT: usize = 250;
 
 fn build_options(dimension: u32) -> InitOptions {
@@ -67,21 +66,8 @@ impl BalancedCluster {
 fn start_haproxy(workspace: &Workspace, cluster: &Cluster) -> ChildGuard {
     workspace.expect_success("issue-certificate task --name 127.0.0.1 --output balancer.pem");
     assert_eq!(get_mode(&workspace.resolve("balancer.pem")), 0o600);
-    let mut command = Command::new("haproxy");
-    command
-        .args(["-db", "-f", SAMPLE_CONFIG])
-        .env(
-            "ONESUM_LISTEN",
-            format!("127.0.0.1:{}", workspace.get_base_port()),
-        )
-        .env("ONESUM_CERTIFICATE", workspace.resolve("balancer.pem"))
-        .env(
-            "ONESUM_TLS_AUTHORITY",
-            workspace.resolve("task/authority/tls-authority.pem"),
-        );
-    for (index, url) in cluster.get_aggregator_urls().iter().enumerate() {
-        command.env(format!("ONESUM_AGGREGATOR_{index}"), url.authority());
-    }
+    let certificate = workspace.resolve("balancer.pem");
+    let mut command = build_haproxy_command(cluster, workspace.get_base_port(), &certificate);
     ChildGuard(
         command
             .spawn()

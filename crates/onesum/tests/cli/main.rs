@@ -3,6 +3,8 @@
 mod bench;
 mod device;
 mod enroll;
+#[path = "../support/haproxy.rs"]
+mod haproxy;
 mod hosts;
 mod init;
 mod load_balancer;

@@ -1,0 +1,89 @@
+//! The deployments, each with one small resource.
+
+use onesum_cluster::Role;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Case {
+    /// The aggregator's downlink, which uploads share with the replies of the other nodes
+    Link,
+    /// The aggregator's CPU
+    Cpu,
+    /// The aggregator's memory for uploads
+    Staging,
+    /// The replicas' CPU
+    Replicas,
+    /// The link to the ledger, which carries every entry
+    Storage,
+    /// One of three aggregators has half of the others' CPU
+    SlowNode,
+    /// The same, behind deploy/haproxy.cfg
+    SlowNodeHaproxy,
+}
+
+pub struct Settings {
+    pub dimension: u32,
+    pub median_uplink_mbit_s: f64,
+    /// The concurrent phones that keep the resource busy.
+    pub saturating_phone_count: usize,
+    pub aggregator_count: usize,
+    pub staging_memory_bytes: u64,
+    /// The share of a core of each node with this role, by index.
+    pub core_shares: Option<(Role, &'static [f64])>,
+    /// The rate of the link that [`Case::Link`] or [`Case::Storage`] names.
+    pub link_bytes_per_second: f64,
+}
+
+impl Case {
+    pub fn has_slow_node(self) -> bool {
+        matches!(self, Self::SlowNode | Self::SlowNodeHaproxy)
+    }
+
+    pub fn get_settings(self) -> Settings {
+        let defaults = Settings {
+            dimension: 20_000,
+            median_uplink_mbit_s: 10.0,
+            saturating_phone_count: 300,
+            aggregator_count: 1,
+            staging_memory_bytes: 4 << 30,
+            core_shares: None,
+            link_bytes_per_second: f64::INFINITY,
+        };
+        match self {
+            Self::Link => Settings {
+                dimension: 200_000,
+                saturating_phone_count: 130,
+                link_bytes_per_second: 80e6,
+                ..defaults
+            },
+            Self::Cpu => Settings {
+                dimension: 2_000_000,
+                median_uplink_mbit_s: 100.0,
+                saturating_phone_count: 100,
+                core_shares: Some((Role::Aggregator, &[0.5])),
+                ..defaults
+            },
+            Self::Staging => Settings {
+                saturating_phone_count: 100,
+                staging_memory_bytes: 16 << 20,
+                ..defaults
+            },
+            Self::Replicas => Settings {
+                core_shares: Some((Role::Enclave, &[0.06; 4])),
+                ..defaults
+            },
+            Self::Storage => Settings {
+                link_bytes_per_second: 80e3,
+                ..defaults
+            },
+            Self::SlowNode | Self::SlowNodeHaproxy => Settings {
+                dimension: 200_000,
+                median_uplink_mbit_s: 20.0,
+                saturating_phone_count: 200,
+                aggregator_count: 3,
+                core_shares: Some((Role::Aggregator, &[0.1, 0.2, 0.2])),
+                ..defaults
+            },
+        }
+    }
+}

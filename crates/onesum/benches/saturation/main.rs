@@ -1,0 +1,142 @@
+//! Receipts per second and their latency, with one resource limited and overloaded.
+//!
+//! ```text
+//! cargo bench -p onesum --bench saturation -- [CASE]... [--binary OTHER_ONESUM]
+//! ```
+//!
+//! Each case measures its capacity with a fixed number of concurrent phones. It then offers a round
+//! twice that, restarts the aggregator, offers a round five times that, and ends with a normal
+//! round. A cluster with a slow node is offered a load that exceeds only that node's capacity.
+//! A wrong sum ends the run. It needs `etcd` and `haproxy` on `PATH`, and about four cores.
+
+mod case;
+mod deployment;
+#[path = "../../tests/support/haproxy.rs"]
+mod haproxy;
+mod load;
+mod phone;
+#[path = "../../tests/support/program.rs"]
+mod program;
+mod stock;
+#[path = "../support/mod.rs"]
+#[allow(dead_code, reason = "the other benchmarks use the rest")]
+mod support;
+mod throttle;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum};
+use onesum_transport::raise_open_file_limit;
+
+use case::Case;
+use deployment::Deployment;
+use load::Arrivals;
+
+const MIN_CAPACITY_SHARE: f64 = 0.9;
+const MAX_P99_SECONDS: f64 = 3.0;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The default is all of them
+    cases: Vec<Case>,
+    /// Another `onesum` executable to measure in place of this build, with its `onesum-enclave`
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// The least time for which each round is offered phones
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// One round of a case.
+#[derive(Clone, Copy, PartialEq)]
+enum Load {
+    Double,
+    Fivefold,
+    /// No phone may be refused.
+    Normal,
+    /// An equal share of it is a third more than the slow node can take.
+    Carried,
+}
+
+impl Load {
+    fn get_capacity_factor(self) -> f64 {
+        match self {
+            Self::Double => 2.0,
+            Self::Fivefold => 5.0,
+            Self::Normal => 0.6,
+            Self::Carried => 0.8,
+        }
+    }
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> anyhow::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    raise_open_file_limit();
+    let binary = (arguments.binary).unwrap_or_else(|| program::get_program().into());
+    let (binary, min_duration) = (
+        std::path::absolute(binary)?,
+        Duration::from_secs(arguments.seconds),
+    );
+    let cases = match arguments.cases.is_empty() {
+        true => Case::value_variants(),
+        false => &arguments.cases,
+    };
+    println!(
+        "| Case | Capacity, 1/s | Load | Phones | Members | Receipts a second, of capacity \
+         | Last byte to receipt, p99, s | Excess wait, p99, s | Refusals | Bodies per member | Target |"
+    );
+    println!("{}|", "|---".repeat(11));
+    let mut has_passed = true;
+    for &case in cases {
+        has_passed &= measure_case(&binary, case, min_duration).await?;
+    }
+    Ok(ExitCode::from(u8::from(!has_passed)))
+}
+
+/// Prints the rows of `case`, and returns whether all meet their target.
+async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyhow::Result<bool> {
+    let mut deployment = Deployment::start(binary, case).await?;
+    let arrivals = Arrivals::Concurrent(case.get_settings().saturating_phone_count);
+    let report = deployment.run_round(arrivals, min_duration, false).await?;
+    let capacity = report.receipt_rate;
+    let loads: &[_] = match case.has_slow_node() {
+        true => &[Load::Carried],
+        false => &[Load::Double, Load::Fivefold, Load::Normal],
+    };
+    let mut has_passed = true;
+    for &load in loads {
+        if load == Load::Fivefold {
+            deployment.restart_aggregator().await?;
+        }
+        let factor = load.get_capacity_factor();
+        let arrivals = Arrivals::Open(capacity * factor);
+        let report = (deployment.run_round(arrivals, min_duration, factor < 1.0)).await?;
+        let capacity_share = report.receipt_rate / capacity;
+        let receipt_seconds = report.compute_p99_seconds(|member| member.receipt_latency);
+        let excess_seconds = report.compute_p99_seconds(|member| member.excess_wait);
+        let is_met = receipt_seconds <= MAX_P99_SECONDS
+            && match load {
+                Load::Double | Load::Fivefold => capacity_share >= MIN_CAPACITY_SHARE,
+                Load::Normal => report.refusal_count == 0,
+                Load::Carried => excess_seconds <= MAX_P99_SECONDS,
+            };
+        println!(
+            "| {case} | {capacity:.0} | {factor}x | {} | {} | {:.0}% | {receipt_seconds:.1} \
+             | {excess_seconds:.1} | {} | {:.2} | {} |",
+            report.phone_count,
+            report.members.len(),
+            capacity_share * 100.0,
+            report.refusal_count,
+            report.body_ratio,
+            if is_met { "met" } else { "MISSED" },
+        );
+        has_passed &= is_met;
+    }
+    Ok(has_passed)
+}
