@@ -89,7 +89,7 @@ impl Fleet {
         let client = Client::with_transport(trust, urls, transport, ClientOptions::default())?;
         let submit = async {
             client.fetch_open_round().await?;
-            client.upload(&self.placeholder).await
+            client.upload(&self.placeholder).await.map(drop)
         };
         let mut stopped_phase = phase.clone();
         let wait_for_stop = async {
@@ -99,7 +99,7 @@ impl Fleet {
                 .await;
         };
         tokio::select! {
-            result = submit => _ = result?,
+            result = submit => result?,
             () = wait_for_stop => {}
             _ = phase.wait_for(|phase| matches!(phase, Phase::Receipted(_))) => {}
         }
