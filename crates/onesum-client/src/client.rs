@@ -1,4 +1,4 @@
-//! The asynchronous client. `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
+//! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
 
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ pub struct Client {
     pub(crate) trust: Arc<Trust>,
     pub(crate) latest_trust: LatestTrust,
     pub(crate) aggregators: Aggregators,
+    caches: Option<Aggregators>,
     pub(crate) device: Option<Arc<dyn DeviceStore>>,
 }
 
@@ -38,8 +39,13 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
         let trust = trust.into();
-        let transport = HttpTransport::new(trust.tls_authority.as_deref(), &urls)?;
-        Self::with_transport(trust, urls, Arc::new(transport), options)
+        let authority = trust.tls_authority.as_deref();
+        let transport = Arc::new(HttpTransport::new(authority, &urls)?);
+        let download_transport = match options.download_urls.as_slice() {
+            [] => Arc::clone(&transport),
+            urls => Arc::new(HttpTransport::for_downloads(authority, urls)?),
+        };
+        Self::with_transports(trust, urls, transport, download_transport, options)
     }
 
     /// Creates a client over `transport`. It is cheap and does no I/O.
@@ -49,13 +55,33 @@ impl Client {
         transport: Arc<dyn Transport>,
         options: ClientOptions,
     ) -> Result<Self, ClientError> {
-        let trust = trust.into();
-        let aggregators =
-            Aggregators::new(urls, transport, options)?.with_base_path(&trust.build_base_path()?);
+        Self::with_transports(
+            trust.into(),
+            urls,
+            Arc::clone(&transport),
+            transport,
+            options,
+        )
+    }
+
+    fn with_transports(
+        trust: Arc<Trust>,
+        urls: Vec<Url>,
+        transport: Arc<dyn Transport>,
+        download_transport: Arc<dyn Transport>,
+        options: ClientOptions,
+    ) -> Result<Self, ClientError> {
+        let create = |urls, transport| {
+            let aggregators = Aggregators::new(urls, transport, options.clone())?;
+            Ok::<_, ClientError>(aggregators.with_base_path(&trust.build_base_path()?))
+        };
         Ok(Self {
+            aggregators: create(urls, transport)?,
+            caches: (!options.download_urls.is_empty())
+                .then(|| create(options.download_urls.clone(), download_transport))
+                .transpose()?,
             latest_trust: LatestTrust::new(Arc::clone(&trust)),
             trust,
-            aggregators,
             device: None,
         })
     }
@@ -101,6 +127,24 @@ impl Client {
     /// Returns the aggregators for an operation whose replies depend on the epoch.
     pub(crate) async fn begin_operation(&self) -> Result<Aggregators, ClientError> {
         Ok(self.with_witness(self.load_witness().await?))
+    }
+
+    /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail.
+    ///
+    /// An aggregator's error that a cache passed on is returned. Otherwise every outage of the service
+    /// would send the whole fleet past the caches.
+    pub(crate) async fn fetch_cacheable<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        aggregators: Aggregators,
+        fetch: impl Fn(Aggregators) -> F,
+    ) -> Result<T, ClientError> {
+        if let Some(caches) = &self.caches {
+            match fetch(aggregators.redirect_to(caches)).await {
+                Err(error @ ClientError::RequestsFailed(_)) if error.code().is_none() => {}
+                result => return result,
+            }
+        }
+        fetch(aggregators).await
     }
 
     pub(crate) fn with_witness(&self, witness: Witness) -> Aggregators {

@@ -8,7 +8,7 @@ use onesum_protocol::api::{
     build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
-    Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
+    Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
     VerificationError, VerifiedOutcome, VerifiedSum, compute_max_result_size,
 };
 use onesum_runtime::run_blocking;
@@ -105,19 +105,19 @@ impl Client {
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
-        let outcome = self
-            .record_gap(self.poll_outcome(round, wait).await)
-            .await?;
+        let poll = |urls| self.poll_outcome(urls, round, wait);
+        let polling = self.fetch_cacheable(self.begin_operation().await?, poll);
+        let outcome = self.record_gap(polling.await).await?;
         self.record_progress(Some(&outcome)).await?;
         Ok(outcome)
     }
 
     async fn poll_outcome(
         &self,
+        aggregators: Aggregators,
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
-        let aggregators = self.begin_operation().await?;
         let parse = |status, body: &[u8]| {
             let task = &self.get_latest_trust().task;
             match check_round_status(task, round, status, body) {
@@ -194,9 +194,7 @@ impl Client {
         };
         let round = outcome.outcome().round();
         let max_bytes = compute_max_result_size(self.get_latest_trust().task.for_round(round));
-        self.aggregators
-            .download(&build_sum_path(round), digest, max_bytes)
-            .await
+        (self.download_file(&build_sum_path(round), digest, max_bytes)).await
     }
 
     /// Downloads the encoded member list, and checks only that it has the certified digest.
@@ -206,9 +204,18 @@ impl Client {
             build_members_path(outcome.round()),
             compute_list_size(outcome.members.count),
         );
-        self.aggregators
-            .download(&path, outcome.list_digest, size)
-            .await
+        self.download_file(&path, outcome.list_digest, size).await
+    }
+
+    async fn download_file(
+        &self,
+        path: &str,
+        digest: Digest,
+        max_bytes: usize,
+    ) -> Result<Bytes, ClientError> {
+        let download =
+            |urls: Aggregators| async move { urls.download(path, digest, max_bytes).await };
+        (self.fetch_cacheable(self.aggregators.clone(), download)).await
     }
 
     /// Downloads everything that [`Bundle::audit`] needs, and checks only digests and certificates.

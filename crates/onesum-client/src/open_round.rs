@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
-    Announcement, Certificate, Descriptor, ModelDigest, Outcome, Round, Trust, VerificationError,
-    Witness,
+    Announcement, Certificate, Descriptor, ModelDigest, Outcome, Round, Task, Trust,
+    VerificationError, Witness,
 };
 
 use crate::reply::{check_status, parse_json};
@@ -15,7 +15,10 @@ use crate::witness::admit_round;
 use crate::{ClientError, RequestError, RollbackError, WitnessStore};
 
 /// The time for preparing an upload and opening a connection.
-const SETUP_TIME: Duration = Duration::from_secs(1);
+pub(crate) const SETUP_TIME: Duration = Duration::from_secs(1);
+
+/// 10 Mbit/s.
+pub(crate) const DEFAULT_UPLINK_BYTES_PER_SECOND: u64 = 1_250_000;
 
 /// Bounds the unsigned times in a reply, so that arithmetic on them cannot overflow.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
@@ -119,8 +122,8 @@ impl OpenRound {
             }),
             has_models: trust.has_models == Some(true),
             announced_model: current.model_digest,
-            duration: Duration::from_millis(current.duration_ms).min(MAX_ROUND_DURATION),
-            remaining: Duration::from_millis(current.remaining_ms).min(MAX_ROUND_DURATION),
+            duration: convert_milliseconds(current.duration_ms),
+            remaining: convert_milliseconds(current.remaining_ms),
         })
     }
 
@@ -184,8 +187,17 @@ impl OpenRound {
 
     /// At most half the round, or a slow device would never start.
     fn estimate_upload_time(&self, uplink_bytes_per_second: u64) -> Duration {
-        let upload_size = self.round.task().layout().upload_size() as u64;
-        let transfer = Duration::from_millis(upload_size * 1000 / uplink_bytes_per_second.max(1));
+        let transfer = estimate_transfer_time(self.round.task(), uplink_bytes_per_second);
         (SETUP_TIME + transfer).min(self.duration / 2)
     }
+}
+
+/// Converts an unsigned time of a reply.
+pub(crate) fn convert_milliseconds(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds).min(MAX_ROUND_DURATION)
+}
+
+pub(crate) fn estimate_transfer_time(task: &Task, uplink_bytes_per_second: u64) -> Duration {
+    let upload_size = task.layout().upload_size() as u64;
+    Duration::from_millis(upload_size * 1000 / uplink_bytes_per_second.max(1))
 }

@@ -7,6 +7,7 @@ use onesum_protocol::{ModelDigest, RoundNumber};
 use url::Url;
 
 use crate::RequestError;
+use crate::open_round::DEFAULT_UPLINK_BYTES_PER_SECOND;
 
 /// Receives [`Progress`] on the runtime's threads, so it must return quickly.
 pub type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
@@ -22,6 +23,9 @@ pub struct ClientOptions {
     /// Whether to try the URLs in a random order. That spreads a cohort evenly, and also a failed
     /// aggregator's share of it. Default: true.
     pub shuffle_urls: bool,
+    /// The base URLs of caches, which then get the requests that are the same for all devices: check-ins,
+    /// models, outcomes, sums and member lists. If none works, the aggregators do. Default: none.
+    pub download_urls: Vec<Url>,
     /// The observer of long operations.
     pub progress: Option<ProgressCallback>,
 }
@@ -32,6 +36,7 @@ impl Default for ClientOptions {
             retry_timeout: Duration::from_secs(15),
             outage_timeout: Duration::from_secs(300),
             shuffle_urls: true,
+            download_urls: Vec::new(),
             progress: None,
         }
     }
@@ -61,7 +66,7 @@ impl Default for SubmitOptions {
         Self {
             round: None,
             model: ModelDigest::NONE,
-            uplink_bytes_per_second: 1_250_000,
+            uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             pace: false,
             wait_for_selection: false,
         }
@@ -90,7 +95,7 @@ pub enum Progress<'a> {
     Uploading { sent_bytes: u64, total_bytes: u64 },
     /// The round has no outcome yet.
     WaitingForOutcome { round: RoundNumber },
-    /// Bytes of a sum or a member list arrived.
+    /// Bytes of a model, a sum or a member list arrived.
     Downloading {
         received_bytes: u64,
         total_bytes: u64,

@@ -2,6 +2,9 @@
 //!
 //! Every path but [`STATUS_PATH`] is relative to [`Trust::build_base_path`].
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AssignmentError, DecodeError, DeviceId, Digest, Document, EntryError,
-    MigrationRequired, ModelDigest, RoundNumber, Trust,
+    MigrationRequired, ModelDigest, RoundNumber, Task, Trust,
 };
 
 /// The request header that carries an upload's [`Entry`](crate::Entry), in base64.
@@ -21,6 +24,10 @@ pub const OFFSET_HEADER: &str = "onesum-offset";
 /// The request header with the [`ModelDigest`] that an upload's entry signed, in hexadecimal.
 /// Without it, the digest is [`ModelDigest::NONE`].
 pub const MODEL_HEADER: &str = "onesum-model";
+
+/// The request header that carries the signed [`ModelAssignment`](crate::ModelAssignment) of a
+/// published model, in base64.
+pub const ASSIGNMENT_HEADER: &str = "onesum-assignment";
 
 /// The longest that an outcome request waits, whatever its `wait_ms` query parameter says.
 pub const MAX_WAIT_MS: u64 = 20_000;
@@ -42,6 +49,12 @@ impl Trust {
 /// `GET` returns [`CurrentRound`].
 pub const CURRENT_ROUND_PATH: &str = "/rounds/current";
 
+/// `GET` returns [`CheckInReply`].
+pub const CHECK_IN_PATH: &str = "/check-in";
+
+/// How long a cache may keep a [`CheckInReply`].
+pub const CHECK_IN_MAX_AGE: Duration = Duration::from_secs(1);
+
 /// `GET` returns the [`EpochChain`](crate::EpochChain).
 pub const EPOCHS_PATH: &str = "/epochs";
 
@@ -57,6 +70,17 @@ pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
 /// `PUT` sets the round's model with a signed [`ModelAssignment`](crate::ModelAssignment).
 pub fn build_model_path(round: RoundNumber) -> String {
     format!("/rounds/{round}/model")
+}
+
+/// `PUT` publishes the file of the round's model, and `GET` returns it.
+pub fn build_model_file_path(round: RoundNumber, digest: ModelDigest) -> String {
+    format!("/rounds/{round}/models/{digest}")
+}
+
+/// Returns the size limit of a published model: twice a `float32` for each value of an update, and
+/// 4 MiB. It is at most the size limit of a blob, 1 GiB.
+pub fn compute_max_model_size(task: &Task) -> usize {
+    (8 * u64::from(task.parameters().dimension) + (4 << 20)).min(1 << 30) as usize
 }
 
 /// The path of the JSON array of a round's [`RefusedUpload`]s.
@@ -159,6 +183,36 @@ pub struct CurrentRound {
     /// The latest outcome certificate, in base64, for the device's [`Witness`](crate::Witness).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_outcome: Option<String>,
+}
+
+/// The coming rounds. It is unsigned, and the same for every device. Times are relative.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckInReply {
+    /// The task at its latest epoch.
+    pub task_digest: Digest,
+    /// Whether each round needs a model.
+    pub has_models: bool,
+    /// The usual length of a round.
+    pub round_duration_ms: u64,
+    /// The first round without an outcome.
+    pub pending_round: RoundNumber,
+    /// The model of each round from `pending_round` on that has one.
+    pub models: BTreeMap<RoundNumber, ModelDigest>,
+    /// The open round, and then each later one that has an announcement.
+    pub rounds: Vec<UpcomingRound>,
+}
+
+/// A round in a [`CheckInReply`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpcomingRound {
+    /// The round.
+    pub round: RoundNumber,
+    /// That of the round's [`Descriptor`](crate::Descriptor).
+    pub selection_seed: Digest,
+    /// The time to the opening, or 0 for the open round.
+    pub opens_in_ms: u64,
+    /// The time to the deadline.
+    pub deadline_in_ms: u64,
 }
 
 /// One aggregator's unsigned view of the service.
@@ -361,6 +415,8 @@ pub enum ErrorCode {
     ModelConflict,
     /// The round takes no upload until the trainer assigns its model.
     ModelPending,
+    /// Final: the trainer has published no file with that digest for the round.
+    ModelNotPublished,
     /// This aggregator does not hold the body up to the given offset.
     WrongOffset,
     /// A later request for the same device replaced this one.
@@ -410,7 +466,9 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::NotSelected
             | Self::Revoked => (403, false),
-            Self::NotFound | Self::RoundAborted | Self::NotMember => (404, false),
+            Self::NotFound | Self::RoundAborted | Self::NotMember | Self::ModelNotPublished => {
+                (404, false)
+            }
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
             Self::IncompleteBody => (408, true),
             Self::WrongOffset | Self::Superseded | Self::ModelPending => (409, true),

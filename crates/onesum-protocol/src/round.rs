@@ -232,11 +232,15 @@ impl Round {
 
     /// Whether the device is in this round's cohort.
     pub fn is_selected(&self, device_id: DeviceId) -> bool {
-        let digest = Digest::hash_in_context(
-            SELECTION_CONTEXT,
-            &(self.descriptor.selection_seed, device_id),
-        );
+        (self.task).is_selected(&self.descriptor.selection_seed, device_id)
+    }
+}
+
+impl Task {
+    /// Whether the device is in the cohort of the round that has `selection_seed`.
+    pub fn is_selected(&self, selection_seed: &[u8; 32], device_id: DeviceId) -> bool {
+        let digest = Digest::hash_in_context(SELECTION_CONTEXT, &(selection_seed, device_id));
         let sample = u64::from_le_bytes(std::array::from_fn(|index| digest.0[index]));
-        sample % u64::from(SELECT_ALL_PPM) < u64::from(self.task.parameters().selection_ppm)
+        sample % u64::from(SELECT_ALL_PPM) < u64::from(self.parameters().selection_ppm)
     }
 }

@@ -87,6 +87,14 @@ impl Aggregators {
         }
     }
 
+    /// Returns `other` for the operation that this was prepared for.
+    pub(crate) fn redirect_to(&self, other: &Self) -> Self {
+        Self {
+            known_progress: self.known_progress.clone(),
+            ..other.clone()
+        }
+    }
+
     /// The base URLs, in the order of failover.
     pub fn urls(&self) -> &[Url] {
         &self.urls
@@ -138,7 +146,7 @@ impl Aggregators {
     }
 
     /// Calls `exchange` with a URL's index and its reply timeout until `parse` accepts a reply.
-    async fn retry_exchange<T, F: Future<Output = Result<Reply, RequestError>>>(
+    pub(super) async fn retry_exchange<T, F: Future<Output = Result<Reply, RequestError>>>(
         &self,
         retry_timeout: Duration,
         exchange: impl Fn(usize, Duration) -> F,

@@ -40,6 +40,7 @@ pub(super) type Connector = HttpsConnector<RouteConnector>;
 pub(super) enum Roots<'a> {
     Pem(&'a str),
     Platform,
+    PlatformAndPem(&'a str),
     None,
 }
 
@@ -53,11 +54,23 @@ pub(super) fn build_connector(roots: Roots<'_>, proxies: Matcher) -> Result<Conn
 }
 
 fn build_tls_config(roots: Roots<'_>) -> Result<ClientConfig, BoxError> {
-    let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let builder = ClientConfig::builder_with_provider(Arc::clone(&provider))
         .with_safe_default_protocol_versions()?;
     let builder = match roots {
         Roots::Pem(pem) => builder.with_root_certificates(parse_roots(pem)?),
         Roots::Platform => builder.with_platform_verifier()?,
+        #[cfg(not(target_os = "android"))]
+        Roots::PlatformAndPem(pem) => {
+            let roots = CertificateDer::pem_slice_iter(pem.as_bytes());
+            let roots = roots.collect::<Result<Vec<_>, _>>()?;
+            let verifier =
+                rustls_platform_verifier::Verifier::new_with_extra_roots(roots, provider)?;
+            (builder.dangerous()).with_custom_certificate_verifier(Arc::new(verifier))
+        }
+        // Android's verifier takes further roots only from the app's network security configuration.
+        #[cfg(target_os = "android")]
+        Roots::PlatformAndPem(_) => builder.with_platform_verifier()?,
         Roots::None => builder.with_root_certificates(RootCertStore::empty()),
     };
     let mut config = builder.with_no_client_auth();

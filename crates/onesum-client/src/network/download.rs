@@ -6,6 +6,7 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, RANGE};
 use http::{Response, StatusCode};
 use onesum_protocol::Digest;
+use onesum_runtime::run_blocking;
 
 use super::aggregators::{apply_timeout, read_chunk};
 use super::failover::Failover;
@@ -21,6 +22,17 @@ impl Aggregators {
         digest: Digest,
         max_bytes: usize,
     ) -> Result<Bytes, ClientError> {
+        let verify = move |bytes: Bytes| (Digest::hash_bytes(&bytes) == digest).then_some(bytes);
+        self.download_and_verify(path, max_bytes, verify).await
+    }
+
+    /// Like [`Self::download`], for a file that `verify` accepts or rejects as a whole.
+    pub(crate) async fn download_and_verify<T: Send + 'static>(
+        &self,
+        path: &str,
+        max_bytes: usize,
+        verify: impl Fn(Bytes) -> Option<T> + Copy + Send + 'static,
+    ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, self.options.retry_timeout);
         let mut download = Download {
             max_bytes,
@@ -36,12 +48,15 @@ impl Aggregators {
             let result = self
                 .continue_download(&mut download, url_index, path, failover.get_reply_timeout())
                 .await;
-            if download.compute_digest() == digest {
-                return Ok(download.bytes.into());
-            }
             if download.bytes.len() > longest_prefix {
                 longest_prefix = download.bytes.len();
                 failover.record_progress();
+            }
+            if result.is_ok() {
+                let bytes = std::mem::take(&mut download.bytes).into();
+                if let Some(file) = run_blocking(move || verify(bytes)).await {
+                    return Ok(file);
+                }
             }
             let (error, retry_after) = result.err().unwrap_or((RequestError::DigestMismatch, None));
             if !matches!(
@@ -79,7 +94,7 @@ impl Aggregators {
         match response.status() {
             StatusCode::OK => download.clear(),
             StatusCode::PARTIAL_CONTENT => {}
-            // The prefix is as long as the file but has another digest.
+            // The prefix is as long as the file.
             StatusCode::RANGE_NOT_SATISFIABLE => return Ok(()),
             _ => {
                 let reply = apply_timeout(idle_timeout, self.read_reply(response))
@@ -118,12 +133,11 @@ impl Aggregators {
     }
 }
 
-/// A prefix of a file, hashed as it arrives.
+/// A prefix of a file.
 #[derive(Default)]
 struct Download {
     max_bytes: usize,
     bytes: Vec<u8>,
-    hasher: blake3::Hasher,
     /// The indexes of the URLs that contributed.
     sources: Vec<usize>,
 }
@@ -137,12 +151,7 @@ impl Download {
             self.sources.push(url_index);
         }
         self.bytes.extend_from_slice(chunk);
-        self.hasher.update(chunk);
         Ok(())
-    }
-
-    fn compute_digest(&self) -> Digest {
-        self.hasher.finalize().into()
     }
 
     fn has_other_source(&self, url_index: usize) -> bool {
@@ -151,7 +160,6 @@ impl Download {
 
     fn clear(&mut self) {
         self.bytes.clear();
-        self.hasher.reset();
         self.sources.clear();
     }
 }

@@ -60,8 +60,20 @@ impl HttpTransport {
     /// Trusts only the PEM `tls_authority` if there is one, and otherwise the platform's roots.
     /// Uses the environment's proxy settings, unless all `urls` are loopback addresses.
     pub fn new(tls_authority: Option<&str>, urls: &[Url]) -> Result<Self, ClientError> {
-        let roots = match tls_authority {
-            Some(pem) => Roots::Pem(pem),
+        Self::with_roots(tls_authority.map(Roots::Pem), urls)
+    }
+
+    /// Like [`Self::new`], but trusts the platform's roots too, since a CDN has a public certificate.
+    pub(crate) fn for_downloads(
+        tls_authority: Option<&str>,
+        urls: &[Url],
+    ) -> Result<Self, ClientError> {
+        Self::with_roots(tls_authority.map(Roots::PlatformAndPem), urls)
+    }
+
+    fn with_roots(roots: Option<Roots<'_>>, urls: &[Url]) -> Result<Self, ClientError> {
+        let roots = match roots {
+            Some(roots) => roots,
             // Loading the platform's roots is slow, and fails on a host that has none.
             None if urls.iter().all(|url| url.scheme() == "http") => Roots::None,
             None => Roots::Platform,

@@ -13,6 +13,9 @@ use url::Url;
 
 use crate::progress::ProgressDisplay;
 
+/// Converts `--uplink-kbps`.
+pub const BYTES_PER_KBIT: u64 = 125;
+
 /// Where the service is, and what to trust.
 #[derive(clap::Args)]
 pub struct ClientArguments {
@@ -21,6 +24,9 @@ pub struct ClientArguments {
     trust: PathBuf,
     #[command(flatten)]
     urls: UrlArguments,
+    /// The base URL of a cache for check-ins, models and results; repeat it for failover
+    #[arg(long = "download-url", value_name = "URL", value_parser = parse_url)]
+    download_urls: Vec<Url>,
 }
 
 impl ClientArguments {
@@ -29,6 +35,7 @@ impl ClientArguments {
         let display = display.clone();
         let options = ClientOptions {
             progress: Some(Arc::new(move |progress| display.show_progress(progress))),
+            download_urls: self.download_urls.clone(),
             ..self.urls.build_options()
         };
         Ok(Client::with_options(

@@ -13,7 +13,7 @@ use onesum_client::{
 use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber};
 use serde_json::json;
 
-use super::client_arguments::{ClientArguments, parse_round};
+use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, parse_round};
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -50,8 +50,6 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
 }
-
-const BYTES_PER_KBIT: u64 = 125;
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
