@@ -58,7 +58,12 @@ def main() -> None:
 
     # The default of 26 bits uploads less, but does not match the baseline's loss to the last digit.
     schema = onesum.Schema(
-        model, clip=CLIP, clip_norm=CLIP_NORM, max_weight=MAX_EXAMPLE_COUNT, value_bits=32
+        model,
+        clip=CLIP,
+        clip_norm=CLIP_NORM,
+        max_weight=MAX_EXAMPLE_COUNT,
+        noise_multiplier=0,
+        value_bits=32,
     )
     with onesum.LocalCluster(schema, round_seconds=ROUND_SECONDS) as cluster:
         fleet = Fleet(cluster, schema, corpus.device_passages, arguments.cores)

@@ -1,6 +1,6 @@
 //! The exceptions. Each variant is one thing that an app reacts to differently.
 
-use onesum_client::{ClientError, DeviceError, FileError};
+use onesum_client::{BudgetError, ClientError, DeviceError, FileError};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{SubmissionError, VerificationError};
 
@@ -41,6 +41,9 @@ pub enum OnesumError {
     /// Compute a new one, after `beginTraining`.
     #[error("{0}")]
     StaleUpdate(String),
+    /// The update has no noise, or its round would exceed the budget of `setPrivacyBudget`.
+    #[error("{0}")]
+    PrivacyBudgetExceeded(String),
     /// Final: the round closed without this device, or a recovery gave it up.
     #[error("{0}")]
     RoundClosed(String),
@@ -111,6 +114,11 @@ impl From<ClientError> for OnesumError {
             ClientError::RoundInGap(_) => Self::RoundClosed,
             ClientError::ReceiptSuperseded(_) => Self::ResultExpired,
             ClientError::StaleUpdate => Self::StaleUpdate,
+            ClientError::PrivacyBudget(BudgetError::NoNoise | BudgetError::Exceeded { .. }) => {
+                Self::PrivacyBudgetExceeded
+            }
+            ClientError::PrivacyBudget(_) => Self::InvalidArgument,
+            ClientError::ForeignSchema => Self::InvalidConfig,
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,

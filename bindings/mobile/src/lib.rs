@@ -13,6 +13,7 @@ mod error;
 mod http;
 mod model;
 mod participant;
+mod privacy;
 mod record;
 mod result;
 mod round;

@@ -1,6 +1,6 @@
 //! Named tensors in, and their weighted mean out. `docs/quantization.md` defines the encoding.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use onesum_client::DeviceStore;
@@ -37,9 +37,12 @@ impl From<DataType> for onesum_tensors::DataType {
     }
 }
 
-/// One device's tensors, in native memory.
+/// One device's tensors and metrics, in native memory.
 #[derive(Default, uniffi::Object)]
-pub struct TensorSet(Mutex<Vec<Tensor<'static>>>);
+pub struct TensorSet {
+    tensors: Mutex<Vec<Tensor<'static>>>,
+    metrics: Mutex<BTreeMap<String, f64>>,
+}
 
 #[uniffi::export]
 impl TensorSet {
@@ -67,8 +70,13 @@ impl TensorSet {
             DataType::Bfloat16 => copy_elements::<bf16>(owner, elements)?.into(),
         };
         let shape: Vec<_> = shape.into_iter().map(|length| length as usize).collect();
-        self.0.lock().push(Tensor::new(name, shape, values));
+        self.tensors.lock().push(Tensor::new(name, shape, values));
         Ok(())
+    }
+
+    /// Sets one of the schema's metrics, such as the training loss.
+    pub fn set_metric(&self, name: String, value: f64) {
+        self.metrics.lock().insert(name, value);
     }
 }
 
@@ -85,6 +93,12 @@ impl QuantizedUpdate {
             .map(|(name, count)| (name.clone(), *count as u64))
             .collect()
     }
+
+    /// Returns why a schema with noise encoded zero in place of the training result, if it did.
+    /// Upload the update all the same, and never send this to a server.
+    pub fn get_invalid_reason(&self) -> Option<String> {
+        self.0.invalid_reason.as_ref().map(ToString::to_string)
+    }
 }
 
 /// The weighted mean of a round's tensors, in native memory.
@@ -97,6 +111,11 @@ impl WeightedMean {
     /// zero.
     pub fn get_total_weight(&self) -> u64 {
         self.0.total_weight
+    }
+
+    /// Returns the weighted mean of each metric.
+    pub fn get_metrics(&self) -> HashMap<String, f64> {
+        self.0.metrics.clone().into_iter().collect()
     }
 
     /// Writes a tensor with the schema's type, or `float32` for `bfloat16`, in the layout that
@@ -114,8 +133,8 @@ impl WeightedMean {
 
 #[uniffi::export]
 impl Participant {
-    /// Checks the tensors against the schema, then clips, weights and rounds them. The same tensors
-    /// always give the same update, so that it is recognized in a second round.
+    /// Checks the tensors against the schema, then clips, weights and rounds them, and adds the
+    /// schema's noise. The same tensors are recognized in a second round.
     ///
     /// `model` is the digest that this device computed before training, never one from a server. It is
     /// null only if the tensors depend on nothing that a server sent.
@@ -127,8 +146,9 @@ impl Participant {
     ) -> Result<Arc<QuantizedUpdate>, OnesumError> {
         let (schema, file) = (require_schema(&self.schema)?, self.open_device()?);
         let model = Model::Digest(parse_model(model)?);
-        match schema.encode(
-            &tensors.0.lock(),
+        match schema.encode_with_metrics(
+            &tensors.tensors.lock(),
+            &tensors.metrics.lock(),
             weight,
             file.device().signing_key(),
             model,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use numpy::prelude::*;
 use numpy::{Element, PyArray1, PyArrayDyn, PyReadonlyArrayDyn, PyUntypedArray};
 use onesum_crypto::{Layout, UpdateError};
-use onesum_protocol::{ModelDigest, Update};
+use onesum_protocol::{Digest, ModelDigest, Update, UpdateNoise};
 use onesum_tensors::{DataType, Tensor, Values, bf16, f16};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -20,8 +20,27 @@ use crate::errors::{InvalidUpdateError, TensorError};
 pub(crate) struct OwnedUpdate {
     pub values: Zeroizing<Box<[i32]>>,
     pub model_digest: ModelDigest,
-    pub exact_ranges: Vec<Range<usize>>,
+    pub encoding: Encoding,
+}
+
+/// What a schema knows about the values that it encoded. A plain array has the default.
+#[derive(Clone, Default)]
+pub(crate) struct Encoding {
+    exact_ranges: Vec<Range<usize>>,
     pub is_clipped: bool,
+    source_hash: Option<Digest>,
+    noise: Option<UpdateNoise>,
+}
+
+impl Encoding {
+    pub fn from_update(update: &impl Update) -> Self {
+        Self {
+            exact_ranges: update.exact_ranges().to_vec(),
+            is_clipped: update.is_clipped(),
+            source_hash: update.source_hash(),
+            noise: update.noise(),
+        }
+    }
 }
 
 impl Update for OwnedUpdate {
@@ -34,11 +53,19 @@ impl Update for OwnedUpdate {
     }
 
     fn exact_ranges(&self) -> &[Range<usize>] {
-        &self.exact_ranges
+        &self.encoding.exact_ranges
     }
 
     fn is_clipped(&self) -> bool {
-        self.is_clipped
+        self.encoding.is_clipped
+    }
+
+    fn source_hash(&self) -> Option<Digest> {
+        self.encoding.source_hash
+    }
+
+    fn noise(&self) -> Option<UpdateNoise> {
+        self.encoding.noise
     }
 }
 

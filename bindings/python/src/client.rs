@@ -16,7 +16,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use url::Url;
 
-use crate::arrays::{OwnedUpdate, copy_values};
+use crate::arrays::{Encoding, OwnedUpdate, copy_values};
 use crate::device::Device;
 use crate::errors::{CredentialError, IntoPyErr, IntoPyResult};
 use crate::follower::{Follower, Item};
@@ -396,8 +396,7 @@ impl Client {
             return Ok(OwnedUpdate {
                 values: copy_values(update, task.layout())?,
                 model_digest: given,
-                exact_ranges: Vec::new(),
-                is_clipped: false,
+                encoding: Encoding::default(),
             });
         };
         encoded.schema.check_task(task).into_py_result()?;
@@ -408,8 +407,7 @@ impl Client {
         Ok(OwnedUpdate {
             values: copy_values(encoded.values.bind(update.py()), task.layout())?,
             model_digest: bound,
-            exact_ranges: encoded.exact_ranges.clone(),
-            is_clipped: encoded.is_clipped,
+            encoding: encoded.encoding.clone(),
         })
     }
 }

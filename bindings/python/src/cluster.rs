@@ -70,11 +70,15 @@ impl LocalCluster {
         tls: bool,
     ) -> PyResult<Self> {
         let py = dimension_or_schema.py();
-        let defaults = describe_update(dimension_or_schema, value_bits, norm_bound)?;
+        let defaults = describe_update(
+            dimension_or_schema,
+            value_bits,
+            norm_bound,
+            min_member_count,
+        )?;
         let options = InitOptions {
             round_seconds: round_seconds.unwrap_or(defaults.round_seconds),
             max_clients: max_clients.unwrap_or(defaults.max_clients),
-            min_member_count: min_member_count.unwrap_or(defaults.min_member_count),
             has_models,
             selection_rate: selection_rate.unwrap_or(defaults.selection_rate),
             aggregator_count: aggregator_count.unwrap_or(defaults.aggregator_count),
@@ -218,6 +222,7 @@ fn describe_update(
     dimension_or_schema: &Bound<'_, PyAny>,
     value_bits: Option<u32>,
     norm_bound: Option<u64>,
+    min_member_count: Option<u32>,
 ) -> PyResult<InitOptions> {
     let defaults = InitOptions::DEFAULT;
     match (dimension_or_schema.cast::<Schema>(), value_bits) {
@@ -228,6 +233,10 @@ fn describe_update(
                 value_bits: schema.task_value_bits(),
                 norm_bound: Some(schema.select_norm_bound(norm_bound).into_py_result()?),
                 schema_digest: Some(schema.digest()),
+                min_member_count: (schema
+                    .select_min_member_count(min_member_count)
+                    .into_py_result()?)
+                .unwrap_or(defaults.min_member_count),
                 ..defaults
             })
         }
@@ -238,6 +247,7 @@ fn describe_update(
             dimension: dimension_or_schema.extract()?,
             value_bits: value_bits.unwrap_or(defaults.value_bits),
             norm_bound,
+            min_member_count: min_member_count.unwrap_or(defaults.min_member_count),
             ..defaults
         }),
     }

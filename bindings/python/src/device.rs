@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_client::{DeviceFile, DeviceStore, TrainingToken};
+use onesum_client::{DeviceFile, DeviceStore, PrivacyBudget, TrainingToken};
 use onesum_protocol::{Credential, DeviceId, Document};
+use onesum_tensors::DEFAULT_DISHONEST_SHARE;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::errors::{CredentialError, FileError, IntoPyResult};
+use crate::privacy::Guarantee;
 use crate::runtime::{block_on, run_blocking};
 
 /// Device files written at a time. Each waits for two fsyncs, which the file system can batch.
@@ -49,6 +51,30 @@ impl Device {
     /// was copied or restored takes only updates whose token it issued afterwards.
     fn begin_training(&self, py: Python<'_>) -> PyResult<String> {
         Ok(py.detach(|| self.0.begin_training()).into_py_result()?.0)
+    }
+
+    /// From now on, refuses every update without noise, and every round that would raise the device's
+    /// zCDP above `max_zcdp`. The device file keeps the budget.
+    #[pyo3(signature = (max_zcdp, *, dishonest_share = DEFAULT_DISHONEST_SHARE))]
+    fn set_privacy_budget(
+        &self,
+        py: Python<'_>,
+        max_zcdp: f64,
+        dishonest_share: f64,
+    ) -> PyResult<()> {
+        let budget = PrivacyBudget {
+            max_zcdp,
+            dishonest_share,
+        };
+        py.detach(|| self.0.set_privacy_budget(budget))
+            .into_py_result()
+    }
+
+    /// Returns the guarantee of the rounds with noise that the device has prepared an upload for.
+    fn compute_spent_privacy(&self, py: Python<'_>) -> PyResult<Guarantee> {
+        (py.detach(|| self.0.compute_spent_privacy())
+            .into_py_result())
+        .map(Guarantee)
     }
 
     /// The device's public pseudonym, in hexadecimal.

@@ -1,6 +1,8 @@
 //! Maps each Rust error to its class in `python/onesum/errors.py`.
 
-use onesum_client::{ClientError, DeviceError, FileError as RustFileError, RequestError};
+use onesum_client::{
+    BudgetError, ClientError, DeviceError, FileError as RustFileError, RequestError,
+};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     AssignmentError, SubmissionError, VerificationError as RustVerificationError,
@@ -31,6 +33,7 @@ import_exception!(onesum.errors, RoundClosedError);
 import_exception!(onesum.errors, RoundInGapError);
 import_exception!(onesum.errors, SchemaError);
 import_exception!(onesum.errors, SchemaMismatchError);
+import_exception!(onesum.errors, PrivacyBudgetError);
 import_exception!(onesum.errors, StaleUpdateError);
 import_exception!(onesum.errors, TensorError);
 import_exception!(onesum.errors, UnavailableError);
@@ -85,6 +88,11 @@ impl IntoPyErr for ClientError {
                 UpdateReusedError::new_err((message, round.0, receipt))
             }
             Self::StaleUpdate => StaleUpdateError::new_err(message),
+            Self::PrivacyBudget(BudgetError::NoNoise | BudgetError::Exceeded { .. }) => {
+                PrivacyBudgetError::new_err(message)
+            }
+            Self::PrivacyBudget(_) => PyValueError::new_err(message),
+            Self::ForeignSchema => SchemaMismatchError::new_err(message),
             Self::ConflictingUpdate(receipt) => {
                 ConflictingUpdateError::new_err((message, Receipt::from(*receipt)))
             }
@@ -155,7 +163,10 @@ impl IntoPyErr for EncodeError {
     fn into_py_err(self) -> PyErr {
         let message = self.to_string();
         match self {
-            Self::WeightTooLarge { .. } => InvalidUpdateError::new_err(message),
+            Self::WeightTooLarge { .. }
+            | Self::WrongMetrics { .. }
+            | Self::MetricNotFinite(_)
+            | Self::RoundingExceedsNorm => InvalidUpdateError::new_err(message),
             Self::Missing(name)
             | Self::Unexpected(name)
             | Self::Duplicate(name)

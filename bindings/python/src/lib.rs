@@ -10,6 +10,7 @@ mod device;
 mod errors;
 mod follower;
 mod model;
+mod privacy;
 mod results;
 mod runtime;
 mod schema;
@@ -25,6 +26,7 @@ mod _native {
         device::{Device, Enroller},
         follower::Follower,
         model::hash_model,
+        privacy::Guarantee,
         results::{MemberSet, Outcome, RoundResult, verify_bundle},
         schema::{EncodedUpdate, Schema, WeightedMean},
         trust::Trust,

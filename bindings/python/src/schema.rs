@@ -1,26 +1,26 @@
 //! Quantization of named tensors.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use numpy::PyArray1;
 use numpy::prelude::*;
 use onesum_client::DeviceStore;
 use onesum_crypto::MAX_CLIENTS;
-use onesum_protocol::{ModelDigest, Update};
-use onesum_tensors::{Model, SchemaParameters, TensorSpec};
+use onesum_protocol::ModelDigest;
+use onesum_tensors::{DEFAULT_DISHONEST_SHARE, Model, SchemaParameters, TensorSpec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict, PyMapping};
 
 use crate::arrays::{
-    BorrowedTensor, borrow_array, convert_tensor, convert_to_array, export_read_only,
+    BorrowedTensor, Encoding, borrow_array, convert_tensor, convert_to_array, export_read_only,
     export_tensor, list_items, parse_data_type,
 };
 use crate::device::Device;
 use crate::errors::{IntoPyResult, InvalidUpdateError, SchemaError};
 use crate::model::{format_model, resolve_model};
+use crate::privacy::Guarantee;
 use crate::results::RoundResult;
 use crate::trust::Trust;
 
@@ -33,14 +33,18 @@ pub(crate) struct Schema(pub Arc<onesum_tensors::Schema>);
 impl Schema {
     #[new]
     #[pyo3(signature = (
-        tensors, *, clip, max_weight, clip_norm = None, value_bits = None, clips = None,
-        max_magnitudes = None,
+        tensors, *, clip, max_weight, noise_multiplier, clip_norm = None, min_member_count = None,
+        metrics = None, value_bits = None, clips = None, max_magnitudes = None,
     ))]
+    #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn new(
         tensors: &Bound<'_, PyMapping>,
         clip: f64,
         max_weight: u32,
+        noise_multiplier: f64,
         clip_norm: Option<f64>,
+        min_member_count: Option<u32>,
+        metrics: Option<BTreeMap<String, f64>>,
         value_bits: Option<u32>,
         clips: Option<HashMap<String, f64>>,
         max_magnitudes: Option<HashMap<String, u64>>,
@@ -66,7 +70,10 @@ impl Schema {
             max_weight,
             clip,
             clip_norm,
+            noise_multiplier,
+            min_member_count,
             tensors: specs,
+            metrics: metrics.unwrap_or_default(),
         };
         let schema = onesum_tensors::Schema::new(parameters).into_py_result()?;
         Ok(Self(Arc::new(match value_bits {
@@ -114,6 +121,26 @@ impl Schema {
         self.0.parameters().clip_norm
     }
 
+    /// The noise in a sum of `min_member_count` updates, as a multiple of `clip_norm * max_weight`.
+    #[getter]
+    fn noise_multiplier(&self) -> f64 {
+        self.0.parameters().noise_multiplier
+    }
+
+    /// The name and the clip of each metric.
+    #[getter]
+    fn metrics(&self) -> BTreeMap<String, f64> {
+        self.0.parameters().metrics.clone()
+    }
+
+    /// Returns the guarantee of a device that takes part in `round_count` rounds, in each of which
+    /// `dishonest_share` of `min_member_count` members add no noise.
+    #[pyo3(signature = (round_count, *, dishonest_share = DEFAULT_DISHONEST_SHARE))]
+    fn compute_guarantee(&self, round_count: u32, dishonest_share: f64) -> PyResult<Guarantee> {
+        let guarantee = self.0.compute_guarantee(round_count, dishonest_share);
+        (guarantee.map(Guarantee)).map_err(|error| PyValueError::new_err(error.to_string()))
+    }
+
     /// The digest that a task pins, in hexadecimal.
     #[getter]
     fn digest(&self) -> String {
@@ -125,17 +152,18 @@ impl Schema {
         self.0.check_task(&trust.0.task).into_py_result()
     }
 
-    /// Matches `tensors` by name, then clips, weights, rounds and flattens them. The rounding is
-    /// keyed by the device's private key and the values, so equal arguments give an equal update.
+    /// Matches `tensors` and `metrics` by name, then clips, weights, rounds and flattens them, and adds
+    /// the schema's noise. Equal arguments give an equal update before noise.
     ///
     /// `model` is what the device trained on. It is `None` only if no server sent anything.
-    #[pyo3(signature = (tensors, *, weight, device, model))]
+    #[pyo3(signature = (tensors, *, weight, device, model, metrics = None))]
     fn encode(
         &self,
         tensors: &Bound<'_, PyMapping>,
         weight: i64,
         device: &Device,
         model: Option<&Bound<'_, PyAny>>,
+        metrics: Option<BTreeMap<String, f64>>,
     ) -> PyResult<EncodedUpdate> {
         let py = tensors.py();
         let weight = u32::try_from(weight).map_err(|_| {
@@ -152,13 +180,15 @@ impl Schema {
         let tensors = arrays.iter().map(BorrowedTensor::as_tensor);
         let tensors = tensors.collect::<PyResult<Vec<_>>>()?;
         let device_key = device.0.device().signing_key();
-        let update = py.detach(|| self.0.encode(&tensors, weight, device_key, model));
+        let metrics = metrics.unwrap_or_default();
+        let update = py
+            .detach(|| (self.0).encode_with_metrics(&tensors, &metrics, weight, device_key, model));
         let update = update.into_py_result()?;
         Ok(EncodedUpdate {
             schema: Arc::clone(&self.0),
             model_digest: update.model_digest(),
-            exact_ranges: update.exact_ranges().to_vec(),
-            is_clipped: update.is_clipped(),
+            encoding: Encoding::from_update(&update),
+            invalid_reason: update.invalid_reason.map(|error| error.to_string()),
             values: export_read_only(py, update.values.into_vec()),
             clipped_counts: update.clipped_counts.into_py_dict(py)?.unbind(),
         })
@@ -207,6 +237,7 @@ impl Schema {
         Ok(WeightedMean {
             tensors: tensors.unbind(),
             total_weight: mean.total_weight,
+            metrics: mean.metrics,
         })
     }
 }
@@ -216,10 +247,11 @@ impl Schema {
 pub(crate) struct EncodedUpdate {
     pub schema: Arc<onesum_tensors::Schema>,
     pub model_digest: ModelDigest,
-    pub exact_ranges: Vec<Range<usize>>,
-    /// Whether the floats were scaled down to the schema's `clip_norm`. Never send this to a server.
+    pub encoding: Encoding,
+    /// Why a schema with noise encoded zero in place of the training result, if it did. Submit the
+    /// update all the same, and never send this to a server.
     #[pyo3(get)]
-    pub is_clipped: bool,
+    invalid_reason: Option<String>,
     /// The update's integers, as a read-only array.
     #[pyo3(get)]
     pub values: Py<PyArray1<i32>>,
@@ -230,6 +262,12 @@ pub(crate) struct EncodedUpdate {
 
 #[pymethods]
 impl EncodedUpdate {
+    /// Whether the floats were scaled down to the schema's `clip_norm`. Never send this to a server.
+    #[getter]
+    fn is_clipped(&self) -> bool {
+        self.encoding.is_clipped
+    }
+
     /// The digest of the model that `encode` was given.
     #[getter(model_digest)]
     fn get_model_digest(&self) -> Option<String> {
@@ -243,5 +281,8 @@ pub(crate) struct WeightedMean {
     /// The tensors, with the schema's order, types and shapes.
     tensors: Py<PyDict>,
     /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
+    /// With noise, it is an estimate.
     total_weight: u64,
+    /// The weighted mean of each metric.
+    metrics: BTreeMap<String, f64>,
 }

@@ -26,7 +26,7 @@ def draw_model(random: np.random.Generator) -> dict[str, Array]:
 
 
 MODEL = draw_model(np.random.default_rng(0))
-SCHEMA = onesum.Schema(MODEL, clip=CLIP, max_weight=MAX_WEIGHT)
+SCHEMA = onesum.Schema(MODEL, clip=CLIP, max_weight=MAX_WEIGHT, noise_multiplier=0)
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +78,7 @@ def test_another_model_version_is_refused_before_the_upload(
 ) -> None:
     client, (device,) = model_cluster.client, model_cluster.enroll_devices(1)
     model = {**MODEL, "linear.weight": MODEL["linear.weight"].T}
-    schema = onesum.Schema(model, clip=CLIP, max_weight=MAX_WEIGHT)
+    schema = onesum.Schema(model, clip=CLIP, max_weight=MAX_WEIGHT, noise_multiplier=0)
     assert schema.dimension == client.trust.dimension
     with pytest.raises(onesum.SchemaMismatchError, match=SCHEMA.digest):
         client.submit(device, schema.encode(model, weight=1, device=device, model=None))

@@ -29,7 +29,7 @@ from onesum.flower._model import hash_train_message
 
 NODE_COUNT = 1_100
 MODEL: list[Any] = [np.zeros((2, 3), np.float32), np.array(0, np.int64)]
-SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000)
+SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000, noise_multiplier=0)
 SURVIVOR_INDEXES = [index for index in range(NODE_COUNT) if index % 11]
 
 

@@ -53,7 +53,7 @@ from onesum.flower._model import hash_train_message
 MODEL = [np.zeros(4, np.float32)]
 TRAINED_MODEL = [np.ones(4, np.float32)]
 PARAMETERS = ndarrays_to_parameters(MODEL)
-SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000)
+SCHEMA = onesum.Schema(name_tensors(MODEL), clip=8, max_weight=1_000, noise_multiplier=0)
 SECRET = "a typed word"
 PROJECT_FILE = """
 [project]

@@ -47,7 +47,7 @@ def test_the_digest_covers_values_types_shapes_and_settings() -> None:
 
 def test_encode_needs_a_valid_model(device: onesum.Device) -> None:
     tensors = {"weight": MODEL["weight"]}
-    encode: Any = onesum.Schema(tensors, clip=8, max_weight=1).encode
+    encode: Any = onesum.Schema(tensors, clip=8, max_weight=1, noise_multiplier=0).encode
     with pytest.raises(TypeError, match="model"):
         encode(tensors, weight=1, device=device)
     for model in ["model.bin", [MODEL["weight"]], {"weight": np.array([object()])}]:
@@ -110,7 +110,7 @@ def test_the_trainer_key_is_the_argument_or_the_variable_or_beside_the_trust_fil
 
 def test_a_bounded_round_reports_clipping_and_certifies_its_model(tmp_path: Path) -> None:
     small, large = ({"weight": np.full(4, value, np.float32)} for value in (1e-4, 1))
-    schema = onesum.Schema(small, clip=1, max_weight=1, clip_norm=0.01)
+    schema = onesum.Schema(small, clip=1, max_weight=1, noise_multiplier=0, clip_norm=0.01)
     with onesum.LocalCluster(
         schema, round_seconds=ROUND_SECONDS, min_member_count=1_001
     ) as cluster:

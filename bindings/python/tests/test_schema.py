@@ -19,7 +19,9 @@ TENSORS: dict[str, Array] = {
     "steps": np.array([[2**62 + 1, -5], [0, 7]]),
     "empty": np.zeros((0, 3), np.float32),
 }
-SCHEMA = onesum.Schema(TENSORS, clip=1.0, max_weight=100, max_magnitudes={"counts": 1_000})
+SCHEMA = onesum.Schema(
+    TENSORS, clip=1.0, max_weight=100, noise_multiplier=0, max_magnitudes={"counts": 1_000}
+)
 
 
 def encode_values(tensors: Mapping[str, Array], device: onesum.Device) -> Array:
@@ -45,7 +47,10 @@ def test_tensors_keep_their_order_types_and_shapes(device: onesum.Device) -> Non
 def test_every_memory_layout_gives_the_same_update(device: onesum.Device, layout: str) -> None:
     converted = {name: LAYOUTS[layout](tensor) for name, tensor in TENSORS.items()}
     assert (
-        onesum.Schema(converted, clip=1, max_weight=100, max_magnitudes={"counts": 1_000}) == SCHEMA
+        onesum.Schema(
+            converted, clip=1, max_weight=100, noise_multiplier=0, max_magnitudes={"counts": 1_000}
+        )
+        == SCHEMA
     )
     np.testing.assert_array_equal(encode_values(converted, device), encode_values(TENSORS, device))
 
@@ -57,7 +62,7 @@ def test_tensors_are_matched_by_name(device: onesum.Device) -> None:
 
 def test_devices_round_independently(cluster: onesum.LocalCluster) -> None:
     tensors = {"weight": np.full(1_000, 0.3)}
-    schema = onesum.Schema(tensors, clip=1, max_weight=1, value_bits=4)
+    schema = onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0, value_bits=4)
     first, second = (
         schema.encode(tensors, weight=1, device=device, model=None).values
         for device in cluster.enroll_devices(2)
@@ -70,7 +75,7 @@ def test_rounding_does_not_depend_on_the_public_device_id(
     cluster: onesum.LocalCluster, tmp_path: Path
 ) -> None:
     tensors = {"weight": np.full(1_000, 0.3)}
-    schema = onesum.Schema(tensors, clip=1, max_weight=1, value_bits=4)
+    schema = onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0, value_bits=4)
     path, enroller = tmp_path / "device.json", onesum.Enroller(cluster.directory)
     public_key = onesum.Device.generate_key(path)
     first, second = (
@@ -87,7 +92,9 @@ def test_rounding_does_not_depend_on_the_public_device_id(
 def test_the_caller_chooses_the_range_and_learns_what_was_clipped(device: onesum.Device) -> None:
     values = np.array([-9.0, 0.5, 3.0, 1.0])
     tensors = {"narrow": values, "wide": values, "widest": values}
-    schema = onesum.Schema(tensors, clip=1, max_weight=1, clips={"wide": 4, "widest": 9})
+    schema = onesum.Schema(
+        tensors, clip=1, max_weight=1, noise_multiplier=0, clips={"wide": 4, "widest": 9}
+    )
     update = schema.encode(tensors, weight=1, device=device, model=None)
     assert update.clipped_counts == {"narrow": 2, "wide": 1}
     mean = schema.decode_sum(update.values.astype(np.int64)).tensors
@@ -124,16 +131,18 @@ def test_a_weight_out_of_range_is_refused(device: onesum.Device, weight: int) ->
 
 def test_an_invalid_schema_is_refused() -> None:
     with pytest.raises(onesum.SchemaError, match="clip"):
-        onesum.Schema(TENSORS, clip=float("nan"), max_weight=1)
+        onesum.Schema(TENSORS, clip=float("nan"), max_weight=1, noise_multiplier=0)
     with pytest.raises(onesum.SchemaError, match="singel"):
-        onesum.Schema(TENSORS, clip=1, max_weight=1, clips={"singel": 2})
+        onesum.Schema(TENSORS, clip=1, max_weight=1, noise_multiplier=0, clips={"singel": 2})
     with pytest.raises(onesum.SchemaError):
         onesum.Schema.from_json("{}")
 
 
 def test_clip_norm_is_in_the_units_of_the_floats(device: onesum.Device) -> None:
     tensors = {"first": np.array([3.0]), "second": np.array([-4.0], np.float32)}
-    schema = onesum.Schema(tensors, clip=10, max_weight=100, clip_norm=2.5, clips={"first": 4})
+    schema = onesum.Schema(
+        tensors, clip=10, max_weight=100, noise_multiplier=0, clip_norm=2.5, clips={"first": 4}
+    )
     assert pickle.loads(pickle.dumps(schema)).clip_norm == 2.5
     update = schema.encode(tensors, weight=7, device=device, model=None)
     mean = schema.decode_sum(update.values.astype(np.int64)).tensors
@@ -153,7 +162,7 @@ def test_a_schema_survives_json_and_pickle() -> None:
 
 def test_numpy_copies_nothing_while_encoding_or_decoding(device: onesum.Device) -> None:
     tensors = {"weight": np.ones((1_000, 500), np.float32)}
-    schema = onesum.Schema(tensors, clip=1, max_weight=1)
+    schema = onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0)
     total = schema.encode(tensors, weight=1, device=device, model=None).values.astype(np.int64)
     tracemalloc.start()
     _ = (
@@ -167,7 +176,12 @@ def test_numpy_copies_nothing_while_encoding_or_decoding(device: onesum.Device) 
 
 def test_only_a_large_model_has_fewer_than_32_bits_by_default() -> None:
     tensors = {"weight": np.zeros(2_000_000, np.float32)}
-    schema = onesum.Schema(tensors, clip=1, max_weight=1_000)
+    schema = onesum.Schema(tensors, clip=1, max_weight=1_000, noise_multiplier=0)
     assert (SCHEMA.value_bits, schema.value_bits) == (32, 19)
     assert onesum.Schema.from_json(schema.to_json()) == schema
-    assert onesum.Schema(tensors, clip=1, max_weight=1_000, value_bits=32).value_bits == 32
+    assert (
+        onesum.Schema(
+            tensors, clip=1, max_weight=1_000, noise_multiplier=0, value_bits=32
+        ).value_bits
+        == 32
+    )

@@ -13,7 +13,7 @@ import onesum
 
 MODEL = {"weight": np.zeros(4, np.float32)}
 CHANGE = {"weight": np.full(4, 0.25, np.float32)}
-SCHEMA = onesum.Schema(MODEL, clip=1, max_weight=1)
+SCHEMA = onesum.Schema(MODEL, clip=1, max_weight=1, noise_multiplier=0)
 
 Trainer = Callable[[onesum.Client, onesum.Schema, Path, int], None]
 

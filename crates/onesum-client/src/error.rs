@@ -11,7 +11,7 @@ use onesum_protocol::{
 };
 use url::Url;
 
-use crate::{BundleError, DeviceError, FileError, Gap, RollbackError};
+use crate::{BudgetError, BundleError, DeviceError, FileError, Gap, RollbackError};
 
 /// Why an operation failed for good. Each message includes its cause.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +30,12 @@ pub enum ClientError {
         "the device's credential was not issued by this task's enrolment authority; check that the device file and the trust file belong together"
     )]
     ForeignCredential,
+    #[error(
+        "the update was encoded with another schema than the task's, so the other members would not add the same noise; nothing was sent"
+    )]
+    ForeignSchema,
+    #[error(transparent)]
+    PrivacyBudget(#[from] BudgetError),
     #[error(transparent)]
     MigrationRequired(#[from] MigrationRequired),
     #[error("{0}")]

@@ -37,8 +37,9 @@ mod witness;
 
 pub use bundle::{Bundle, BundleError};
 pub use device::{
-    Attempt, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT, MemoryDevice,
-    TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
+    Attempt, BudgetError, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT,
+    MemoryDevice, PrivacyBudget, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate,
+    Witnesses,
 };
 pub use epochs::{Gap, check_round_status, verify_epochs_reply};
 pub use error::{ClientError, RequestError, UrlFailure};

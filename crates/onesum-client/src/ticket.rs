@@ -19,7 +19,7 @@ use rand::rngs::SysRng;
 
 use crate::hedged_rng::HedgedRng;
 use crate::reply::parse_receipt;
-use crate::update::{CheckedUpdate, check_update};
+use crate::update::{CheckedUpdate, check_update, compute_round_zcdp};
 use crate::witness::check_upload;
 use crate::{
     Attempt, ClientError, DeviceStore, FileError, RequestError, UploadRound, check_round_status,
@@ -261,10 +261,18 @@ pub(crate) fn prepare_checked_upload(
         .as_round()
         .clone()
         .with_model(checked.model_digest);
+    let zcdp = (update.noise())
+        .map(|noise| compute_round_zcdp(round.task(), noise))
+        .transpose()?;
     // A thread-local generator would repeat its output in the children of a process that forks.
     let system_rng = &mut UnwrapErr(SysRng);
-    let submission =
-        prepare_hedged_submission(round, store.device(), update, checked.hash, system_rng)?;
+    let submission = prepare_hedged_submission(
+        round,
+        store.device(),
+        update,
+        checked.values_hash,
+        system_rng,
+    )?;
     store.update_witness(round.task(), &|known| upload_round.add_to_witness(known))?;
     store.record_attempt(Attempt {
         task_digest: round.task().digest(),
@@ -273,6 +281,7 @@ pub(crate) fn prepare_checked_upload(
         update_hash: checked.hash,
         entry_digest: submission.entry.digest(),
         model_digest: round.model_digest(),
+        zcdp,
     })?;
     Ok(PreparedUpload {
         is_clipped: checked.is_clipped,
@@ -298,7 +307,6 @@ mod tests {
     use rand::rngs::StdRng;
 
     use super::*;
-    use crate::device::hash_update;
 
     #[test]
     fn an_encapsulation_repeats_only_if_the_randomness_and_every_input_do() {
@@ -307,7 +315,7 @@ mod tests {
             let (device, update) = (fixture.derive_device(device_index), [value as i32]);
             let round = fixture.derive_round(RoundNumber(round));
             let (hash, rng) = (
-                hash_update(&device, &update),
+                onesum_protocol::hash_update(device.signing_key(), &update),
                 &mut StdRng::seed_from_u64(seed),
             );
             let submission = prepare_hedged_submission(&round, &device, &update, hash, rng);

@@ -1,15 +1,16 @@
 //! The checks on an update that need no round.
 
 use onesum_crypto::ClippedUpdate;
-use onesum_protocol::{Device, Digest, ModelDigest, Task, Update};
+use onesum_protocol::{Device, Digest, ModelDigest, Task, Update, UpdateNoise, hash_update};
 
 use crate::ClientError;
-use crate::device::hash_update;
 
 /// What is known about an update before it has a round.
 pub(crate) struct CheckedUpdate {
-    /// The hash of the caller's values, before clipping.
+    /// The hash that ties the update to one round: of the caller's values, before noise and clipping.
     pub(crate) hash: Digest,
+    /// The hash of the values with their noise.
+    pub(crate) values_hash: Digest,
     pub(crate) model_digest: ModelDigest,
     pub(crate) is_clipped: bool,
 }
@@ -32,9 +33,20 @@ pub(crate) fn check_update(
     {
         return Err(ClientError::ForeignCredential);
     }
+    let values_hash = hash_update(device.signing_key(), values);
     Ok(CheckedUpdate {
-        hash: hash_update(device, values),
+        hash: update.source_hash().unwrap_or(values_hash),
+        values_hash,
         model_digest: bound,
         is_clipped: is_clipped | update.is_clipped(),
     })
+}
+
+/// Returns the zCDP of a round of `task` whose `min_member_count` members all add `noise`.
+pub(crate) fn compute_round_zcdp(task: &Task, noise: UpdateNoise) -> Result<f64, ClientError> {
+    let parameters = task.parameters();
+    if parameters.schema_digest != Some(noise.schema_digest) {
+        return Err(ClientError::ForeignSchema);
+    }
+    Ok(noise.zcdp_alone / f64::from(parameters.min_member_count))
 }

@@ -2,7 +2,14 @@
 
 use std::ops::Range;
 
-use crate::ModelDigest;
+use zeroize::Zeroizing;
+
+use crate::{Digest, ModelDigest, SigningKey};
+
+const HASH_KEY_CONTEXT: &str = "onesum v1 update hash key";
+
+/// Values hashed at a time: 16 BLAKE3 chunks, which fill the widest SIMD implementation.
+const HASH_BLOCK_LENGTH: usize = 4096;
 
 /// Any owner of an update's values, such as `Vec<i32>`, `Arc<[i32]>` or encoded tensors. The values
 /// must not change during a submission.
@@ -24,10 +31,52 @@ pub trait Update {
     fn is_clipped(&self) -> bool {
         false
     }
+
+    /// The [`hash_update`] of what the values were derived from, if a device must recognize that and
+    /// not the values, such as tensors before noise.
+    fn source_hash(&self) -> Option<Digest> {
+        None
+    }
+
+    /// The noise that the encoder added, if any.
+    fn noise(&self) -> Option<UpdateNoise> {
+        None
+    }
 }
+
+/// What a device needs to know about an update's noise to account for a round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UpdateNoise {
+    /// The schema, whose task's members all add such noise.
+    pub schema_digest: Digest,
+    /// The zCDP of a sum, times the number of its members that add their noise. It is finite.
+    pub zcdp_alone: f64,
+}
+
+impl Eq for UpdateNoise {}
 
 impl<T: AsRef<[i32]> + ?Sized> Update for T {
     fn as_values(&self) -> &[i32] {
         self.as_ref()
+    }
+}
+
+/// Returns the hash by which a device recognizes an update, or zero for the all-zero update. It depends
+/// on no task or model, so that the update joins one round of any task.
+pub fn hash_update(device_key: &SigningKey, update: &[i32]) -> Digest {
+    let key = Zeroizing::new(blake3::derive_key(HASH_KEY_CONTEXT, &*device_key.to_seed()));
+    let mut hasher = Zeroizing::new(blake3::Hasher::new_keyed(&key));
+    let mut block = Zeroizing::new([[0; 4]; HASH_BLOCK_LENGTH]);
+    let mut set_bits = 0;
+    for values in update.chunks(HASH_BLOCK_LENGTH) {
+        for (bytes, value) in block.iter_mut().zip(values) {
+            *bytes = value.to_le_bytes();
+            set_bits |= value;
+        }
+        hasher.update(block[..values.len()].as_flattened());
+    }
+    match set_bits {
+        0 => Digest::default(),
+        _ => hasher.finalize().into(),
     }
 }

@@ -12,10 +12,15 @@ const RUN_COUNT: usize = 21;
 fn main() {
     let device_key = SigningKey::generate();
     let floats = || (0..ELEMENT_COUNT).map(|index| (index as f64).sin());
-    for values in [
-        Values::from(floats().map(f16::from_f64).collect::<Vec<_>>()),
-        Values::from(floats().map(|value| value as f32).collect::<Vec<_>>()),
-        Values::from(floats().collect::<Vec<_>>()),
+    let singles = Values::from(floats().map(|value| value as f32).collect::<Vec<_>>());
+    for (values, noise_multiplier) in [
+        (
+            Values::from(floats().map(f16::from_f64).collect::<Vec<_>>()),
+            0.0,
+        ),
+        (singles.clone(), 0.0),
+        (Values::from(floats().collect::<Vec<_>>()), 0.0),
+        (singles, 5.0),
     ] {
         let dtype = values.dtype();
         let tensors = vec![TensorSpec::new("weights", dtype, [ELEMENT_COUNT])];
@@ -24,7 +29,10 @@ fn main() {
             max_weight: 1_000,
             clip: 1.0,
             clip_norm: Some(100.0),
+            noise_multiplier,
+            min_member_count: Some(20_000),
             tensors,
+            metrics: Default::default(),
         })
         .unwrap();
         let tensors = [Tensor::new("weights", [ELEMENT_COUNT], values)];
@@ -36,7 +44,7 @@ fn main() {
         let sum: Vec<i64> = encode().values.into_iter().map(i64::from).collect();
         let decode = || schema.decode(black_box(&sum)).unwrap();
         println!(
-            "{dtype}: encode {:.1?}, decode {:.1?}",
+            "{dtype}, noise_multiplier {noise_multiplier}: encode {:.1?}, decode {:.1?}",
             measure_median(encode),
             measure_median(decode)
         );

@@ -6,6 +6,7 @@
 
 use crate::SchemaError;
 use crate::integer::Digits;
+use crate::noise::NoisePlan;
 use crate::schema::{Limit, SchemaParameters};
 use crate::weight::WeightEncoding;
 
@@ -20,19 +21,26 @@ const MAX_RADIUS_RATIO: f64 = 32.0;
 const MIN_RADIUS: f64 = 1024.0;
 const RADIUS_PER_ROOT: f64 = 4.0;
 
-/// The digits of all integers have a norm of at most the radius divided by this.
+/// The digits of all integers have a norm of at most the radius divided by this, and so do all metrics.
 const INTEGER_DIVISOR: f64 = 4.0;
 
 /// The norm bound in hundredths of the radius: above `sqrt(2 + 1/32 + 1/16)`.
 const BOUND_HUNDREDTHS: u64 = 145;
 
+/// The same with metrics, which add at most `(1/4 + 1/128)^2` under the root.
+const METRICS_BOUND_HUNDREDTHS: u64 = 148;
+
 /// The scales of a version 2 schema.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct NormBudget {
-    /// The encoded norm of a weight of 1, and the largest of the floats at that weight.
-    pub(crate) unit_radius: u64,
-    /// The same at `max_weight`.
-    radius: u64,
+    /// The largest encoded norm of the floats at a weight of 1.
+    pub(crate) unit_radius: f64,
+    /// The encoded value of a metric at its clip, and a weight of 1.
+    unit_metric_level: f64,
+    /// Bounds the norm of an honest update.
+    max_norm: u64,
+    pub(crate) weight_encoding: WeightEncoding,
+    pub(crate) noise_plan: Option<NoisePlan>,
     /// The schema's `clip_norm`, or the norm that the clips permit if that is smaller.
     pub(crate) clip_norm: Option<f64>,
     float_count: f64,
@@ -57,6 +65,9 @@ impl NormBudget {
         let clip_norm = (parameters.clip_norm)
             .filter(|_| float_count > 0.0)
             .map(|clip_norm| clip_norm.min(squares.sum::<f64>().sqrt()));
+        if parameters.noise_multiplier > 0.0 {
+            return Self::with_noise(parameters, tensors, float_count, clip_norm);
+        }
         // The largest norm of the floats, in units of one tensor's clip.
         let compute_ratio = |clip| compute_max_norm(clip_norm, float_count, clip) / clip;
         let ratios = floats.clone().map(|(_, _, clip)| compute_ratio(clip));
@@ -89,9 +100,23 @@ impl NormBudget {
             });
         }
         let is_within_budget = |&bits: &u32| INTEGER_DIVISOR * compute_digit_norm(bits) <= radius;
+        let metric_count = parameters.metrics.len() as f64;
+        let metric_level = (radius / INTEGER_DIVISOR / metric_count.sqrt()).min(MAX_VALUE.into());
+        let hundredths = match parameters.metrics.is_empty() {
+            true => BOUND_HUNDREDTHS,
+            false => METRICS_BOUND_HUNDREDTHS,
+        };
+        // The weight takes the fewest values that can have a norm of `radius`.
+        let root = (radius as u64).div_ceil(MAX_VALUE.into());
         Ok(Self {
-            unit_radius: unit_radius as u64,
-            radius: radius as u64,
+            unit_radius,
+            unit_metric_level: metric_level / max_weight,
+            max_norm: (radius as u64 * hundredths).div_ceil(100),
+            weight_encoding: WeightEncoding::Spread {
+                count: root.pow(2) as usize,
+                scale: unit_radius as u64 * root,
+            },
+            noise_plan: None,
             clip_norm,
             float_count,
             // Only a schema that is too large has no such width.
@@ -99,24 +124,51 @@ impl NormBudget {
         })
     }
 
+    /// The noise determines every scale, since a step is a small fraction of it.
+    fn with_noise(
+        parameters: &SchemaParameters,
+        tensors: &[(&str, usize, Limit)],
+        float_count: f64,
+        clip_norm: Option<f64>,
+    ) -> Result<Self, SchemaError> {
+        let is_integer = |&&(.., limit): &&(_, _, Limit)| matches!(limit, Limit::Magnitude(_));
+        if let Some(&(name, ..)) = tensors.iter().find(is_integer) {
+            return Err(SchemaError::NoisyInteger(name.into()));
+        }
+        let clip_norm = clip_norm.ok_or(SchemaError::NoiseWithoutClipNorm)?;
+        let plan = NoisePlan::new(parameters, float_count)?;
+        let max_weight = f64::from(parameters.max_weight);
+        // The margin keeps a floating-point error from rounding a metric above its level.
+        let unit_scalar_level = (plan.scalar_level - 0.5) / max_weight;
+        Ok(Self {
+            unit_radius: plan.radius / max_weight,
+            unit_metric_level: unit_scalar_level,
+            max_norm: plan.compute_max_norm().ceil() as u64,
+            weight_encoding: WeightEncoding::Spread {
+                count: 1,
+                scale: unit_scalar_level as u64,
+            },
+            noise_plan: Some(plan),
+            clip_norm: Some(clip_norm),
+            float_count,
+            digit_bits: 0,
+        })
+    }
+
     /// Returns the task's `norm_bound`. No task's exceeds the norm of `dimension` largest values.
     pub(crate) fn compute_norm_bound(&self, dimension: usize) -> u64 {
         let max_norm = (dimension as u128 * u128::from(MAX_VALUE).pow(2)).isqrt() as u64 + 1;
-        (self.radius * BOUND_HUNDREDTHS).div_ceil(100).min(max_norm)
+        self.max_norm.min(max_norm)
     }
 
-    /// Spreads the weight over the fewest values that can have a norm of `radius`.
-    pub(crate) fn build_weight_encoding(&self) -> WeightEncoding {
-        let root = self.radius.div_ceil(MAX_VALUE.into());
-        WeightEncoding::Spread {
-            count: root.pow(2) as usize,
-            scale: self.unit_radius * root,
-        }
+    /// Returns the weighted value that one integer step stands for, in a metric with `clip`.
+    pub(crate) fn compute_metric_step(&self, clip: f64) -> f64 {
+        clip / self.unit_metric_level
     }
 
     /// Returns the weighted float that one integer step stands for, in a tensor with `clip`.
     pub(crate) fn compute_step(&self, clip: f64) -> f64 {
-        compute_max_norm(self.clip_norm, self.float_count, clip) / self.unit_radius as f64
+        compute_max_norm(self.clip_norm, self.float_count, clip) / self.unit_radius
     }
 }
 

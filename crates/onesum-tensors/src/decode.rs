@@ -3,6 +3,8 @@
 //! Any sum of the right length has a mean. Each result is projected onto the set in which every
 //! honest mean lies, which bounds the effect of a hostile upload even if it cancels the weight.
 
+use std::collections::BTreeMap;
+
 use half::f16;
 use onesum_crypto::MAX_CLIENTS;
 
@@ -18,7 +20,10 @@ pub struct WeightedMean {
     /// `float32`, since 8 bits would lose most of it.
     pub tensors: Vec<Tensor<'static>>,
     /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
+    /// With noise, it is an estimate.
     pub total_weight: u64,
+    /// The weighted mean of each metric.
+    pub metrics: BTreeMap<String, f64>,
 }
 
 impl Schema {
@@ -48,10 +53,15 @@ impl Schema {
             weight => weight.clamp(0.0, max_total),
         };
         let total_weight = weight.round() as u64;
-        let float_divisor = match total_weight {
+        // A total weight below its own noise would only amplify the noise of the other values.
+        let weight_deviation = (self.get_noise_plan()).map_or(0.0, |plan| {
+            plan.compute_scalar_deviation() * f64::from(self.parameters().max_weight)
+        });
+        let divisor = match total_weight {
             0 => f64::INFINITY,
-            _ => weight.max(self.compute_min_weight(sum)),
+            _ => weight.max(weight_deviation),
         };
+        let float_divisor = divisor.max(self.compute_min_weight(sum, member_count));
 
         let specs = self.parameters().tensors.iter();
         let tensors = specs.zip(&self.segments).map(|(spec, segment)| {
@@ -67,14 +77,25 @@ impl Schema {
             };
             Tensor::new(&spec.name, &spec.shape[..], values)
         });
+        let metric_sums = (sum[self.tensor_range().end..].iter()).zip(&self.metric_steps);
+        let metrics = (self.parameters().metrics.iter().zip(metric_sums)).map(
+            |((name, &clip), (&sum, step))| {
+                (
+                    name.clone(),
+                    clamp_magnitude(sum as f64 * step / divisor, clip),
+                )
+            },
+        );
         Ok(WeightedMean {
             tensors: tensors.collect(),
+            metrics: metrics.collect(),
             total_weight,
         })
     }
 
-    /// Returns the smallest total weight at which the mean of `sum` is within `clip_norm`.
-    fn compute_min_weight(&self, sum: &[i64]) -> f64 {
+    /// Returns the smallest total weight at which the mean of `sum` is within `clip_norm`, apart from
+    /// its noise.
+    fn compute_min_weight(&self, sum: &[i64], member_count: u32) -> f64 {
         let Some(budget) = (self.budget.as_ref()).filter(|budget| budget.clip_norm.is_some())
         else {
             return 0.0;
@@ -83,7 +104,9 @@ impl Schema {
         let sums =
             (self.segments.iter().filter(is_float)).flat_map(|segment| &sum[segment.range.clone()]);
         let squared_norm: f64 = sums.map(|&sum| sum as f64 * sum as f64).sum();
-        squared_norm.sqrt() / budget.unit_radius as f64
+        let noise_plan = budget.noise_plan.as_ref();
+        let noise_norm = noise_plan.map_or(0.0, |plan| plan.bound_tensor_noise(member_count));
+        (squared_norm.sqrt() - noise_norm) / budget.unit_radius
     }
 }
 

@@ -1,10 +1,10 @@
 //! Turns one device's tensors and weight into an update.
 
-use std::collections::HashMap;
-use std::ops::{Deref, Range};
-use std::{iter, slice, vec};
+use std::collections::{BTreeMap, HashMap};
+use std::iter;
+use std::ops::Range;
 
-use onesum_protocol::{ModelDigest, SigningKey, Update};
+use onesum_protocol::{Digest, SigningKey, UpdateNoise, hash_update};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zeroize::Zeroizing;
@@ -12,118 +12,22 @@ use zeroize::Zeroizing;
 use crate::float::{NotFinite, Quantizer, sum_clipped_squares};
 use crate::integer::Digits;
 use crate::schema::Encoding;
-use crate::{EncodeError, Model, Schema, Tensor, Values};
+use crate::{EncodeError, EncodedUpdate, EncodedValues, Model, Schema, Tensor, Values};
 
 const ROUNDING_CONTEXT: &str = "onesum v1 rounding seed";
 
-/// An update that is ready to submit.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EncodedUpdate {
-    /// [`Schema::dimension`] values, within the task's `value_bits` and, from format version 2
-    /// on, its `norm_bound`.
-    pub values: EncodedValues,
-    /// Each tensor that had values beyond its clip, with their number, in the schema's order.
-    pub clipped_counts: Vec<(String, usize)>,
-}
+/// A metric of this name is 1 if the update was scaled down to `clip_norm`. `encode` supplies it.
+pub const IS_CLIPPED_METRIC: &str = "is_clipped";
 
-impl EncodedUpdate {
-    /// The number of clipped values in all tensors.
-    pub fn count_clipped(&self) -> usize {
-        self.clipped_counts.iter().map(|(_, count)| count).sum()
-    }
-
-    /// The digest of the model that [`Schema::encode`] was given.
-    pub fn model_digest(&self) -> ModelDigest {
-        self.values.model_digest
-    }
-}
-
-/// A slice of values that stays bound to its model, so that no submission can omit the digest.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EncodedValues {
-    values: Vec<i32>,
-    model_digest: ModelDigest,
-    exact_ranges: Vec<Range<usize>>,
-    is_clipped: bool,
-}
-
-impl EncodedValues {
-    /// Takes the values. As a plain vector they name no model, and clipping scales all of them.
-    pub fn into_vec(self) -> Vec<i32> {
-        self.values
-    }
-}
-
-impl Deref for EncodedValues {
-    type Target = [i32];
-
-    fn deref(&self) -> &[i32] {
-        &self.values
-    }
-}
-
-impl IntoIterator for EncodedValues {
-    type Item = i32;
-    type IntoIter = vec::IntoIter<i32>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.values.into_iter()
-    }
-}
-
-impl<'a> IntoIterator for &'a EncodedValues {
-    type Item = &'a i32;
-    type IntoIter = slice::Iter<'a, i32>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.values.iter()
-    }
-}
-
-impl Update for EncodedValues {
-    fn as_values(&self) -> &[i32] {
-        &self.values
-    }
-
-    fn bound_model(&self) -> Option<ModelDigest> {
-        Some(self.model_digest)
-    }
-
-    fn exact_ranges(&self) -> &[Range<usize>] {
-        &self.exact_ranges
-    }
-
-    fn is_clipped(&self) -> bool {
-        self.is_clipped
-    }
-}
-
-impl Update for EncodedUpdate {
-    fn as_values(&self) -> &[i32] {
-        &self.values
-    }
-
-    fn bound_model(&self) -> Option<ModelDigest> {
-        self.values.bound_model()
-    }
-
-    fn exact_ranges(&self) -> &[Range<usize>] {
-        self.values.exact_ranges()
-    }
-
-    fn is_clipped(&self) -> bool {
-        self.values.is_clipped()
-    }
+/// What [`Schema::quantize_update`] reports to the local caller.
+#[derive(Default)]
+struct Clipping {
+    counts: Vec<(String, usize)>,
+    is_norm_clipped: bool,
 }
 
 impl Schema {
-    /// Matches `tensors` by name, then clips, weights, rounds and flattens them. The update is
-    /// bound to `model`, on which its values do not depend.
-    ///
-    /// The rounding is pseudorandom, keyed by `device_key` and by each tensor's contents. The same
-    /// tensors therefore give the same update, which the client refuses to put into a second round.
-    /// The key is private because rounding errors that others could predict would mark each
-    /// device's tensors in the sum.
+    /// Like [`Self::encode_with_metrics`], for a schema that needs no metric from the caller.
     pub fn encode(
         &self,
         tensors: &[Tensor<'_>],
@@ -131,34 +35,111 @@ impl Schema {
         device_key: &SigningKey,
         model: Model<'_>,
     ) -> Result<EncodedUpdate, EncodeError> {
-        let max_weight = self.parameters().max_weight;
-        if weight > max_weight {
+        self.encode_with_metrics(tensors, &BTreeMap::new(), weight, device_key, model)
+    }
+
+    /// Matches `tensors` and `metrics` by name, then clips, weights, rounds and flattens them, and
+    /// adds the schema's noise. The update is bound to `model`, on which its values do not depend.
+    ///
+    /// The rounding is pseudorandom, keyed by `device_key` and by each tensor's contents. The same
+    /// tensors therefore give the same update before noise, which the client refuses to put into a
+    /// second round. The key is private because rounding errors that others could predict would mark
+    /// each device's tensors in the sum.
+    ///
+    /// With noise, no error depends on the training data, since taking part must reveal nothing. A
+    /// weight above `max_weight` counts as that, and an invalid result is encoded as zero.
+    pub fn encode_with_metrics(
+        &self,
+        tensors: &[Tensor<'_>],
+        metrics: &BTreeMap<String, f64>,
+        weight: u32,
+        device_key: &SigningKey,
+        model: Model<'_>,
+    ) -> Result<EncodedUpdate, EncodeError> {
+        let (max_weight, noise_plan) = (self.parameters().max_weight, self.get_noise_plan());
+        if weight > max_weight && noise_plan.is_none() {
             return Err(EncodeError::WeightTooLarge { max_weight });
         }
         let tensors = self.match_tensors(tensors)?;
+        self.check_metric_names(metrics)?;
+        let model_digest = model.compute_digest()?;
+
+        let (mut values, weight) = (vec![0; self.dimension()], weight.min(max_weight));
+        let result = self.quantize_update(&tensors, metrics, weight, device_key, &mut values);
+        let (clipping, invalid_reason) = match result {
+            Ok(clipping) => (clipping, None),
+            Err(error) if noise_plan.is_some() => {
+                values.fill(0);
+                (Clipping::default(), Some(error))
+            }
+            Err(error) => return Err(error),
+        };
+        // Neither other metrics nor other noise make the same tensors a new update. Zero tensors are no
+        // source, so the client hashes all values, and no noise joins two rounds.
+        let source_hash = (noise_plan.is_some() || !self.metric_steps.is_empty())
+            .then(|| hash_update(device_key, &values[self.tensor_range()]))
+            .filter(|&hash| hash != Digest::default());
+        let noise = noise_plan.map(|plan| {
+            plan.add_noise(&mut values);
+            UpdateNoise {
+                schema_digest: self.digest(),
+                zcdp_alone: plan.compute_zcdp_alone(),
+            }
+        });
+        Ok(EncodedUpdate {
+            values: EncodedValues {
+                values,
+                model_digest,
+                exact_ranges: self.list_exact_ranges(),
+                is_clipped: clipping.is_norm_clipped,
+                source_hash,
+                noise,
+            },
+            clipped_counts: clipping.counts,
+            invalid_reason,
+        })
+    }
+
+    /// Writes the update before noise to `values`. Every error depends on the training result.
+    fn quantize_update(
+        &self,
+        tensors: &[&Tensor<'_>],
+        metrics: &BTreeMap<String, f64>,
+        weight: u32,
+        device_key: &SigningKey,
+        values: &mut [i32],
+    ) -> Result<Clipping, EncodeError> {
         let rounding_key =
             Zeroizing::new(blake3::derive_key(ROUNDING_CONTEXT, &*device_key.to_seed()));
-        let (mut values, mut clipped_counts) = (vec![0; self.dimension()], Vec::new());
-        self.weight_encoding.encode_weight(weight, &mut values);
-        let norm_scale = self.compute_norm_scale(&tensors);
+        let quantize_floats =
+            |floats: &Values<'_>, start_index, clip, scale, output: &mut [i32]| {
+                let quantizer = Quantizer {
+                    clip,
+                    scale,
+                    max_level: f64::from(i32::MAX >> (i32::BITS - self.task_value_bits())),
+                    rng: &mut seed_rounding(floats, start_index, &rounding_key),
+                };
+                encode_floats(floats, quantizer, output)
+            };
+        self.weight_encoding.encode_weight(weight, values);
+        let norm_scale = self.compute_norm_scale(tensors);
+        let mut clipping = Clipping {
+            counts: Vec::new(),
+            is_norm_clipped: norm_scale < 1.0,
+        };
 
-        for (tensor, segment) in tensors.into_iter().zip(&self.segments) {
+        for (tensor, segment) in tensors.iter().zip(&self.segments) {
             let (name, output) = (|| tensor.name.clone(), &mut values[segment.range.clone()]);
             match segment.encoding {
                 Encoding::Float { clip, step } => {
-                    let quantizer = Quantizer {
-                        clip,
-                        scale: norm_scale * f64::from(weight) / step,
-                        max_level: f64::from(i32::MAX >> (i32::BITS - self.task_value_bits())),
-                        rng: &mut seed_rounding(tensor, segment.range.start, &rounding_key),
-                    };
-                    let clipped_count = encode_floats(&tensor.values, quantizer, output).map_err(
-                        |NotFinite(index)| EncodeError::NotFinite {
+                    let scale = norm_scale * f64::from(weight) / step;
+                    let count =
+                        quantize_floats(&tensor.values, segment.range.start, clip, scale, output)
+                            .map_err(|NotFinite(index)| EncodeError::NotFinite {
                             name: name(),
                             index,
-                        },
-                    )?;
-                    clipped_counts.extend((clipped_count > 0).then(|| (name(), clipped_count)));
+                        })?;
+                    clipping.counts.extend((count > 0).then(|| (name(), count)));
                 }
                 Encoding::Integer {
                     max_magnitude,
@@ -173,15 +154,35 @@ impl Schema {
                 }
             }
         }
-        Ok(EncodedUpdate {
-            values: EncodedValues {
-                values,
-                model_digest: model.compute_digest()?,
-                exact_ranges: self.list_exact_ranges(),
-                is_clipped: norm_scale < 1.0,
-            },
-            clipped_counts,
-        })
+        let metric_specs = self.parameters().metrics.iter().zip(&self.metric_steps);
+        for (((name, &clip), step), index) in metric_specs.zip(self.tensor_range().end..) {
+            let metric = (metrics.get(name).copied()).unwrap_or(clipping.is_norm_clipped.into());
+            let (scale, output) = (f64::from(weight) / step, &mut values[index..=index]);
+            quantize_floats(&[metric][..].into(), index, clip, scale, output)
+                .map_err(|_| EncodeError::MetricNotFinite(name.clone()))?;
+        }
+        if let Some(plan) = self.get_noise_plan() {
+            let squared_norm: u128 = (values[self.tensor_range()].iter())
+                .map(|&value| u128::from(u64::from(value.unsigned_abs()).pow(2)))
+                .sum();
+            if squared_norm > plan.compute_squared_sensitivity() as u128 {
+                return Err(EncodeError::RoundingExceedsNorm);
+            }
+        }
+        Ok(clipping)
+    }
+
+    /// Checks that `metrics` has exactly the schema's names, apart from [`IS_CLIPPED_METRIC`].
+    fn check_metric_names(&self, metrics: &BTreeMap<String, f64>) -> Result<(), EncodeError> {
+        let names = self.parameters().metrics.keys();
+        let expected: Vec<_> = names.filter(|name| *name != IS_CLIPPED_METRIC).collect();
+        if !metrics.keys().eq(expected.iter().copied()) {
+            return Err(EncodeError::WrongMetrics {
+                expected: expected.into_iter().cloned().collect(),
+                actual: metrics.keys().cloned().collect(),
+            });
+        }
+        Ok(())
     }
 
     /// Returns the factor, at most 1, that brings the clipped floats within `clip_norm`.
@@ -268,11 +269,11 @@ impl Schema {
     }
 }
 
-fn seed_rounding(tensor: &Tensor<'_>, start_index: usize, key: &[u8; 32]) -> Xoshiro256PlusPlus {
+fn seed_rounding(values: &Values<'_>, start_index: usize, key: &[u8; 32]) -> Xoshiro256PlusPlus {
     // The contents come first, since BLAKE3 is fastest on input that starts at a chunk boundary.
     let mut hasher = Zeroizing::new(blake3::Hasher::new_keyed(key));
     hasher
-        .update(tensor.values.as_bytes())
+        .update(values.as_bytes())
         .update(&(start_index as u64).to_le_bytes());
     Xoshiro256PlusPlus::from_seed(hasher.finalize().into())
 }

@@ -1,9 +1,10 @@
 //! Errors name the tensor and the index, but never a value, because an update is secret.
 
-use onesum_crypto::LayoutError;
-use onesum_protocol::Digest;
+use onesum_crypto::{LayoutError, MAX_CLIENTS};
+use onesum_protocol::{Digest, MIN_MEMBER_COUNT};
 
 use crate::DataType;
+use crate::schema::{MAX_METRIC_COUNT, NOISE_MULTIPLIERS};
 
 /// Why a schema is unusable.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -14,13 +15,38 @@ pub enum SchemaError {
     #[error("the schema has format version {0}, which this release cannot read; upgrade onesum")]
     UnsupportedVersion(u32),
     #[error(
-        "the schema has format version 1, in which one device can rescale the mean; set \"version\" to 2 for a new task or a clip_norm"
+        "the schema has format version 1, in which one device can rescale the mean; set \"version\" to 2 for a new task, a clip_norm, noise or metrics"
     )]
     ObsoleteVersion,
     #[error(
         "norm_bound is {0}, but a schema determines its task's norm_bound; omit it, and set the schema's clip_norm in the units of its floats"
     )]
     ConflictingNormBound(u64),
+    #[error(
+        "min_member_count is {requested}, but the schema's is {expected}, for which its noise is sized; omit it, and set min_member_count in the schema"
+    )]
+    ConflictingMinMemberCount { requested: u32, expected: u32 },
+    #[error("min_member_count is {0}; expected {MIN_MEMBER_COUNT} to {MAX_CLIENTS}")]
+    MinMemberCountOutOfRange(u32),
+    #[error(
+        "the schema has no noise_multiplier; set one for differential privacy, or 0 for exact sums, which can reveal what a single device trained on"
+    )]
+    NoNoiseMultiplier,
+    #[error(
+        "noise_multiplier is {0}; expected 0, or {min} to {max}",
+        min = NOISE_MULTIPLIERS.start(), max = NOISE_MULTIPLIERS.end()
+    )]
+    NoiseMultiplierOutOfRange(f64),
+    #[error("a noise_multiplier above 0 needs a clip_norm, and at least one float to apply it to")]
+    NoiseWithoutClipNorm,
+    #[error(
+        "tensor {0:?} holds exact integers, which a schema with noise cannot have; omit it, or send it as a float or a metric"
+    )]
+    NoisyInteger(String),
+    #[error("the noise does not fit 32-bit values; reduce max_weight or noise_multiplier")]
+    NoiseOverflow,
+    #[error("the schema has {0} metrics; expected at most {MAX_METRIC_COUNT}")]
+    TooManyMetrics(usize),
     #[error("the schema has no tensors")]
     NoTensors,
     #[error("max_weight is {max_weight}; expected 1 to {maximum}")]
@@ -79,6 +105,8 @@ pub enum TaskMismatch {
         "the task's norm_bound of {norm_bound} counts rounding steps, and would erase updates: it is {clip_fraction:.1e} of the clip; create a new task from a schema with clip_norm"
     )]
     ErasingNormBound { norm_bound: u64, clip_fraction: f64 },
+    #[error("the task has min_member_count {actual}, but its schema needs {expected}")]
+    MinMemberCount { actual: u32, expected: u32 },
 }
 
 /// Why tensors cannot be encoded.
@@ -119,6 +147,25 @@ pub enum EncodeError {
         index: usize,
         max_magnitude: u64,
     },
+    #[error("the metrics are {actual:?}; expected {expected:?}")]
+    WrongMetrics {
+        expected: Vec<String>,
+        actual: Vec<String>,
+    },
+    #[error("metric {0:?} is NaN or infinite")]
+    MetricNotFinite(String),
+    #[error("rounding raised the norm above its bound, which has a probability below 2^-72")]
+    RoundingExceedsNorm,
+}
+
+/// Why a guarantee cannot be computed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum AccountingError {
+    #[error("dishonest_share is {0}; expected at least 0, and less than 1")]
+    DishonestShare(f64),
+    #[error("delta is {0}; expected more than 0, and less than 1")]
+    Delta(f64),
 }
 
 /// Why an array is not a sum of the schema's task. No verified sum of that task is refused.

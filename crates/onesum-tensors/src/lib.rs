@@ -1,5 +1,5 @@
 //! Converts a model's named tensors to an integer update, and a round's sum to their weighted mean.
-//! No I/O. `docs/quantization.md` defines the encoding and its error.
+//! No I/O. `docs/quantization.md` defines the encoding and its error, and `docs/privacy.md` the noise.
 //!
 //! ```
 //! use onesum_protocol::SigningKey;
@@ -10,7 +10,10 @@
 //!     max_weight: 1_000,
 //!     clip: 4.0,
 //!     clip_norm: Some(5.0),
+//!     noise_multiplier: 0.0,
+//!     min_member_count: None,
 //!     tensors: vec![TensorSpec::new("bias", DataType::Float64, [2])],
+//!     metrics: Default::default(),
 //! })?;
 //! let device_key = SigningKey::generate();
 //! let base = [Tensor::new("bias", [2], vec![0.5, 0.5])];
@@ -25,6 +28,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod accounting;
 mod budget;
 mod decode;
 mod encode;
@@ -32,18 +36,26 @@ mod error;
 mod float;
 mod integer;
 mod model;
+mod noise;
 mod precision;
 mod safetensors;
+mod sampler;
 mod schema;
 mod task;
 mod tensor;
+mod update;
 mod weight;
 
+pub use accounting::{DEFAULT_DISHONEST_SHARE, Guarantee};
 pub use decode::WeightedMean;
-pub use encode::{EncodedUpdate, EncodedValues};
-pub use error::{DecodeError, EncodeError, SafetensorsError, SchemaError, TaskMismatch};
+pub use encode::IS_CLIPPED_METRIC;
+pub use error::{
+    AccountingError, DecodeError, EncodeError, SafetensorsError, SchemaError, TaskMismatch,
+};
 pub use half::{bf16, f16};
 pub use model::{Model, ModelHasher};
 pub use safetensors::{RawTensor, format_safetensors, hash_safetensors, parse_safetensors};
+pub use sampler::SAMPLER_DISTANCE;
 pub use schema::{Schema, SchemaParameters, TensorSpec};
 pub use tensor::{DataType, Tensor, Values};
+pub use update::{EncodedUpdate, EncodedValues};

@@ -14,10 +14,12 @@ const MIN_UNIT_LEVEL: f64 = 127.0;
 impl Schema {
     /// Lowers `value_bits` until an upload is no larger than 14.0 MB, or than one of as many 32-bit
     /// integers. It stops where an update of weight 1 would have fewer than 8 bits. A version 1
-    /// schema is unchanged.
+    /// schema is unchanged, and so is one with noise, whose size follows from the noise.
     #[must_use]
     pub fn limit_upload_size(self) -> Self {
-        let Some(own_size) = self.compute_upload_size() else {
+        let Some(own_size) =
+            (self.compute_upload_size()).filter(|_| self.get_noise_plan().is_none())
+        else {
             return self;
         };
         let dimension = self.dimension().max(REFERENCE_DIMENSION);

@@ -1,20 +1,25 @@
 //! What every value of an update means. Two schemas with one digest encode identically.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
 use half::f16;
-use onesum_crypto::{Layout, MAX_DIMENSION};
+use onesum_crypto::{Layout, MAX_CLIENTS, MAX_DIMENSION};
 use onesum_protocol::{Digest, MIN_MEMBER_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{MAX_VALUE, NormBudget};
 use crate::integer::Digits;
+use crate::noise::NoisePlan;
 use crate::weight::WeightEncoding;
 use crate::{DataType, SchemaError};
 
 /// Limits on a clip that keep every scale factor a normal `f64`.
 const MIN_CLIP: f64 = 1e-30;
 const MAX_CLIP: f64 = 1e30;
+
+pub(crate) const NOISE_MULTIPLIERS: RangeInclusive<f64> = 0.001..=1000.0;
+pub(crate) const MAX_METRIC_COUNT: usize = 64;
 
 /// A schema as its author writes it. [`Schema::new`] validates it.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,11 +33,24 @@ pub struct SchemaParameters {
     /// An update whose floats, together and before weighting, have a larger Euclidean norm is
     /// scaled down to this one. With `None`, only the clips bound an update.
     pub clip_norm: Option<f64>,
+    /// The standard deviation of the noise in a sum of `min_member_count` updates, as a multiple of
+    /// `clip_norm * max_weight`. With 0 the sum is exact, and has no differential privacy.
+    pub noise_multiplier: f64,
+    /// The task's `min_member_count`, for which the noise is sized. With `None`, it is 1,000 for a
+    /// schema with noise, and any for one without.
+    pub min_member_count: Option<u32>,
     /// The tensors, in the order that decoding returns them.
     pub tensors: Vec<TensorSpec>,
+    /// The name and the clip of each training metric, such as a loss. Metrics are averaged like the
+    /// tensors, but `clip_norm` does not scale them.
+    pub metrics: BTreeMap<String, f64>,
 }
 
 impl SchemaParameters {
+    pub(crate) fn get_min_member_count(&self) -> u32 {
+        self.min_member_count.unwrap_or(MIN_MEMBER_COUNT)
+    }
+
     /// The largest magnitude of a signed integer of `value_bits` bits.
     pub(crate) fn max_level(&self) -> f64 {
         f64::from(i32::MAX >> (i32::BITS - self.value_bits))
@@ -76,7 +94,8 @@ impl TensorSpec {
     }
 }
 
-/// A validated schema. An update holds the weight, then the tensors in ascending order of name.
+/// A validated schema. An update holds the weight, then the tensors, then the metrics, each in
+/// ascending order of name.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Schema {
     parameters: SchemaParameters,
@@ -85,6 +104,8 @@ pub struct Schema {
     pub(crate) weight_encoding: WeightEncoding,
     /// In the order of `parameters.tensors`.
     pub(crate) segments: Vec<Segment>,
+    /// The weighted value of one integer step, in the order of `parameters.metrics`.
+    pub(crate) metric_steps: Vec<f64>,
     dimension: usize,
     digest: Digest,
 }
@@ -133,7 +154,14 @@ struct SchemaFile {
     clip: f64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     clip_norm: Option<f64>,
+    /// Required from version 2 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    noise_multiplier: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_member_count: Option<u32>,
     tensors: Vec<TensorSpec>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    metrics: BTreeMap<String, f64>,
 }
 
 impl Schema {
@@ -165,7 +193,7 @@ impl Schema {
             .transpose()?;
 
         let weight_encoding = match &budget {
-            Some(budget) => budget.build_weight_encoding(),
+            Some(budget) => budget.weight_encoding,
             None => WeightEncoding::Digits(Digits::new(
                 parameters.max_weight.into(),
                 parameters.value_bits - 1,
@@ -186,6 +214,16 @@ impl Schema {
             segments.push((index, segment));
         }
         segments.sort_by_key(|&(index, _)| index);
+        let metric_steps: Vec<_> = (budget.iter())
+            .flat_map(|budget| {
+                (parameters.metrics.values()).map(|&clip| budget.compute_metric_step(clip))
+            })
+            .collect();
+        dimension += metric_steps.len();
+        if let Some(name) = (parameters.metrics.keys().last()).filter(|_| dimension > MAX_DIMENSION)
+        {
+            return Err(SchemaError::TooLarge(name.clone()));
+        }
         let fields = (
             parameters.value_bits,
             parameters.max_weight,
@@ -194,15 +232,24 @@ impl Schema {
         Ok(Self {
             digest: match version {
                 Version::V1 => Digest::hash_in_context("onesum v1 tensor schema", &fields),
-                Version::V2 => Digest::hash_in_context(
-                    "onesum v2 tensor schema",
-                    &(fields, parameters.clip_norm.map(f64::to_bits)),
-                ),
+                Version::V2 => {
+                    let clip_norm = parameters.clip_norm.map(f64::to_bits);
+                    let noise = (parameters.noise_multiplier > 0.0).then(|| {
+                        let multiplier = parameters.noise_multiplier.to_bits();
+                        (multiplier, parameters.get_min_member_count())
+                    });
+                    let metrics: BTreeMap<_, _> = (parameters.metrics.iter())
+                        .map(|(name, clip)| (name, clip.to_bits()))
+                        .collect();
+                    let fields = (fields, clip_norm, noise, metrics);
+                    Digest::hash_in_context("onesum v2 tensor schema", &fields)
+                }
             },
             segments: segments.into_iter().map(|(_, segment)| segment).collect(),
             parameters,
             budget,
             weight_encoding,
+            metric_steps,
             dimension,
         })
     }
@@ -222,40 +269,35 @@ impl Schema {
             2 => Version::V2,
             _ => return Err(SchemaError::UnsupportedVersion(version)),
         };
-        let SchemaFile {
-            value_bits,
-            max_weight,
-            clip,
-            clip_norm,
-            tensors,
-            ..
-        } = serde_json::from_str(text).map_err(reject)?;
+        let file: SchemaFile = serde_json::from_str(text).map_err(reject)?;
         let parameters = SchemaParameters {
-            value_bits,
-            max_weight,
-            clip,
-            clip_norm,
-            tensors,
+            value_bits: file.value_bits,
+            max_weight: file.max_weight,
+            clip: file.clip,
+            clip_norm: file.clip_norm,
+            noise_multiplier: (file.noise_multiplier)
+                .or((version == Version::V1).then_some(0.0))
+                .ok_or(SchemaError::NoNoiseMultiplier)?,
+            min_member_count: file.min_member_count,
+            tensors: file.tensors,
+            metrics: file.metrics,
         };
         Self::with_version(parameters, version)
     }
 
     /// Formats the text of a schema file.
     pub fn to_json(&self) -> String {
-        let SchemaParameters {
-            value_bits,
-            max_weight,
-            clip,
-            clip_norm,
-            tensors,
-        } = self.parameters.clone();
+        let parameters = self.parameters.clone();
         let file = SchemaFile {
             version: self.budget.as_ref().map_or(Version::V1, |_| Version::V2) as u32,
-            value_bits,
-            max_weight,
-            clip,
-            clip_norm,
-            tensors,
+            value_bits: parameters.value_bits,
+            max_weight: parameters.max_weight,
+            clip: parameters.clip,
+            clip_norm: parameters.clip_norm,
+            noise_multiplier: self.budget.as_ref().map(|_| parameters.noise_multiplier),
+            min_member_count: parameters.min_member_count,
+            tensors: parameters.tensors,
+            metrics: parameters.metrics,
         };
         serde_json::to_string_pretty(&file).expect("every field has a JSON representation") + "\n"
     }
@@ -273,6 +315,15 @@ impl Schema {
     /// The task's `schema_digest`. It does not depend on the order of the tensors.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    pub(crate) fn get_noise_plan(&self) -> Option<&NoisePlan> {
+        self.budget.as_ref()?.noise_plan.as_ref()
+    }
+
+    /// The values of all tensors, which are between the weight and the metrics.
+    pub(crate) fn tensor_range(&self) -> Range<usize> {
+        self.weight_encoding.value_count()..self.dimension - self.metric_steps.len()
     }
 }
 
@@ -307,11 +358,27 @@ fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(
     check_clip(parameters.clip, MAX_CLIP, || {
         "the clip of the schema".into()
     })?;
+    let noise_multiplier = parameters.noise_multiplier;
+    let needs_version_2 =
+        parameters.clip_norm.is_some() || noise_multiplier != 0.0 || !parameters.metrics.is_empty();
+    if needs_version_2 && version == Version::V1 {
+        return Err(SchemaError::ObsoleteVersion);
+    }
     if let Some(clip_norm) = parameters.clip_norm {
-        if version == Version::V1 {
-            return Err(SchemaError::ObsoleteVersion);
-        }
         check_clip(clip_norm, MAX_CLIP, || "clip_norm".into())?;
+    }
+    if noise_multiplier != 0.0 && !NOISE_MULTIPLIERS.contains(&noise_multiplier) {
+        return Err(SchemaError::NoiseMultiplierOutOfRange(noise_multiplier));
+    }
+    let min_member_count = parameters.get_min_member_count();
+    if !(MIN_MEMBER_COUNT..=MAX_CLIENTS).contains(&min_member_count) {
+        return Err(SchemaError::MinMemberCountOutOfRange(min_member_count));
+    }
+    if parameters.metrics.len() > MAX_METRIC_COUNT {
+        return Err(SchemaError::TooManyMetrics(parameters.metrics.len()));
+    }
+    for (name, &clip) in &parameters.metrics {
+        check_clip(clip, MAX_CLIP, || format!("the clip of metric {name:?}"))?;
     }
     let maximum = match version {
         Version::V1 => u32::MAX,

@@ -32,11 +32,36 @@ impl Schema {
         }
     }
 
+    /// Returns the `min_member_count` that a new task must have, if the schema determines one.
+    /// `requested` is one that the user named, if any.
+    pub fn select_min_member_count(
+        &self,
+        requested: Option<u32>,
+    ) -> Result<Option<u32>, SchemaError> {
+        let planned = self.get_noise_plan().map(|plan| plan.min_member_count);
+        match (planned.or(self.parameters().min_member_count), requested) {
+            (Some(expected), Some(requested)) if requested != expected => {
+                Err(SchemaError::ConflictingMinMemberCount {
+                    requested,
+                    expected,
+                })
+            }
+            (expected, _) => Ok(expected.or(requested)),
+        }
+    }
+
     /// Checks that `task` was created for this schema, with a norm bound that keeps its updates.
     /// Call it before submitting: the server cannot tell that a masked update belongs to another
     /// model.
     pub fn check_task(&self, task: &Task) -> Result<(), TaskMismatch> {
         self.check_encoding(task)?;
+        let (actual, expected) = (
+            task.parameters().min_member_count,
+            self.parameters().get_min_member_count(),
+        );
+        if actual < expected {
+            return Err(TaskMismatch::MinMemberCount { actual, expected });
+        }
         let actual = task.layout().norm_bound();
         match (self.compute_norm_bound(), actual) {
             (Some(expected), _) if actual != Some(expected) => {

@@ -15,6 +15,9 @@ fn build_schema(value_bits: u32, max_weight: u32, clip: f64, tensors: &[TensorSp
         max_weight,
         clip,
         clip_norm: None,
+        noise_multiplier: 0.0,
+        min_member_count: None,
+        metrics: Default::default(),
         tensors: tensors.to_vec(),
     })
     .unwrap()

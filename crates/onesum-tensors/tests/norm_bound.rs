@@ -26,6 +26,9 @@ fn build_schema(
         max_weight,
         clip: CLIP,
         clip_norm,
+        noise_multiplier: 0.0,
+        min_member_count: None,
+        metrics: Default::default(),
         tensors: vec![TensorSpec::new("floats", Float64, [float_count]), integers],
     })
     .unwrap()

@@ -64,6 +64,9 @@ fn the_mean_of_bfloat16_tensors_is_float32() {
         max_weight: 1,
         clip: 1.0,
         clip_norm: None,
+        noise_multiplier: 0.0,
+        min_member_count: None,
+        metrics: Default::default(),
         tensors: vec![TensorSpec::new("bias", DataType::BFloat16, [3])],
     })
     .unwrap();

@@ -33,8 +33,11 @@ fn the_digest_covers_the_documented_bytes() {
     assert_eq!(Schema::from_json(&schema.to_json()), Ok(schema));
 
     for (fields, suffix) in [
-        ("2", &b"\0"[..]),
-        (r#"2, "clip_norm": 0.5"#, b"\x01\0\0\0\0\0\0\xe0\x3f"),
+        (r#"2, "noise_multiplier": 0"#, &b"\0\0\0\0\0\0"[..]),
+        (
+            r#"2, "noise_multiplier": 0, "clip_norm": 0.5, "metrics": {"m": 2}"#,
+            b"\x01\0\0\0\0\0\0\xe0\x3f\0\x01\0\0\0\x01\0\0\0m\0\0\0\0\0\0\0\x40",
+        ),
     ] {
         let schema = edit_schema(r#""version": 1"#, &format!(r#""version": {fields}"#)).unwrap();
         let bytes = [&bytes.concat(), suffix].concat();
@@ -53,6 +56,9 @@ fn the_file_form_round_trips_with_any_line_ending() {
             max_weight: 3,
             clip,
             clip_norm: (index % 2 == 0).then_some(clip / 3.0),
+            noise_multiplier: 0.0,
+            min_member_count: None,
+            metrics: Default::default(),
             tensors,
         })
         .unwrap();
@@ -148,7 +154,7 @@ fn a_norm_bound_that_would_erase_updates_is_refused() {
 
 #[test]
 fn a_clip_norm_that_makes_a_step_exceed_a_clip_is_refused() {
-    let text = r#"{"version": 2, "value_bits": 32, "max_weight": 1, "clip": 1e6, "clip_norm": 1e6,
+    let text = r#"{"version": 2, "noise_multiplier": 0, "value_bits": 32, "max_weight": 1, "clip": 1e6, "clip_norm": 1e6,
         "tensors": [{"name": "large", "dtype": "float32", "shape": [4]},
                     {"name": "small", "dtype": "float32", "shape": [4], "clip": 1e-6}]}"#;
     let message = Schema::from_json(text).unwrap_err().to_string();
@@ -170,12 +176,12 @@ fn an_invalid_schema_is_refused_with_its_cause() {
         ),
         (
             "\"version\": 1",
-            "\"version\": 2, \"clip_norm\": 0",
+            "\"version\": 2, \"noise_multiplier\": 0, \"clip_norm\": 0",
             "clip_norm is 0e0",
         ),
         (
             "1, \"value_bits\": 32, \"max_weight\": 1000",
-            "2, \"value_bits\": 32, \"max_weight\": 2147483648",
+            "2, \"noise_multiplier\": 0, \"value_bits\": 32, \"max_weight\": 2147483648",
             "max_weight is 2147483648; expected 1 to 2147483647",
         ),
         ("\"clip\"", "\"clipping\"", "unknown field `clipping`"),
@@ -207,7 +213,10 @@ fn an_invalid_schema_is_refused_with_its_cause() {
 
 #[test]
 fn a_mutated_schema_is_refused_or_round_trips() {
-    let version_2 = SCHEMA_JSON.replace("\"version\": 1", "\"version\": 2, \"clip_norm\": 0.7");
+    let version_2 = SCHEMA_JSON.replace(
+        "\"version\": 1",
+        "\"version\": 2, \"noise_multiplier\": 0, \"clip_norm\": 0.7",
+    );
     for text in [SCHEMA_JSON, &version_2] {
         let accepted_count = generate_mutants(text.as_bytes(), 50_000)
             .filter_map(|bytes| Schema::from_json(&String::from_utf8_lossy(&bytes)).ok())

@@ -30,6 +30,9 @@ pub fn build_schema(element_count: usize) -> Schema {
         max_weight: 100,
         clip: 1.0,
         clip_norm: None,
+        noise_multiplier: 0.0,
+        min_member_count: None,
+        metrics: Default::default(),
         tensors: vec![TensorSpec::new(
             TENSOR_NAME,
             DataType::Float32,

@@ -17,6 +17,7 @@ __all__ = [
     "EncodedUpdate",
     "Enroller",
     "Follower",
+    "Guarantee",
     "LocalCluster",
     "MemberSet",
     "OpenRound",
@@ -65,6 +66,8 @@ class Device:
     @staticmethod
     def install_credential(path: _PathLike, credential: bytes) -> Device: ...
     def begin_training(self) -> str: ...
+    def set_privacy_budget(self, max_zcdp: float, *, dishonest_share: float = ...) -> None: ...
+    def compute_spent_privacy(self) -> Guarantee: ...
     @property
     def id(self) -> str: ...
     @property
@@ -232,6 +235,12 @@ def verify_bundle(
 ) -> RoundResult: ...
 
 @final
+class Guarantee:
+    @property
+    def zcdp(self) -> float: ...
+    def compute_epsilon(self, delta: float) -> float: ...
+
+@final
 class Schema:
     def __new__(
         cls,
@@ -239,7 +248,10 @@ class Schema:
         *,
         clip: float,
         max_weight: int,
+        noise_multiplier: float,
         clip_norm: float | None = None,
+        min_member_count: int | None = None,
+        metrics: dict[str, float] | None = None,
         value_bits: int | None = None,
         clips: dict[str, float] | None = None,
         max_magnitudes: dict[str, int] | None = None,
@@ -256,10 +268,21 @@ class Schema:
     @property
     def clip_norm(self) -> float | None: ...
     @property
+    def noise_multiplier(self) -> float: ...
+    @property
+    def metrics(self) -> dict[str, float]: ...
+    def compute_guarantee(self, round_count: int, *, dishonest_share: float = ...) -> Guarantee: ...
+    @property
     def digest(self) -> str: ...
     def check_task(self, trust: Trust) -> None: ...
     def encode(
-        self, tensors: Mapping[str, ArrayLike], *, weight: int, device: Device, model: _Model
+        self,
+        tensors: Mapping[str, ArrayLike],
+        *,
+        weight: int,
+        device: Device,
+        model: _Model,
+        metrics: dict[str, float] | None = None,
     ) -> EncodedUpdate: ...
     def decode(self, result: RoundResult) -> WeightedMean: ...
     def decode_sum(self, sum: NDArray[np.int64]) -> WeightedMean: ...
@@ -271,6 +294,8 @@ class EncodedUpdate:
     @property
     def clipped_counts(self) -> dict[str, int]: ...
     @property
+    def invalid_reason(self) -> str | None: ...
+    @property
     def is_clipped(self) -> bool: ...
     @property
     def model_digest(self) -> str | None: ...
@@ -281,6 +306,8 @@ class WeightedMean:
     def tensors(self) -> dict[str, NDArray[Any]]: ...
     @property
     def total_weight(self) -> int: ...
+    @property
+    def metrics(self) -> dict[str, float]: ...
 
 @final
 class LocalCluster:

@@ -56,6 +56,10 @@ class StaleUpdateError(OnesumError):
     """The device file is a copy, and the update has no `training_token` from after the copy."""
 
 
+class PrivacyBudgetError(OnesumError):
+    """The update has no noise, or its round would exceed the device's privacy budget."""
+
+
 class ConflictingUpdateError(OnesumError):
     """The round already has a different update of this device, which `receipt` is for."""
 

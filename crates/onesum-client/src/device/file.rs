@@ -10,14 +10,15 @@ use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{Credential, Device, PublicKey, SigningKey, Task, Witness};
+use onesum_tensors::Guarantee;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
 use super::{
-    Attempt, DeviceError, DeviceStore, History, TrainingToken, WitnessStore, WitnessUpdate,
-    Witnesses,
+    Attempt, DeviceError, DeviceStore, History, PrivacyBudget, TrainingToken, WitnessStore,
+    WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, lock_file};
@@ -128,6 +129,25 @@ impl DeviceFile {
         }))
     }
 
+    /// From now on, refuses every update without noise, and every round that would exceed `budget`.
+    /// The file keeps it, in place of any earlier one. Rounds before this call count too.
+    pub fn set_privacy_budget(&self, budget: PrivacyBudget) -> Result<(), ClientError> {
+        budget.check_limits()?;
+        let mut file = self.lock_contents()?;
+        if file.contents.privacy_budget.replace(budget) != Some(budget) {
+            file.save_contents()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the guarantee of the rounds with noise that the device has prepared an upload for, with
+    /// its budget's `dishonest_share` or the default one.
+    pub fn compute_spent_privacy(&self) -> Result<Guarantee, ClientError> {
+        let contents = self.read_contents()?;
+        let budget = (contents.privacy_budget).unwrap_or(PrivacyBudget::new(0.0));
+        Ok(budget.compute_spent(&contents.history)?)
+    }
+
     fn new(path: &Path, device: Device) -> Result<Self, DeviceError> {
         Ok(Self {
             path: resolve_path(path)?,
@@ -180,8 +200,12 @@ impl DeviceStore for DeviceFile {
         let Contents {
             history,
             generation,
+            privacy_budget,
             ..
         } = &mut file.contents;
+        if let Some(budget) = privacy_budget {
+            budget.admit_attempt(history, &attempt)?;
+        }
         if history.is_new_update(attempt.update_hash)
             && let Err(error) = generation.admit_update(attempt.update_hash, &self.training_token)
         {
@@ -294,6 +318,8 @@ struct Contents {
     /// Absent before version 3.
     #[serde(default)]
     witnesses: Witnesses,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    privacy_budget: Option<PrivacyBudget>,
 }
 
 impl Contents {
@@ -306,6 +332,7 @@ impl Contents {
             generation: Generation::default(),
             history: History::default(),
             witnesses: Witnesses::default(),
+            privacy_budget: None,
         }
     }
 

@@ -7,19 +7,13 @@
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
 
-use onesum_protocol::{Device, Digest, ModelDigest, ReceiptStatement, RoundNumber};
+use onesum_protocol::{Digest, ModelDigest, ReceiptStatement, RoundNumber};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 use crate::ClientError;
 
-const HASH_KEY_CONTEXT: &str = "onesum v1 update hash key";
-
-/// Values hashed at a time: 16 BLAKE3 chunks, which fill the widest SIMD implementation.
-const HASH_BLOCK_LENGTH: usize = 4096;
-
 /// One prepared upload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Attempt {
     /// The task.
@@ -30,14 +24,18 @@ pub struct Attempt {
     /// match no round.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub descriptor_digest: Option<Digest>,
-    /// The update's hash under a key of the device, or zero for the all-zero update, which reveals
-    /// nothing and may join any number of rounds.
+    /// The update's hash before any noise, under a key of the device. It is zero for the all-zero
+    /// update, which reveals nothing and may join any number of rounds.
     pub update_hash: Digest,
     /// The entry. Each attempt has a fresh mask, and so its own entry.
     pub entry_digest: Digest,
     /// The model that the entry signed.
     #[serde(default, skip_serializing_if = "is_no_model")]
     pub model_digest: ModelDigest,
+    /// The zCDP of the round's sum if `min_member_count` members add noise like this update's. It is
+    /// `None` for an update without noise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zcdp: Option<f64>,
 }
 
 impl Attempt {
@@ -59,7 +57,7 @@ fn is_no_model(digest: &ModelDigest) -> bool {
 }
 
 /// A device's attempts, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History(Vec<Attempt>);
 
 impl History {
@@ -116,27 +114,5 @@ impl History {
         self.0
             .iter()
             .any(|attempt| (attempt.task_digest, attempt.round) == (task_digest, round))
-    }
-}
-
-/// Computes [`Attempt::update_hash`]. It depends on no task or model, so the rule holds across them.
-pub(crate) fn hash_update(device: &Device, update: &[i32]) -> Digest {
-    let key = Zeroizing::new(blake3::derive_key(
-        HASH_KEY_CONTEXT,
-        &*device.signing_key().to_seed(),
-    ));
-    let mut hasher = Zeroizing::new(blake3::Hasher::new_keyed(&key));
-    let mut block = Zeroizing::new([[0; 4]; HASH_BLOCK_LENGTH]);
-    let mut set_bits = 0;
-    for values in update.chunks(HASH_BLOCK_LENGTH) {
-        for (bytes, value) in block.iter_mut().zip(values) {
-            *bytes = value.to_le_bytes();
-            set_bits |= value;
-        }
-        hasher.update(block[..values.len()].as_flattened());
-    }
-    match set_bits {
-        0 => Digest::default(),
-        _ => hasher.finalize().into(),
     }
 }

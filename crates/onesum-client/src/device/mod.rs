@@ -1,6 +1,8 @@
-//! A device's identity, the history that ties each of its updates to one round, and its witnesses.
+//! A device's identity, the history that ties each of its updates to one round, its privacy budget and
+//! its witnesses.
 
 mod binding;
+mod budget;
 mod file;
 mod generation;
 mod history;
@@ -11,9 +13,9 @@ use std::path::PathBuf;
 use onesum_protocol::{Device, Task, Witness};
 use parking_lot::Mutex;
 
+pub use budget::{BudgetError, PrivacyBudget};
 pub use file::{DeviceFile, WitnessFile};
 pub use generation::TrainingToken;
-pub(crate) use history::hash_update;
 pub use history::{Attempt, History};
 pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
 

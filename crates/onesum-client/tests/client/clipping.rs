@@ -114,7 +114,7 @@ fn an_update_slightly_over_clip_norm_is_scaled_by_exactly_the_excess() {
     let norm = change.iter().map(|value| value * value).sum::<f64>().sqrt();
     for expected_scale in [0.98, 1.02_f64] {
         let text = format!(
-            r#"{{"version": 2, "value_bits": 16, "max_weight": 100, "clip": 1, "clip_norm": {},
+            r#"{{"version": 2, "noise_multiplier": 0, "value_bits": 16, "max_weight": 100, "clip": 1, "clip_norm": {},
                 "tensors": [{{"name": "w", "dtype": "float64", "shape": [20000]}}]}}"#,
             expected_scale * norm
         );

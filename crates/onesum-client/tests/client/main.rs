@@ -8,6 +8,7 @@ mod epochs;
 mod mock;
 mod model;
 mod npy;
+mod privacy;
 mod restore;
 mod results;
 mod sockets;

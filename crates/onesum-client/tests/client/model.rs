@@ -69,6 +69,9 @@ impl Scenario {
             max_weight: 1,
             clip: 1.0,
             clip_norm: None,
+            noise_multiplier: 0.0,
+            min_member_count: None,
+            metrics: Default::default(),
             tensors: vec![TensorSpec::new("bias", DataType::Float64, [2])],
         });
         let tensors = [Tensor::new("bias", [2], vec![0.1, 0.7])];

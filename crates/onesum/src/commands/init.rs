@@ -146,6 +146,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
         options.norm_bound = Some(norm_bound.with_context(|| describe_schema_error(path))?);
         options.schema_digest = Some(schema.digest());
+        let min_member_count = schema.select_min_member_count(arguments.policy.min_member_count);
+        options.min_member_count = (min_member_count
+            .with_context(|| describe_schema_error(path))?)
+        .unwrap_or(options.min_member_count);
     }
     let mut hosts = BTreeMap::<_, Vec<_>>::new();
     for (host_directory, node) in create_deployment(&arguments.directory, &options)? {

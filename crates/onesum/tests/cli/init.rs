@@ -78,7 +78,7 @@ fn options_reach_the_trust_file_and_the_configs() {
 
 #[test]
 fn a_schema_sets_the_dimension_the_norm_bound_and_the_digest() {
-    let text = r#"{"version": 2, "value_bits": 24, "max_weight": 10, "clip": 0.5,
+    let text = r#"{"version": 2, "noise_multiplier": 0, "value_bits": 24, "max_weight": 10, "clip": 0.5,
                    "tensors": [{"name": "weight", "dtype": "float32", "shape": [3, 4]}]}"#;
     let workspace = Workspace::new();
     workspace.write_file("model.json", text);

@@ -1,0 +1,151 @@
+//! Updates with noise, and the device's privacy budget.
+
+use onesum_client::{
+    BudgetError, ClientError, DeviceFile, DeviceStore, PrivacyBudget, Update, prepare_upload,
+};
+use onesum_protocol::RoundNumber;
+use onesum_protocol::testing::Fixture;
+use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor};
+use tempfile::TempDir;
+
+struct Phone {
+    schema: Schema,
+    fixture: Fixture,
+    file: DeviceFile,
+    _directory: TempDir,
+}
+
+fn build_schema(noise_multiplier: f64) -> Schema {
+    let text = format!(
+        r#"{{"version": 2, "value_bits": 16, "max_weight": 1, "clip": 1, "clip_norm": 1,
+            "noise_multiplier": {noise_multiplier}, "min_member_count": 4000,
+            "tensors": [{{"name": "w", "dtype": "float64", "shape": [8]}}]}}"#
+    );
+    Schema::from_json(&text).unwrap()
+}
+
+fn build_fixture(schema: &Schema, min_member_count: u32) -> Fixture {
+    Fixture::with_parameters(|parameters| {
+        parameters.dimension = schema.dimension() as u32;
+        parameters.norm_bound = schema.select_norm_bound(None).ok();
+        parameters.schema_digest = Some(schema.digest());
+        parameters.min_member_count = min_member_count;
+    })
+}
+
+impl Phone {
+    fn new() -> Self {
+        let (schema, directory) = (build_schema(2.0), TempDir::new().unwrap());
+        let fixture = build_fixture(&schema, 4_000);
+        let path = directory.path().join("device.json");
+        Self {
+            file: DeviceFile::create(path, &fixture.derive_device(0)).unwrap(),
+            schema,
+            fixture,
+            _directory: directory,
+        }
+    }
+
+    fn encode_update(&self, value: f64) -> EncodedUpdate {
+        let (tensors, key) = (
+            [Tensor::new("w", [8], vec![value; 8])],
+            self.file.device().signing_key(),
+        );
+        self.schema.encode(&tensors, 1, key, Model::None).unwrap()
+    }
+
+    fn prepare_update(
+        &self,
+        round: u64,
+        update: &(impl Update + ?Sized),
+    ) -> Result<(), ClientError> {
+        let round = self.fixture.derive_round(RoundNumber(round));
+        prepare_upload(&DeviceFile::open(self.file.path()).unwrap(), &round, update).map(drop)
+    }
+}
+
+#[test]
+fn fresh_noise_does_not_make_a_new_update_and_no_noise_joins_two_rounds() {
+    let phone = Phone::new();
+    phone.prepare_update(1, &phone.encode_update(0.1)).unwrap();
+    phone.prepare_update(1, &phone.encode_update(0.1)).unwrap();
+    let result = phone.prepare_update(2, &phone.encode_update(0.1));
+    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
+
+    let invalid = phone.encode_update(f64::NAN);
+    phone.prepare_update(2, &invalid).unwrap();
+    let result = phone.prepare_update(3, &invalid);
+    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
+    phone
+        .prepare_update(3, &phone.encode_update(f64::NAN))
+        .unwrap();
+}
+
+#[test]
+fn a_device_refuses_the_round_that_would_exceed_its_budget() {
+    let phone = Phone::new();
+    let expected = phone.schema.compute_guarantee(3, 0.05).unwrap().zcdp;
+    phone.prepare_update(1, &phone.encode_update(0.1)).unwrap();
+    phone
+        .file
+        .set_privacy_budget(PrivacyBudget::new(1.3 * expected))
+        .unwrap();
+    // A second attempt in a round costs nothing.
+    for (round, value) in [(2, 0.2), (3, 0.3), (3, 0.3), (3, 0.31)] {
+        phone
+            .prepare_update(round, &phone.encode_update(value))
+            .unwrap();
+    }
+    let update = phone.encode_update(0.25);
+    let result = phone.prepare_update(4, &update);
+    assert!(matches!(
+        result,
+        Err(ClientError::PrivacyBudget(BudgetError::Exceeded { .. }))
+    ));
+    let spent = phone.file.compute_spent_privacy().unwrap();
+    assert!((spent.zcdp - expected).abs() < 1e-12);
+
+    phone
+        .file
+        .set_privacy_budget(PrivacyBudget::new(1.4 * expected))
+        .unwrap();
+    phone.prepare_update(5, &update).unwrap();
+    for max_zcdp in [-1.0, f64::NAN, f64::INFINITY] {
+        phone
+            .file
+            .set_privacy_budget(PrivacyBudget::new(max_zcdp))
+            .unwrap_err();
+    }
+}
+
+#[test]
+fn a_device_with_a_budget_refuses_weaker_settings() {
+    let mut phone = Phone::new();
+    let max_zcdp = phone.schema.compute_guarantee(3, 0.05).unwrap().zcdp;
+    phone
+        .file
+        .set_privacy_budget(PrivacyBudget::new(max_zcdp))
+        .unwrap();
+    let update = phone.encode_update(0.1);
+    let result = phone.prepare_update(1, &update.values[..]);
+    assert!(matches!(
+        result,
+        Err(ClientError::PrivacyBudget(BudgetError::NoNoise))
+    ));
+
+    // With a quarter of the members, one round costs four.
+    phone.fixture = build_fixture(&phone.schema, 1_000);
+    let result = phone.prepare_update(1, &update);
+    assert!(matches!(
+        result,
+        Err(ClientError::PrivacyBudget(BudgetError::Exceeded { .. }))
+    ));
+
+    // The other members of this task add less noise.
+    phone.fixture = build_fixture(&build_schema(0.01), 4_000);
+    assert!(matches!(
+        phone.prepare_update(1, &update),
+        Err(ClientError::ForeignSchema)
+    ));
+    assert_eq!(phone.file.load_history().unwrap().attempts(), []);
+}

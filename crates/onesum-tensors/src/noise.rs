@@ -1,0 +1,126 @@
+//! Sizes and adds one device's share of a round's noise. `docs/privacy.md` derives the constants.
+
+use chacha20::ChaCha12Rng;
+use rand::SeedableRng;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
+
+use crate::budget::MAX_VALUE;
+use crate::sampler::{MAX_SIGMA_COUNT, MIN_LOG_SIGMA, add_noise};
+use crate::{SchemaError, SchemaParameters};
+
+/// A radius of at least this, and of `RADIUS_FACTOR` times both `sqrt(float_count)` and `max_weight`,
+/// lets rounding add under 0.4% to the privacy cost.
+const MIN_RADIUS: f64 = 4096.0;
+const RADIUS_FACTOR: f64 = 16.0;
+
+/// The weight and each metric get 8 times the tensors' relative noise, and so 1/64 of their cost.
+const LOG_SCALAR_NOISE_RATIO: u32 = 3;
+
+/// A sub-Gaussian quantity exceeds this many standard deviations with probability below 2^-72.
+const TAIL: f64 = 10.0;
+
+/// The scales of a schema with noise. A *scalar* is the weight or a metric.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct NoisePlan {
+    /// The encoded norm of tensors at `clip_norm` and `max_weight`, before rounding.
+    pub(crate) radius: f64,
+    /// The largest encoded magnitude of a scalar, before rounding.
+    pub(crate) scalar_level: f64,
+    pub(crate) min_member_count: u32,
+    float_count: f64,
+    scalar_count: f64,
+    tensor_log_sigma: u32,
+    scalar_log_sigma: u32,
+}
+
+impl NoisePlan {
+    /// Chooses a power of two for each device's noise, and the radius that gives the noise of
+    /// `min_member_count` devices the schema's `noise_multiplier`.
+    pub(crate) fn new(
+        parameters: &SchemaParameters,
+        float_count: f64,
+    ) -> Result<Self, SchemaError> {
+        let min_member_count = parameters.get_min_member_count();
+        let sigma_per_radius = parameters.noise_multiplier / f64::from(min_member_count).sqrt();
+        let min_radius = RADIUS_FACTOR * float_count.sqrt().max(parameters.max_weight.into());
+        let min_sigma = (min_radius.max(MIN_RADIUS) * sigma_per_radius).ceil() as u64;
+        let tensor_log_sigma = min_sigma.next_power_of_two().ilog2().max(MIN_LOG_SIGMA);
+        let sigma = compute_sigma(tensor_log_sigma);
+        let radius = sigma / sigma_per_radius;
+
+        // The proof limits only the norm, which the tensors' noise dominates. So the scalars are
+        // scaled up to half of that noise, or one hostile upload could cancel many members' weights.
+        let scalar_count = parameters.metrics.len() as f64 + 1.0;
+        let scalar_sigma = sigma * compute_sigma(LOG_SCALAR_NOISE_RATIO);
+        let scalar_norm = scalar_count.sqrt() * (radius + TAIL * scalar_sigma);
+        let max_scalar_norm = (sigma * float_count.sqrt()).min(MAX_VALUE.into()) / 2.0;
+        let log_gain = ((max_scalar_norm / scalar_norm) as u64).max(1).ilog2();
+        let plan = Self {
+            radius,
+            scalar_level: radius * compute_sigma(log_gain),
+            min_member_count,
+            float_count,
+            scalar_count,
+            tensor_log_sigma,
+            scalar_log_sigma: tensor_log_sigma + LOG_SCALAR_NOISE_RATIO + log_gain,
+        };
+        let max_noise = MAX_SIGMA_COUNT * compute_sigma(plan.scalar_log_sigma);
+        if plan.scalar_level.ceil() + max_noise > MAX_VALUE.into() {
+            return Err(SchemaError::NoiseOverflow);
+        }
+        Ok(plan)
+    }
+
+    /// Bounds the squared norm of the rounded tensors, except with probability 2^-72. `encode`
+    /// replaces an update above it, so the guarantee has no exception.
+    pub(crate) fn compute_squared_sensitivity(&self) -> f64 {
+        let deviation = TAIL * (self.radius + self.float_count.sqrt() / 2.0);
+        self.radius * self.radius + self.float_count / 4.0 + deviation
+    }
+
+    /// Returns the zCDP of one round's sum, times the number of members that add their noise.
+    pub(crate) fn compute_zcdp_alone(&self) -> f64 {
+        let tensor_sigma = compute_sigma(self.tensor_log_sigma);
+        let scalar_ratio = self.scalar_level.ceil() / compute_sigma(self.scalar_log_sigma);
+        let tensor_cost = self.compute_squared_sensitivity() / (tensor_sigma * tensor_sigma);
+        (tensor_cost + self.scalar_count * scalar_ratio * scalar_ratio) / 2.0
+    }
+
+    /// Bounds the norm of an honest update with its noise, except with probability 2^-71.
+    pub(crate) fn compute_max_norm(&self) -> f64 {
+        let tensor_norm = self.compute_squared_sensitivity().sqrt() + self.bound_tensor_noise(1);
+        let root = self.scalar_count.sqrt();
+        let scalar_norm =
+            root * self.scalar_level.ceil() + compute_sigma(self.scalar_log_sigma) * (root + TAIL);
+        // `hypot` is not correctly rounded, and every machine must get the same bound.
+        (tensor_norm * tensor_norm + scalar_norm * scalar_norm).sqrt()
+    }
+
+    /// Bounds the norm of the noise that `member_count` devices add to the tensors.
+    pub(crate) fn bound_tensor_noise(&self, member_count: u32) -> f64 {
+        let sigma = compute_sigma(self.tensor_log_sigma) * f64::from(member_count).sqrt();
+        sigma * (self.float_count.sqrt() + TAIL)
+    }
+
+    /// Returns the least standard deviation of a scalar's sum, as a share of its largest value.
+    pub(crate) fn compute_scalar_deviation(&self) -> f64 {
+        let sigma = compute_sigma(self.scalar_log_sigma);
+        sigma * f64::from(self.min_member_count).sqrt() / self.scalar_level
+    }
+
+    /// Adds fresh noise to `update`, which holds the weight, the tensors and the metrics.
+    pub(crate) fn add_noise(&self, update: &mut [i32]) {
+        // A thread-local generator would repeat its output in the children of a process that forks.
+        let rng = &mut ChaCha12Rng::from_rng(&mut UnwrapErr(SysRng));
+        let (weight, rest) = update.split_at_mut(1);
+        let (tensors, metrics) = rest.split_at_mut(self.float_count as usize);
+        add_noise(weight, self.scalar_log_sigma, rng);
+        add_noise(tensors, self.tensor_log_sigma, rng);
+        add_noise(metrics, self.scalar_log_sigma, rng);
+    }
+}
+
+fn compute_sigma(log_sigma: u32) -> f64 {
+    (1_u64 << log_sigma) as f64
+}

@@ -1,0 +1,129 @@
+//! An encoded update, with what the client must know about it.
+
+use std::ops::{Deref, Range};
+use std::{slice, vec};
+
+use onesum_protocol::{Digest, ModelDigest, Update, UpdateNoise};
+
+use crate::EncodeError;
+
+/// An update that is ready to submit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedUpdate {
+    /// [`dimension`](crate::Schema::dimension) values, within the task's `value_bits` and, from format version 2
+    /// on, its `norm_bound`.
+    pub values: EncodedValues,
+    /// Each tensor that had values beyond its clip, with their number, in the schema's order.
+    pub clipped_counts: Vec<(String, usize)>,
+    /// Why a schema with noise encoded zero in place of the training result. Submit the update all
+    /// the same, and never send this to a server.
+    pub invalid_reason: Option<EncodeError>,
+}
+
+impl EncodedUpdate {
+    /// The number of clipped values in all tensors.
+    pub fn count_clipped(&self) -> usize {
+        self.clipped_counts.iter().map(|(_, count)| count).sum()
+    }
+
+    /// The digest of the model that [`encode`](crate::Schema::encode) was given.
+    pub fn model_digest(&self) -> ModelDigest {
+        self.values.model_digest
+    }
+}
+
+/// A slice of values that stays bound to its model, so that no submission can omit the digest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedValues {
+    pub(crate) values: Vec<i32>,
+    pub(crate) model_digest: ModelDigest,
+    pub(crate) exact_ranges: Vec<Range<usize>>,
+    pub(crate) is_clipped: bool,
+    pub(crate) source_hash: Option<Digest>,
+    pub(crate) noise: Option<UpdateNoise>,
+}
+
+impl EncodedValues {
+    /// Takes the values. As a plain vector they name no model, and clipping scales all of them.
+    pub fn into_vec(self) -> Vec<i32> {
+        self.values
+    }
+}
+
+impl Deref for EncodedValues {
+    type Target = [i32];
+
+    fn deref(&self) -> &[i32] {
+        &self.values
+    }
+}
+
+impl IntoIterator for EncodedValues {
+    type Item = i32;
+    type IntoIter = vec::IntoIter<i32>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.values.into_iter()
+    }
+}
+
+impl<'a> IntoIterator for &'a EncodedValues {
+    type Item = &'a i32;
+    type IntoIter = slice::Iter<'a, i32>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.values.iter()
+    }
+}
+
+impl Update for EncodedValues {
+    fn as_values(&self) -> &[i32] {
+        &self.values
+    }
+
+    fn bound_model(&self) -> Option<ModelDigest> {
+        Some(self.model_digest)
+    }
+
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        &self.exact_ranges
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.is_clipped
+    }
+
+    fn source_hash(&self) -> Option<Digest> {
+        self.source_hash
+    }
+
+    fn noise(&self) -> Option<UpdateNoise> {
+        self.noise
+    }
+}
+
+impl Update for EncodedUpdate {
+    fn as_values(&self) -> &[i32] {
+        &self.values
+    }
+
+    fn bound_model(&self) -> Option<ModelDigest> {
+        self.values.bound_model()
+    }
+
+    fn exact_ranges(&self) -> &[Range<usize>] {
+        self.values.exact_ranges()
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.values.is_clipped()
+    }
+
+    fn source_hash(&self) -> Option<Digest> {
+        self.values.source_hash()
+    }
+
+    fn noise(&self) -> Option<UpdateNoise> {
+        self.values.noise()
+    }
+}
