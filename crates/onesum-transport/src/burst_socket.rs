@@ -1,7 +1,7 @@
 //! A TCP socket that is read in bursts, because a large upload's cost is mostly per read.
 //!
-//! rustls asks for 4 KiB at a time, and a phone's link delivers a few packets at a time. Unchecked,
-//! a 12.8 MB upload takes thousands of system calls and wake-ups. See `journal/ingest.md`.
+//! A phone's link delivers a few packets at a time. Unchecked, a 14 MB upload takes thousands of
+//! system calls and wake-ups. See `journal/ingest.md`.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -10,17 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
-use tokio_util::io::poll_read_buf;
 
-/// The size of a read outside a burst. The body of a request that is refused stays in the kernel.
-const MIN_READ_BYTES: usize = 4 << 10;
-
-/// The size of a read in a burst. It stays in cache until it has been decrypted.
-const MAX_READ_BYTES: usize = 128 << 10;
+/// The largest read outside a body. The body of a request that is refused stays in the kernel.
+const MAX_HEAD_READ_BYTES: usize = 4 << 10;
 
 /// The most that the kernel collects before it wakes the reader.
 const BURST_BYTES: usize = 1 << 20;
@@ -45,19 +41,19 @@ impl ExpectedBytes {
         self.0.store(byte_count, Ordering::Relaxed);
     }
 
+    pub(crate) fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
     /// Returns a number of bytes that the socket is sure to receive, at most one burst.
     pub(crate) fn compute_burst_size(&self) -> usize {
-        let byte_count = self.0.load(Ordering::Relaxed);
-        (byte_count.saturating_sub(MAX_RECORD_BYTES)).clamp(1, BURST_BYTES as u64) as usize
+        (self.get().saturating_sub(MAX_RECORD_BYTES)).clamp(1, BURST_BYTES as u64) as usize
     }
 }
 
 /// A TCP socket that wakes its reader only when a burst of the [`ExpectedBytes`] has arrived.
 pub struct BurstSocket {
     socket: TcpStream,
-    /// Has no allocation while the socket waits, so that connections take turns with memory that
-    /// is already in cache.
-    buffer: BytesMut,
     expected_bytes: ExpectedBytes,
     /// The largest burst that the receive window has room for. Set before the first burst.
     max_burst_size: Option<usize>,
@@ -71,7 +67,6 @@ impl BurstSocket {
         let burst_timer = Box::pin(sleep(BURST_TIMEOUT));
         Self {
             socket,
-            buffer: BytesMut::new(),
             expected_bytes,
             max_burst_size: None,
             low_water_mark: 1,
@@ -79,19 +74,28 @@ impl BurstSocket {
         }
     }
 
-    fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let burst_size = self.expected_bytes.compute_burst_size();
-        if self.socket.poll_read_ready(context)?.is_ready() {
-            self.buffer
-                .reserve(burst_size.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
-            if poll_read_buf(Pin::new(&mut self.socket), context, &mut self.buffer)?.is_ready() {
-                self.burst_timer
-                    .as_mut()
-                    .reset(Instant::now() + BURST_TIMEOUT);
-                return Poll::Ready(Ok(()));
+    fn poll_receive(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
+        let mut buffer = ReadBuf::new(output);
+        if (Pin::new(&mut self.socket).poll_read(context, &mut buffer)?).is_ready() {
+            self.restart_burst_timer();
+            return Poll::Ready(Ok(buffer.filled().len()));
+        }
+        // A non-blocking read ignores the mark, so a partial burst needs no change of it.
+        if self.low_water_mark > 1 && self.burst_timer.is_elapsed() {
+            match rustix::io::read(&self.socket, &mut *output) {
+                Err(Errno::AGAIN) => {}
+                Ok(size) if size == output.len() => return Poll::Ready(Ok(size)),
+                result => {
+                    self.restart_burst_timer();
+                    return Poll::Ready(Ok(result?));
+                }
             }
         }
-        self.buffer = BytesMut::new();
+        let burst_size = self.expected_bytes.compute_burst_size();
         let may_wait = burst_size > 1 && self.burst_timer.as_mut().poll(context).is_pending();
         let low_water_mark = if may_wait {
             burst_size.min(self.reserve_window()?)
@@ -103,6 +107,10 @@ impl BurstSocket {
             self.low_water_mark = low_water_mark;
         }
         Poll::Pending
+    }
+
+    fn restart_burst_timer(&mut self) {
+        (self.burst_timer.as_mut()).reset(Instant::now() + BURST_TIMEOUT);
     }
 
     /// Enlarges the receive window once, and returns the largest burst that leaves it open.
@@ -190,12 +198,12 @@ impl AsyncRead for BurstSocket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.buffer.is_empty() {
-            ready!(self.poll_fill(context))?;
-        }
-        let size = self.buffer.len().min(output.remaining());
-        output.put_slice(&self.buffer[..size]);
-        self.buffer.advance(size);
+        let max_size = match self.expected_bytes.get() {
+            0 => output.remaining().min(MAX_HEAD_READ_BYTES),
+            _ => output.remaining(),
+        };
+        let size = ready!(self.poll_receive(context, output.initialize_unfilled_to(max_size)))?;
+        output.advance(size);
         Poll::Ready(Ok(()))
     }
 }

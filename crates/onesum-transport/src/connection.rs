@@ -1,14 +1,13 @@
 //! Serves one accepted connection, from its TLS handshake to its lingering close.
 
 use std::convert::Infallible;
-use std::mem;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::{BoxError, Router};
-use futures::TryFutureExt;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
@@ -16,19 +15,21 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::{Activity, ConnectionHandle};
+use crate::body_reader::BodySource;
 use crate::burst_socket::ExpectedBytes;
 use crate::eviction::ConnectionClass::{LongResponse, Requesting};
 use crate::eviction::Evictor;
 use crate::guarded_io::{GuardedStream, RequestBody, ResponseBody};
 use crate::low_priority::LowPriorityQueue;
+use crate::peer_stream::PeerStream;
 use crate::self_wake::absorb_self_wakes;
+use crate::shared_stream::SharedStream;
 
 /// The memory to allow for one connection: 64 KiB of TLS records that its peer has not yet taken,
 /// a record of input in each of rustls and hyper, and its task. A long poll uses about a quarter.
@@ -47,12 +48,11 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(120);
 const LINGER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const LINGER_TIMEOUT_ON_SHUTDOWN: Duration = Duration::from_secs(1);
 const MAX_LINGER_BYTES: u64 = 256 << 20;
-const LINGER_BUFFER_BYTES: usize = 4 << 10;
 
 /// What the connections of one server share.
 pub(crate) struct ConnectionHandler {
     pub(crate) router: Router,
-    pub(crate) acceptor: Option<TlsAcceptor>,
+    pub(crate) tls_config: Option<Arc<rustls::ServerConfig>>,
     pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
 }
@@ -61,28 +61,32 @@ impl ConnectionHandler {
     /// Serves `socket` until the peer closes it, it times out, it is evicted or the server drains.
     pub(crate) async fn serve_socket(
         &self,
-        mut socket: impl Socket,
+        socket: impl Socket,
         evictor: Evictor,
         expected_bytes: ExpectedBytes,
     ) {
         let activity = Activity::new(evictor.clone(), expected_bytes.clone());
         let serving = async {
-            let mut is_silent = true;
-            let observed_socket = InspectReader::new(&mut socket, |_| {
-                if mem::take(&mut is_silent) {
+            let mut silent_activity = Some(Arc::clone(&activity));
+            let observed_socket = InspectReader::new(socket, move |_| {
+                if let Some(activity) = silent_activity.take() {
                     activity.record_first_read();
                 }
             });
-            if let Err(error) = self
-                .serve_requests(observed_socket, Arc::clone(&activity))
-                .await
-            {
+            let mut stream = PeerStream::<Box<dyn Socket>>::new(Box::new(observed_socket));
+            let mut result = self.accept_tls(&mut stream).await;
+            let stream = SharedStream::new(stream);
+            if result.is_ok() {
+                // A future has room for its largest state, even while its connection lingers.
+                result = Box::pin(self.serve_http(&stream, &activity)).await;
+            }
+            if let Err(error) = result {
                 tracing::debug!(%error, "connection failed");
             }
             activity.record_idle();
             // Nothing waits for discarded bytes, so they are read in whole bursts.
             expected_bytes.set(MAX_LINGER_BYTES);
-            self.close_with_linger(&mut socket).await;
+            self.close_with_linger(stream).await;
         };
         tokio::select! {
             () = serving => {}
@@ -90,34 +94,23 @@ impl ConnectionHandler {
         }
     }
 
-    /// The large states are boxed. A future has room for a copy of each value that it moves, so an
-    /// idle connection would otherwise take 22 KB.
-    async fn serve_requests(
-        &self,
-        socket: impl Socket,
-        activity: Arc<Activity>,
-    ) -> Result<(), BoxError> {
-        let Some(acceptor) = &self.acceptor else {
-            return Box::pin(self.serve_http(socket, activity)).await;
+    async fn accept_tls(&self, stream: &mut PeerStream<impl Socket>) -> Result<(), BoxError> {
+        let Some(config) = &self.tls_config else {
+            return Ok(());
         };
-        let handshake = timeout(
-            HANDSHAKE_TIMEOUT,
-            Box::pin(acceptor.accept(socket).map_ok(Box::new)),
-        );
-        match self.shutdown.run_until_cancelled(handshake).await {
-            Some(stream) => Box::pin(self.serve_http(stream??, activity)).await,
-            None => Ok(()),
-        }
+        let handshake = timeout(HANDSHAKE_TIMEOUT, stream.accept_tls(Arc::clone(config)));
+        let result = self.shutdown.run_until_cancelled(handshake).await;
+        Ok(result.ok_or("the server shut down during the TLS handshake")???)
     }
 
     async fn serve_http(
         &self,
-        stream: impl Socket,
-        activity: Arc<Activity>,
+        stream: &SharedStream,
+        activity: &Arc<Activity>,
     ) -> Result<(), BoxError> {
-        let stream = TokioIo::new(GuardedStream::new(stream, Arc::clone(&activity)));
-        let service = service_fn(|request| self.handle_request(&activity, request));
-        let max_buffer_bytes = match self.acceptor {
+        let guarded_stream = TokioIo::new(GuardedStream::new(stream.clone(), Arc::clone(activity)));
+        let service = service_fn(|request| self.handle_request(stream, activity, request));
+        let max_buffer_bytes = match self.tls_config {
             Some(_) => MAX_BUFFER_BYTES_WITH_TLS,
             None => MAX_BUFFER_BYTES,
         };
@@ -129,11 +122,12 @@ impl ConnectionHandler {
                 .header_read_timeout(HEADER_TIMEOUT)
                 .max_header_size(MAX_HEADER_BYTES)
                 .max_buf_size(max_buffer_bytes)
-                .serve_connection(stream, service)
+                .serve_connection(guarded_stream, service)
         );
         tokio::select! {
             biased;
             result = absorb_self_wakes(&mut connection) => return Ok(result?),
+            () = stream.wait_for_disconnect() => return Ok(()),
             () = shutdown.cancelled() => {}
         }
         // hyper would wait for the rest of incomplete headers; no request is in flight yet.
@@ -146,12 +140,17 @@ impl ConnectionHandler {
 
     fn handle_request(
         &self,
+        stream: &SharedStream,
         activity: &Arc<Activity>,
         request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<ResponseBody>, Infallible>> + use<> {
         let _request = activity.start_request();
         let mut request = request.map(|body| RequestBody::new(body, activity));
         (request.extensions_mut()).insert(ConnectionHandle(Arc::clone(activity)));
+        request.extensions_mut().insert(BodySource {
+            stream: stream.clone(),
+            activity: Arc::clone(activity),
+        });
         let is_consumed = request.body().get_consumed_flag();
         let responding = TowerToHyperService::new(self.router.clone()).call(request);
         let (activity, queue) = (Arc::clone(activity), self.low_priority_queue.clone());
@@ -177,16 +176,22 @@ impl ConnectionHandler {
 
     /// Discards input until the peer closes. Closing a socket with unread input sends a reset,
     /// which would destroy an early error response before a client that is still sending reads it.
-    async fn close_with_linger(&self, mut socket: impl Socket) {
+    async fn close_with_linger(&self, mut stream: SharedStream) {
+        stream.lock_stream().discard_session();
         // This fails only if the socket is already closed, and then the first read ends the loop.
-        let _ = socket.shutdown().await;
+        let _ = stream.shutdown().await;
         let discarding = async {
-            let mut input = socket.take(MAX_LINGER_BYTES);
-            let mut buffer = Vec::with_capacity(LINGER_BUFFER_BYTES);
-            while let Ok(Ok(1..)) =
-                timeout(LINGER_SILENCE_TIMEOUT, input.read_buf(&mut buffer)).await
-            {
-                buffer.clear();
+            let mut discarded_bytes = 0;
+            while discarded_bytes < MAX_LINGER_BYTES {
+                let read = poll_fn(|context| {
+                    stream.lock_stream().poll_consume(context, |bytes| {
+                        discarded_bytes += bytes.len() as u64;
+                        bytes.len()
+                    })
+                });
+                if !matches!(timeout(LINGER_SILENCE_TIMEOUT, read).await, Ok(Ok(true))) {
+                    break;
+                }
             }
         };
         tokio::select! {
@@ -200,8 +205,8 @@ impl ConnectionHandler {
 }
 
 /// A byte stream to one peer.
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for T {}
 
 #[cfg(test)]
 mod tests {
@@ -210,7 +215,7 @@ mod tests {
     use bytes::Bytes;
     use futures::FutureExt;
     use http::StatusCode;
-    use tokio::io::{DuplexStream, duplex};
+    use tokio::io::{AsyncReadExt, DuplexStream, duplex};
     use tokio::task::JoinHandle;
     use tokio::time::Instant;
 
@@ -249,7 +254,7 @@ mod tests {
                     .route("/upload", put(async |_body: Bytes| ()))
                     .route("/poll", get(wait_for_event))
                     .route("/download", get(async || vec![0u8; 1 << 20])),
-                acceptor: None,
+                tls_config: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
             });

@@ -179,7 +179,7 @@ impl Body for ResponseBody {
 }
 
 /// Measures how long one direction of a transfer has waited for the peer.
-struct StallTimer {
+pub(crate) struct StallTimer {
     evictor: Evictor,
     timer: Pin<Box<Sleep>>,
     is_waiting: bool,
@@ -187,7 +187,7 @@ struct StallTimer {
 }
 
 impl StallTimer {
-    fn new(evictor: Evictor) -> Self {
+    pub(crate) fn new(evictor: Evictor) -> Self {
         let timer = Box::pin(sleep(STALL_GRACE_PERIOD));
         Self {
             evictor,
@@ -199,7 +199,11 @@ impl StallTimer {
 
     /// Passes `progress` on, or fails once it has been pending for [`STALL_TIMEOUT`]. The shared
     /// eviction queue is locked only after the grace period, so a healthy transfer never locks it.
-    fn observe<T>(&mut self, progress: Poll<T>, context: &mut Context<'_>) -> Poll<io::Result<T>> {
+    pub(crate) fn observe<T>(
+        &mut self,
+        progress: Poll<T>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<T>> {
         if progress.is_ready() {
             self.is_waiting = false;
             self.eviction = None;

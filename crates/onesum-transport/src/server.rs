@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -64,7 +63,7 @@ impl ServerConfig {
 pub struct Server {
     listener: TcpListener,
     local_address: SocketAddr,
-    acceptor: Option<TlsAcceptor>,
+    tls_config: Option<Arc<rustls::ServerConfig>>,
     slots: Arc<Semaphore>,
     spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
@@ -85,7 +84,7 @@ impl Server {
         Ok(Self {
             local_address: listener.local_addr().map_err(map_error)?,
             listener,
-            acceptor: tls_config.map(|config| Arc::new(config).into()),
+            tls_config: tls_config.map(Arc::new),
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
@@ -108,7 +107,7 @@ impl Server {
         let handler = Arc::new(ConnectionHandler {
             // Builds the routes once, instead of on every request.
             router: router.with_state(()),
-            acceptor: self.acceptor.clone(),
+            tls_config: self.tls_config.clone(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });

@@ -1,6 +1,7 @@
 //! Request bodies over loopback sockets, with a paused clock, so that no burst can time out.
 
-use std::fs;
+mod support;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -9,13 +10,14 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::routing::put;
 use bytes::Bytes;
-use onesum_transport::pki::{Authority, CertificateUsage};
-use onesum_transport::{ClientTls, Server, ServerConfig, ServerTls};
+use onesum_transport::{Server, ServerConfig, ServerTls};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
+
+use support::{TestIdentity, build_body};
 
 /// Real time. It only turns a hang into a failure.
 const HANG_TIMEOUT: Duration = Duration::from_secs(180);
@@ -49,27 +51,10 @@ async fn no_plain_body_waits_for_the_burst_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn no_tls_body_waits_for_the_burst_timeout() {
-    let directory = tempfile::tempdir().unwrap();
-    let authority = Authority::generate().unwrap();
-    let issued = (authority.issue(&["127.0.0.1".to_owned()], CertificateUsage::Server)).unwrap();
-    let write_file = |name: &str, content: &str| {
-        let path = directory.path().join(name);
-        fs::write(&path, content).unwrap();
-        path
-    };
-    let server_tls = ServerTls {
-        certificate: write_file("server.pem", &issued.certificate_pem),
-        private_key: write_file("server.key", &issued.private_key_pem),
-        client_authority: None,
-    };
-    let client_tls = ClientTls {
-        authority: write_file("authority.pem", authority.certificate_pem()),
-        certificate: server_tls.certificate.clone(),
-        private_key: server_tls.private_key.clone(),
-    };
-    let connector = TlsConnector::from(Arc::new(client_tls.load().unwrap()));
+    let identity = TestIdentity::generate();
+    let connector = TlsConnector::from(Arc::new(identity.client.load().unwrap()));
     run_without_timers(async {
-        let address = start_server(Some(server_tls)).await;
+        let address = start_server(Some(identity.server.clone())).await;
         // The relay splits TLS records into packets, so that the server holds partial ones.
         for max_packet_size in [1_400, BURST_BYTES] {
             let mut socket = connect_socket(address).await;
@@ -115,11 +100,6 @@ async fn connect_socket(address: SocketAddr) -> TcpStream {
     let socket = TcpStream::connect(address).await.unwrap();
     socket.set_nodelay(true).unwrap();
     socket
-}
-
-/// The period of 251 bytes divides no buffer size, so a lost or repeated buffer shows.
-fn build_body(size: usize) -> Vec<u8> {
-    (0..size).map(|index| (index % 251) as u8).collect()
 }
 
 /// Sends every body size with every write size, all on one connection.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
@@ -12,6 +11,7 @@ use onesum_protocol::api::{
     CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, decode_base64,
 };
 use onesum_protocol::{DeviceId, Document, Entry, ModelDigest};
+use onesum_transport::BodyReader;
 
 use super::reply::{DevicePath, NO_STORE, reject_request};
 use crate::request_error::{RequestError, RequestResult};
@@ -47,18 +47,12 @@ async fn put_update(
     State(submissions): State<Arc<Submissions>>,
     DevicePath(round, device_id): DevicePath,
     headers: HeaderMap,
-    body: Body,
+    body: BodyReader<'static>,
 ) -> RequestResult<Vec<u8>> {
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
     let offset = parse_offset(&headers, submissions.staging.upload_size())?;
-    let receipt = submissions.submit_update(
-        round,
-        &entry,
-        parse_model(&headers)?,
-        offset,
-        body.into_data_stream(),
-    );
+    let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, offset, body);
     Ok(receipt.await?.to_bytes())
 }
 

@@ -3,6 +3,7 @@
 //! signatures, durability or enclave: every upload is the same one, whose reply it already holds.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::io::{BufRead, BufReader};
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -18,17 +19,16 @@ use onesum_crypto::{
     UploadClaim, Validator, check_batch,
 };
 use onesum_transport::pki::{Authority, CertificateUsage};
-use onesum_transport::{BurstSocket, ExpectedBytes, ServerTls};
+use onesum_transport::{BurstSocket, ExpectedBytes, PeerStream, ServerTls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
 
 use crate::traffic::Target;
 
 pub const SUCCESS_REPLY: &[u8; 12] = b"HTTP/1.1 200";
 pub const DOWNLOAD_COMMAND: &str = "D";
 const UPLOAD_COMMAND: &str = "U";
-const PIECE_SIZE: usize = 64 << 10;
+const PIECE_SIZE: usize = 256 << 10;
 /// What an aggregator commits at once at the default rate.
 const BATCH_LENGTH: usize = 26;
 const UPLOAD_ID: &[u8] = b"device";
@@ -131,7 +131,7 @@ impl Drop for BareServer {
 
 /// Prints the port, and serves until the process is killed.
 pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
-    let acceptor = TlsAcceptor::from(Arc::new(locate_tls_files(directory).load()?));
+    let tls_config = Arc::new(locate_tls_files(directory).load()?);
     let sample = Rc::new(Sample::derive(layout)?);
     let accumulator = Rc::new(RefCell::new(Accumulator {
         sum: RunningSum::new(&sample.round),
@@ -147,7 +147,7 @@ pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
         loop {
             let (socket, _) = listener.accept().await?;
             tokio::task::spawn_local(serve_connection(
-                acceptor.clone(),
+                Arc::clone(&tls_config),
                 socket,
                 Rc::clone(&sample),
                 Rc::clone(&accumulator),
@@ -157,28 +157,39 @@ pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
 }
 
 async fn serve_connection(
-    acceptor: TlsAcceptor,
+    tls_config: Arc<rustls::ServerConfig>,
     socket: TcpStream,
     sample: Rc<Sample>,
     accumulator: Rc<RefCell<Accumulator>>,
 ) -> anyhow::Result<()> {
     let expected_bytes = ExpectedBytes::default();
     let socket = BurstSocket::new(socket, expected_bytes.clone());
-    let mut stream = acceptor.accept(socket).await?;
+    let mut stream = PeerStream::new(socket);
+    stream.accept_tls(tls_config).await?;
     if [stream.read_u8().await?] == DOWNLOAD_COMMAND.as_bytes() {
         stream.write_all(&sample.body).await?;
         return Ok(stream.shutdown().await?);
     }
-    let mut remaining_bytes = sample.body.len();
+    let upload_size = sample.body.len();
     let idle_buffer = accumulator.borrow_mut().idle_buffers.pop();
-    let mut body = idle_buffer.unwrap_or_else(|| vec![0; remaining_bytes]);
+    let mut body = idle_buffer.unwrap_or_else(|| Vec::with_capacity(upload_size));
+    body.clear();
     let mut validator = Validator::new(&sample.challenge, UPLOAD_ID, &sample.claim);
-    for piece in body.chunks_mut(PIECE_SIZE) {
-        remaining_bytes -= piece.len();
-        expected_bytes.set(remaining_bytes as u64);
-        stream.read_exact(piece).await?;
-        validator.update(piece);
+    let mut validated_size = 0;
+    while body.len() < upload_size {
+        let mut append_bytes = |bytes: &[u8]| {
+            body.extend_from_slice(bytes);
+            expected_bytes.set(upload_size.saturating_sub(body.len()) as u64);
+            if let Some(piece) = body[validated_size..].get(..PIECE_SIZE) {
+                validator.update(piece);
+                validated_size += PIECE_SIZE;
+            }
+            bytes.len()
+        };
+        let is_open = poll_fn(|context| stream.poll_consume(context, &mut append_bytes)).await?;
+        ensure!(is_open, "the upload is incomplete");
     }
+    validator.update(&body[validated_size..]);
     let proven = validator.finalize()?.check_reply(&sample.reply)?;
     accumulator
         .borrow_mut()
