@@ -18,6 +18,13 @@ use crate::round::RoundParameters;
 use crate::sum::{RunningSum, SumError};
 use crate::validator::{InvalidUpload, ProvenUpload, UploadError};
 
+/// Hashing a sum takes about as long as adding this many bodies.
+const ADDITIONS_PER_HASH: usize = 12;
+
+/// About 20 ms of a batch's work. More threads would also wait for the same memory bandwidth, and
+/// count that time as CPU time. See `journal/ingest-roofline.md`.
+const TILE_ADDITIONS_PER_THREAD: usize = 1 << 18;
+
 /// An upload whose proof holds, with its stored body.
 pub trait StagedUpload: Sync {
     /// The result of validating the body.
@@ -119,8 +126,9 @@ pub(crate) fn check_batch_on<U: StagedUpload>(
     if (uploads.iter()).any(|upload| upload.proven_upload().round_digest != round.digest) {
         return Err(SumError::Round.into());
     }
+    let addition_count = (uploads.len() + ADDITIONS_PER_HASH) * round.layout.tile_count();
     let mut checker = Checker {
-        executor,
+        executor: executor.limit_job_count(addition_count.div_ceil(TILE_ADDITIONS_PER_THREAD)),
         round: &round,
         sum,
         errors: vec![None; uploads.len()],
