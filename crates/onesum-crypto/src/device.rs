@@ -12,12 +12,13 @@ use crate::keystream::Keystream;
 use crate::layout::Layout;
 use crate::message::{Message, Segment};
 use crate::pedersen::{Commitment, commit_fields};
+use crate::prime::Prime;
 use crate::projection::{open_matrix, project_update};
 use crate::prover::write_proof;
 use crate::ring::Mask;
 use crate::round::{RoundParameters, UploadId};
 use crate::simd::dispatch;
-use crate::tile::{TILE_LENGTH, pack_tile};
+use crate::tile::{PackedTile, TILE_LENGTH, pack_tile};
 
 /// What a device signs about the body that it prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,18 +139,7 @@ impl<'a> BodyWriter<'a> {
         let hasher = Mask::new(self.round, key).mask_blocks(
             message,
             0..layout.block_count,
-            |block_index, prime, residues| {
-                for (stripe_index, tile) in residues[..layout.block_length]
-                    .as_chunks()
-                    .0
-                    .iter()
-                    .enumerate()
-                {
-                    let packed =
-                        &mut tiles[layout.get_tile_index(stripe_index, prime, block_index)];
-                    dispatch!(|_simd| pack_tile(tile, packed));
-                }
-            },
+            |block_index, prime, residues| pack_block(layout, block_index, prime, residues, tiles),
         );
         let mut hash = hasher.finalize();
         declassify(&mut hash);
@@ -183,5 +173,20 @@ impl<'a> BodyWriter<'a> {
         );
         self.header.copy_from_slice(&header.to_bytes());
         header.compute_body_digest()
+    }
+}
+
+/// Writes the residues of one block modulo `prime` to their indexes among the `tiles` of `y`.
+pub(crate) fn pack_block(
+    layout: &Layout,
+    block_index: usize,
+    prime: Prime,
+    residues: &[u32],
+    tiles: &mut [PackedTile],
+) {
+    let stripes = residues[..layout.block_length].as_chunks().0;
+    for (stripe_index, tile) in stripes.iter().enumerate() {
+        let packed = &mut tiles[layout.get_tile_index(stripe_index, prime, block_index)];
+        dispatch!(|_simd| pack_tile(tile, packed));
     }
 }

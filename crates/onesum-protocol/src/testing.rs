@@ -6,7 +6,8 @@ use curve25519_dalek::constants::X25519_BASEPOINT;
 pub use onesum_crypto::testing::Fault;
 use onesum_crypto::testing::{MemoryUpload, prepare_dropout_header, prepare_faulty_upload};
 use onesum_crypto::{
-    Commitment, Header, KeySum, Responder, RunningSum, UploadError, check_batch, prepare_upload,
+    Commitment, Header, KeySum, Responder, Restart, RoundParameters, RunningSum, Seed, UploadClaim,
+    UploadError, check_batch, prepare_upload,
 };
 use rand::prelude::*;
 
@@ -354,6 +355,31 @@ pub fn write_submission_body(
     )
 }
 
+/// Signs the entry of a body that `write_body` prepares from an upload's id and seed. After a
+/// [`Restart`] it is called again with others.
+pub fn sign_custom_upload(
+    round: &Round,
+    device: &Device,
+    randomness: &[u8; 32],
+    mut write_body: impl FnMut(&RoundParameters, &[u8], Seed) -> Result<UploadClaim, Restart>,
+) -> Result<Entry, EncapsulationError> {
+    let (parameters, mut rng) = (round.to_parameters(), StdRng::from_seed(*randomness));
+    loop {
+        let (encapsulation, seed) = encapsulate_seed(round, device.id(), &rng.random())?;
+        let id = build_upload_id(device.id(), &encapsulation);
+        if let Ok(claim) = write_body(&parameters, &id, seed) {
+            let (commitment, digest) = (claim.commitment.to_bytes(), Digest(claim.body_digest));
+            return Ok(Entry::sign(
+                round,
+                device,
+                encapsulation,
+                commitment,
+                digest,
+            ));
+        }
+    }
+}
+
 /// Returns an entry and the header of its body, for a simulated device that will drop out. Any
 /// bytes may follow the header, and cost the servers as much as those of a real body.
 pub fn prepare_dropout(
@@ -361,14 +387,16 @@ pub fn prepare_dropout(
     device: &Device,
     randomness: &[u8; 32],
 ) -> Result<(Entry, [u8; Header::SIZE]), EncapsulationError> {
-    let (encapsulation, seed) = encapsulate_seed(round, device.id(), randomness)?;
-    let id = build_upload_id(device.id(), &encapsulation);
-    let header = prepare_dropout_header(&round.to_parameters(), &id, seed);
-    let body_digest = Digest(header.compute_body_digest());
-    Ok((
-        Entry::sign(round, device, encapsulation, [0; 32], body_digest),
-        header.to_bytes(),
-    ))
+    let mut header_bytes = [0; Header::SIZE];
+    let entry = sign_custom_upload(round, device, randomness, |parameters, id, seed| {
+        let header = prepare_dropout_header(parameters, id, seed);
+        header_bytes = header.to_bytes();
+        Ok(UploadClaim {
+            body_digest: header.compute_body_digest(),
+            commitment: Commitment::default(),
+        })
+    })?;
+    Ok((entry, header_bytes))
 }
 
 /// Derives a fixture's secret. The role `"round"` gives the input of [`RoundSecretKey::derive`],

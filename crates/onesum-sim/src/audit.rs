@@ -4,20 +4,21 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{Bundle, Client};
+use onesum_client::{Bundle, Client, ClientError};
 use onesum_crypto::Layout;
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{DeviceId, MemberList, RoundNumber, VerifiedOutcome};
 
 use crate::discrepancy::{Discrepancy, compare_sums};
-use crate::phone::Fleet;
+use crate::phone::{Cohort, KnownDocument};
 use crate::plan::PhonePlan;
 use crate::population::derive_device_id;
 use crate::update::UpdateSource;
 use crate::workers::{Workers, measure_cpu_time};
-use crate::{Scenario, SimulationError};
+use crate::{Scenario, Shard, SimulationError};
 
-/// A result that passed the client library's full audit.
+/// A result that passed the client library's full audit or, in a shard other than the first, all of
+/// it but the validation of each entry.
 pub(crate) struct Audit {
     pub outcome: VerifiedOutcome,
     pub members: MemberList,
@@ -88,29 +89,43 @@ pub fn derive_update(
 }
 
 pub(crate) async fn audit_round(
-    fleet: &Arc<Fleet>,
+    cohort: &Arc<Cohort>,
     client: &Client,
     workers: &Workers,
     outcome: &VerifiedOutcome,
+    shard: Shard,
 ) -> Result<Audit, SimulationError> {
-    let (bundle, fleet) = (client.download_bundle(outcome).await?, fleet.clone());
+    let (bundle, cohort) = (client.download_bundle(outcome).await?, cohort.clone());
     let refusals = client.fetch_refusals(bundle.round).await?;
     workers
-        .run(move || audit_bundle(&fleet, &bundle, &refusals))
+        .run(move || audit_bundle(&cohort, bundle, &refusals, shard))
         .await
 }
 
 fn audit_bundle(
-    fleet: &Fleet,
-    bundle: &Bundle,
+    cohort: &Cohort,
+    bundle: Bundle,
     refusals: &[RefusedUpload],
+    shard: Shard,
 ) -> Result<Audit, SimulationError> {
-    let round = bundle.round;
+    let (fleet, round, mut files) = (&cohort.fleet, bundle.round, bundle.files);
+    if let Some(sum) = files.sum.clone() {
+        cohort.known_sum.get_or_init(|| KnownDocument::new(sum));
+    }
+    // Validating every entry is most of the audit, so one shard does it for all. The merge checks
+    // that they saw the same outcome.
+    let unaudited_list = files.members.take_if(|_| !shard.is_first());
     let (result, cpu_time) = measure_cpu_time(|| {
-        bundle
-            .files
-            .verify(&fleet.trust, round, None)
-            .map_err(Box::new)
+        let mut result = files.verify(&fleet.trust, round, None)?;
+        if let Some(list) = unaudited_list {
+            result.members = Some(
+                result
+                    .outcome
+                    .verify_members(&list)
+                    .map_err(ClientError::from)?,
+            );
+        }
+        Ok(result)
     });
     let result = result.map_err(|cause| SimulationError::Audit { round, cause })?;
     let members = result.members.expect("a bundle holds the member list");

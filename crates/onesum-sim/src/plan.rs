@@ -20,6 +20,9 @@ const SLOWEST_DECILE_SCORE: f64 = -1.281_551_565_5;
 const MAX_SCORE: f64 = 3.0;
 /// The connections that a [`Behavior::HeavyRetrier`] loses.
 const HEAVY_BREAK_COUNT: usize = 3;
+/// With `reuse_segments`, only the unmodified clients among this many phones have independent
+/// updates. Every shard regenerates each of those to check the sum.
+const MAX_INDEPENDENT_COUNT: u32 = 10_000;
 
 /// What an on-time phone is allowed for its connection and its preparation.
 const SETUP_ALLOWANCE: Duration = Duration::from_millis(250);
@@ -208,10 +211,11 @@ impl PhonePlan {
         Self {
             phone_index,
             behavior,
-            update_id: if generator.reuse_segments && behavior != Behavior::Unmodified {
-                UpdateId::combine(round, phone_index)
-            } else {
-                UpdateId::Independent { round, phone_index }
+            update_id: UpdateId {
+                round,
+                phone_index,
+                is_combined: generator.reuse_segments
+                    && (behavior != Behavior::Unmodified || phone_index >= MAX_INDEPENDENT_COUNT),
             },
             uplink,
             downlink: Speed {

@@ -1,15 +1,15 @@
 //! One round: starts its phones on schedule, observes its end, and audits its result.
 
-use std::sync::Arc;
+use std::panic::resume_unwind;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use onesum_client::{Client, Wait};
 use onesum_protocol::{Hashable, Verdict};
 use tokio::sync::{SetOnce, oneshot};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, LocalPoolHandle, TaskTracker};
 
 use crate::audit::{Audit, audit_round};
 use crate::closer::RoundCloser;
@@ -38,6 +38,8 @@ pub(crate) struct RoundRunner {
     /// Present if the scenario has `cluster.close_rounds`.
     pub closer: Option<RoundCloser>,
     pub monitor: Monitor,
+    /// A phone and its connections stay on one of these threads, so a paced write wakes no other.
+    pub link_threads: LocalPoolHandle,
     /// Separate from the phones' workers, so that an audit does not delay the next round.
     pub audit_workers: Workers,
     pub on_phone_submitted: Arc<dyn Fn() + Send + Sync>,
@@ -96,6 +98,7 @@ impl RoundRunner {
             duration: opening.duration,
             closed: CancellationToken::new(),
             published_at: SetOnce::new(),
+            known_sum: OnceLock::new(),
         });
 
         let observe_closing = async {
@@ -130,7 +133,14 @@ impl RoundRunner {
                 "round {round} ended with {} members",
                 outcome.outcome().members.count
             );
-            let audit = audit_round(fleet, &self.observer, &self.audit_workers, &outcome).await?;
+            let audit = audit_round(
+                &cohort,
+                &self.observer,
+                &self.audit_workers,
+                &outcome,
+                self.shard,
+            )
+            .await?;
             Ok::<_, SimulationError>((published_at, counters, audit))
         };
         let run_phones = self.run_phones(&cohort, opening);
@@ -162,19 +172,17 @@ impl RoundRunner {
             plans.sort_by_cached_key(|plan| plan.compute_start(opening.window));
             plans
         };
-        let (mut phones, active_phones) = (JoinSet::new(), TaskTracker::new());
+        let (mut phones, active_phones) = (Vec::new(), TaskTracker::new());
         for plan in self.fleet.workers.run(draw_plans).await {
             let start = opening.seen_at + plan.compute_start(opening.window);
             if start > Instant::now() {
                 sleep_until(start).await;
             }
             let (activity, on_submitted) = (active_phones.token(), self.on_phone_submitted.clone());
-            phones.spawn(run_phone(
-                cohort.clone(),
-                plan,
-                start,
-                activity,
-                move || on_submitted(),
+            let cohort = cohort.clone();
+            let phone = move || run_phone(cohort, plan, start, activity, move || on_submitted());
+            phones.push(AbortOnDropHandle::new(
+                self.link_threads.spawn_pinned(phone),
             ));
         }
         if let Some(closer) = &self.closer {
@@ -182,7 +190,10 @@ impl RoundRunner {
             active_phones.wait().await;
             closer.close_round(opening.round).await?;
         }
-        let mut records = phones.join_all().await;
+        let mut records = Vec::with_capacity(phones.len());
+        for phone in phones {
+            records.push((phone.await).unwrap_or_else(|error| resume_unwind(error.into_panic())));
+        }
         records.sort_unstable_by_key(|record| record.phone_index);
         Ok(records)
     }

@@ -9,11 +9,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use onesum_client::Client;
+use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{RoundNumber, SigningKey};
+use rand::seq::IndexedRandom;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, LocalPoolHandle};
 
 use crate::audit::PlainSums;
 use crate::closer::RoundCloser;
@@ -30,11 +32,16 @@ use crate::round::RoundRunner;
 use crate::schedule::{Opening, RoundPoller, fetch_opening, wait_for_first_round};
 use crate::target::Target;
 use crate::trainer::Trainer;
+use crate::update::UpdateSource;
 use crate::workers::{Workers, count_cores};
 use crate::{Scenario, Shard, SimulationError};
 
 /// The file descriptors that are not for the phones' connections.
 const RESERVED_FILE_COUNT: u64 = 128;
+
+/// The most aggregators that a shard asks for the open round. A poll costs both ends about as much as
+/// a phone's first request, and is repeated 50 times a second at a deadline.
+const MAX_POLLED_URL_COUNT: usize = 8;
 
 /// The settings of one generator process.
 pub struct RunOptions {
@@ -194,8 +201,13 @@ async fn create_runner(
             program: options.program.clone(),
             config_path: cluster.get_aggregator_config_path(),
         });
+    let polled_urls = (target.urls).sample(&mut rand::rng(), MAX_POLLED_URL_COUNT);
+    let polled_urls = Vec::from_iter(polled_urls.cloned());
+    let seed = scenario.seed;
+    let block_values = UpdateSource { layout, seed }.generate_block_values();
     let fleet = Fleet {
-        population: Population::new(target.enrolment_key.clone(), scenario.seed),
+        shared_blocks: SharedBlocks::new(&layout, block_values),
+        population: Population::new(target.enrolment_key.clone(), seed),
         plain_sums: PlainSums::new(&scenario, layout),
         scenario,
         trust: target.trust.clone(),
@@ -211,9 +223,10 @@ async fn create_runner(
         fleet: Arc::new(fleet),
         shard: options.shard,
         observer,
-        poller: RoundPoller::new(target.trust.clone(), &target.urls)?,
+        poller: RoundPoller::new(target.trust.clone(), &polled_urls)?,
         closer,
-        monitor: Monitor::new(target.create_probe()?),
+        monitor: Monitor::new(target.create_probe(options.shard)?),
+        link_threads: LocalPoolHandle::new(count_cores().div_ceil(2)),
         audit_workers: Workers::start(count_cores().div_ceil(4), nice)
             .map_err(SimulationError::Threads)?,
         on_phone_submitted: options.on_phone_submitted.clone(),

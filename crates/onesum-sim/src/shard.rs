@@ -27,6 +27,11 @@ impl Shard {
         (self.index..phone_count).step_by(self.count as usize)
     }
 
+    /// Whether this is shard 0, which does the work that only one shard needs to do.
+    pub fn is_first(self) -> bool {
+        self.index == 0
+    }
+
     /// Whether this shard runs the phone.
     pub fn contains(self, phone_index: u32) -> bool {
         phone_index % self.count == self.index

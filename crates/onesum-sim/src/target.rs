@@ -14,7 +14,7 @@ use url::Url;
 
 use crate::faults::{Network, ignore_file_size_signal};
 use crate::resources::Probe;
-use crate::{Scenario, SimulationError};
+use crate::{Scenario, Shard, SimulationError};
 
 /// What phones and the monitor need to know about the service.
 pub(crate) struct Target {
@@ -126,7 +126,8 @@ impl Target {
         Ok(())
     }
 
-    pub fn create_probe(&self) -> Result<Probe, SimulationError> {
+    /// The merge takes the service's figures from the first shard, so only that one scrapes it.
+    pub fn create_probe(&self, shard: Shard) -> Result<Probe, SimulationError> {
         Ok(match &self.kind {
             TargetKind::Owned(owned) => {
                 let cluster = owned.handle.cluster.clone();
@@ -146,6 +147,7 @@ impl Target {
                     read_process_list(&path).unwrap_or_default()
                 }))
             }
+            TargetKind::Running { .. } if !shard.is_first() => Probe::Local(Box::new(Vec::new)),
             TargetKind::Running { process_list: None } => Probe::Remote {
                 transport: Box::new(HttpTransport::new(
                     self.trust.tls_authority.as_deref(),

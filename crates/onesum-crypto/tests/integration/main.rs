@@ -7,5 +7,6 @@ mod privacy;
 mod properties;
 mod reference;
 mod results;
+mod shared_blocks;
 mod validation;
 mod vectors;

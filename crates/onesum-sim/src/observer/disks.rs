@@ -13,12 +13,12 @@ use crate::history::DiskScan;
 use crate::plan::PhonePlan;
 use crate::update::{SEGMENT_COUNT, UpdateSource};
 
-/// The leading values that identify an update.
+/// The leading values of its first segment that identify an update.
 const VALUE_COUNT: usize = 4;
 /// With narrower values, unrelated bytes would match by chance.
 const MIN_VALUE_BITS: u32 = 16;
 
-/// Searches `paths` for the start of each phone's update in `rounds`: as 32-bit, 48-bit or 64-bit
+/// Searches `paths` for a part of each phone's update in `rounds`: as 32-bit, 48-bit or 64-bit
 /// integers. Searches nothing if updates are too short.
 pub(crate) fn scan_files(
     paths: &[PathBuf],
@@ -73,7 +73,7 @@ fn build_patterns(
     rounds: &[RoundNumber],
 ) -> Vec<Vec<u8>> {
     let layout = source.layout;
-    let mut values = vec![0; layout.dimension()];
+    let mut values = [0; VALUE_COUNT];
     let mut patterns = Vec::new();
     for &round in rounds {
         for phone_index in 0..scenario.phone_count {
@@ -81,7 +81,7 @@ fn build_patterns(
             source.fill_segment(plan.update_id, 0, &mut values);
             patterns.extend([4, 6, 8].map(|width| {
                 let encode = |&value| i64::from(value).to_le_bytes().into_iter().take(width);
-                values[..VALUE_COUNT].iter().flat_map(encode).collect()
+                values.iter().flat_map(encode).collect()
             }));
         }
     }

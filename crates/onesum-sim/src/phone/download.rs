@@ -28,6 +28,9 @@ impl Phone {
         let fleet = &self.cohort.fleet;
         let _slot = fleet.download_slots.acquire().await;
         let lag_us = start.elapsed().as_micros() as u64;
+        if let Some(sum) = self.cohort.known_sum.get() {
+            self.recorder.known_sum.get_or_init(|| sum.clone());
+        }
         let max_sum_bytes = size_of::<i64>() * fleet.trust.task.layout().dimension();
         let time_limit = fleet.scenario.generator.get_timeout()
             + self.plan.downlink.compute_transfer_time(max_sum_bytes);

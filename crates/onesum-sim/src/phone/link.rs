@@ -25,6 +25,9 @@ use crate::plan::{Fault, FaultKind, Speed};
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// A shorter wait is left to accumulate, because the timer's resolution is a millisecond.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
+/// A download pauses once in this many bytes. The socket buffers between the two ends hold more, so
+/// the server cannot tell.
+const DOWNLOAD_STEP_BYTES: usize = 256 << 10;
 
 type SendResult = Result<Response<BodyStream>, RequestError>;
 
@@ -88,6 +91,7 @@ impl Link {
             let writes = pace_stream(
                 split_chunks(body, self.shape.write_bytes),
                 self.shape.uplink,
+                1,
             );
             Some(truncate_stream(writes, byte_limit, reached_fault.clone()))
         });
@@ -143,7 +147,10 @@ impl Transport for Link {
                     .clone()
                     .send(self.http.clone(), Request::from_parts(head, None))
                     .await?;
-                Ok(response.map(|body| pace_stream(body, self.shape.downlink)))
+                Ok(
+                    response
+                        .map(|body| pace_stream(body, self.shape.downlink, DOWNLOAD_STEP_BYTES)),
+                )
             }
         }
     }
@@ -159,16 +166,18 @@ fn split_chunks(body: BodyStream, max_bytes: usize) -> BodyStream {
     body.map_ok(split_chunk).try_flatten().boxed()
 }
 
-/// Delays each chunk until a link of `speed` would have carried its last byte.
+/// Delays each chunk that reaches a multiple of `step_bytes` until a link of `speed` would have
+/// carried its last byte.
 ///
 /// The schedule is absolute, so a late timer does not slow the link down.
-fn pace_stream(body: BodyStream, speed: Speed) -> BodyStream {
+fn pace_stream(body: BodyStream, speed: Speed, step_bytes: usize) -> BodyStream {
     let (mut start, mut byte_count) = (None, 0);
     let delay_chunk = move |chunk: Bytes| {
         byte_count += chunk.len();
         let due = *start.get_or_insert_with(Instant::now) + speed.compute_transfer_time(byte_count);
+        let ends_step = byte_count % step_bytes < chunk.len();
         async move {
-            if due > Instant::now() + MIN_SLEEP {
+            if ends_step && due > Instant::now() + MIN_SLEEP {
                 sleep_until(due).await;
             }
             Ok(chunk)
@@ -280,6 +289,7 @@ mod tests {
             Speed {
                 bytes_per_second: 100.0,
             },
+            1,
         );
         let writes: Vec<_> = writes
             .map(|chunk| (chunk.unwrap().len(), start.elapsed().as_millis()))

@@ -3,17 +3,19 @@
 //! A phone never fails the run by itself. Whatever happens ends up in its [`PhoneRecord`].
 
 mod buffer;
+mod digest;
 mod download;
 mod link;
 mod prepare;
 mod recorder;
 mod submit;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use onesum_client::{Client, ClientError, ClientOptions, HttpTransport};
+use onesum_crypto::testing::SharedBlocks;
 use onesum_protocol::{ModelDigest, RoundNumber, Trust};
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SetOnce};
@@ -23,6 +25,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use url::Url;
 
 pub(crate) use self::buffer::BufferPool;
+pub(crate) use self::digest::KnownDocument;
 use self::link::{Link, Shape};
 pub use self::recorder::Recorder;
 pub(crate) use self::recorder::{build_task_url, collect_body};
@@ -43,6 +46,7 @@ pub(crate) struct Fleet {
     pub clock: Clock,
     pub population: Population,
     pub plain_sums: PlainSums,
+    pub shared_blocks: SharedBlocks,
     pub workers: Workers,
     pub buffers: Arc<BufferPool>,
     pub upload_slots: Semaphore,
@@ -60,6 +64,8 @@ pub(crate) struct Cohort {
     pub closed: CancellationToken,
     /// When the round's outcome first became available.
     pub published_at: SetOnce<Instant>,
+    /// The round's sum, once the audit has downloaded it.
+    pub known_sum: OnceLock<KnownDocument>,
 }
 
 /// Runs the phone that was due to start at `start`. `on_submitted` is called before its download.

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_client::{ClientError, MemoryDevice, PreparedUpload, UploadTicket, prepare_upload};
-use onesum_protocol::testing::{prepare_dropout, write_submission_body};
+use onesum_crypto::testing::SharedBlocks;
+use onesum_protocol::testing::{prepare_dropout, sign_custom_upload, write_submission_body};
 use onesum_protocol::{Device, Entry, Round, SubmissionError};
 use onesum_storage::BlobBuffer;
 
@@ -24,12 +25,13 @@ thread_local! {
 }
 
 /// Prepares one phone's upload. Its methods block on the CPU.
-pub(super) struct Preparer {
+pub(super) struct Preparer<'a> {
     pub round: Round,
     pub device: Device,
     pub behavior: Behavior,
     pub updates: UpdateSource,
     pub update_id: UpdateId,
+    pub shared_blocks: &'a SharedBlocks,
 }
 
 pub(super) enum BodyMemory {
@@ -45,7 +47,7 @@ pub(super) struct Prepared {
     pub client_cpu_time: Option<Duration>,
 }
 
-impl Preparer {
+impl Preparer<'_> {
     pub fn prepare_body(&self, memory: BodyMemory) -> Result<Prepared, Box<ClientError>> {
         match memory {
             BodyMemory::Pooled(buffer) => self.prepare_complete_body(buffer),
@@ -54,24 +56,45 @@ impl Preparer {
     }
 
     fn prepare_complete_body(&self, mut buffer: Buffer) -> Result<Prepared, Box<ClientError>> {
+        let fault = self.behavior.to_upload_fault();
+        if self.update_id.is_combined && self.behavior != Behavior::Unmodified && fault.is_none() {
+            return self.prepare_combined_body(buffer);
+        }
         UPDATE.with_borrow_mut(|update| {
             update.resize(self.updates.layout.dimension(), 0);
             self.updates.fill_update(self.update_id, update);
             if self.behavior == Behavior::Unmodified {
                 return self.prepare_with_client(update, buffer);
             }
-            let (fault, body) = (self.behavior.to_upload_fault(), buffer.as_mut());
             let (entry, _) = write_submission_body(
                 &self.round,
                 &self.device,
                 update,
                 &rand::random(),
                 fault,
-                body,
+                buffer.as_mut(),
             )
             .map_err(ClientError::from)?;
             Ok(self.wrap_body(entry, Bytes::from_owner(buffer)))
         })
+    }
+
+    fn prepare_combined_body(&self, mut buffer: Buffer) -> Result<Prepared, Box<ClientError>> {
+        let choices = self.updates.choose_blocks(self.update_id);
+        let own_values = self.updates.generate_own_values(self.update_id);
+        let write_body = |round: &_, id: &_, seed| {
+            (self.shared_blocks).prepare_upload(
+                round,
+                id,
+                seed,
+                &choices,
+                &own_values,
+                buffer.as_mut(),
+            )
+        };
+        let entry = sign_custom_upload(&self.round, &self.device, &rand::random(), write_body)
+            .map_err(|error| ClientError::from(SubmissionError::from(error)))?;
+        Ok(self.wrap_body(entry, Bytes::from_owner(buffer)))
     }
 
     fn prepare_header(&self, mut body: BlobBuffer) -> Result<Prepared, Box<ClientError>> {

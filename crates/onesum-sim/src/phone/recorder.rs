@@ -2,7 +2,7 @@
 //!
 //! An exchange is recorded exactly once, however it ends: with a reply, an error or a cancellation.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +15,7 @@ use onesum_protocol::{
 use parking_lot::Mutex;
 use url::Url;
 
+use super::digest::{DownloadHasher, KnownDocument};
 use crate::history::{Clock, Exchange, Reply, Request, UploadProgress};
 
 /// Bounds every reply other than a sum or a member list.
@@ -27,6 +28,8 @@ pub struct Recorder {
     pub(crate) clock: Clock,
     pub(crate) round: RoundNumber,
     pub(crate) device_id: DeviceId,
+    /// The round's sum as the audit received it, if that was before this phone's download.
+    pub(crate) known_sum: OnceLock<KnownDocument>,
     /// The finished exchanges, in the order of completion.
     pub exchanges: Mutex<Vec<Exchange>>,
 }
@@ -46,6 +49,7 @@ impl Recorder {
             clock,
             round,
             device_id,
+            known_sum: OnceLock::new(),
             exchanges: Mutex::default(),
         })
     }
@@ -240,12 +244,14 @@ impl Drop for PendingExchange {
 }
 
 fn hash_download(body: BodyStream, is_partial: bool, pending: PendingExchange) -> BodyStream {
-    let state = (body, Box::new(blake3::Hasher::new()), pending);
+    let hasher = DownloadHasher::new(pending.recorder.known_sum.get().cloned());
+    let state = (body, hasher, pending);
     let chunks = stream::try_unfold(state, move |(mut body, mut hasher, pending)| async move {
         let Some(chunk) = body.try_next().await? else {
+            let byte_count = hasher.byte_count as u64;
             pending.finish(match is_partial {
-                true => Reply::Range(hasher.count()),
-                false => Reply::Document(hasher.finalize().into(), hasher.count()),
+                true => Reply::Range(byte_count),
+                false => Reply::Document(hasher.finalize(), byte_count),
             });
             return Ok(None);
         };

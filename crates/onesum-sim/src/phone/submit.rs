@@ -144,6 +144,7 @@ impl Phone {
                     device: shared.population.derive_device(plan.phone_index),
                     behavior: plan.behavior,
                     update_id: plan.update_id,
+                    shared_blocks: &shared.shared_blocks,
                 };
                 preparer.prepare_body(memory)
             };

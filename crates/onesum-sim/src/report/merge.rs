@@ -1,8 +1,8 @@
 //! Joins the reports of a run's shards.
 //!
 //! Each shard has compared the whole sum with the updates of every listed member, which it derives
-//! from the seed, and has checked its own phones. What remains is that the shards saw the same
-//! outcomes, and that every member is a phone that one of them ran.
+//! from the seed, and has checked its own phones. The first has run the full audit. What remains is
+//! that the shards saw the same outcomes, and that every member is a phone that one of them ran.
 
 use onesum_protocol::RoundNumber;
 

@@ -152,7 +152,7 @@ pub struct RoundReport {
     pub discrepancies: Vec<String>,
     /// The part of the round over which the phones were scheduled.
     pub window_seconds: f64,
-    /// The CPU time of the full audit: the sum, and every entry.
+    /// The CPU time of the full audit: the sum, and in the first shard every entry.
     pub audit_cpu_ms: f64,
     /// The measures that also exist for the whole run.
     #[serde(flatten)]
@@ -187,7 +187,7 @@ impl Report {
     pub(crate) fn new(scenario: Scenario, task: &Task, generator: Generator) -> Self {
         let mut notes = Vec::new();
         if scenario.generator.reuse_segments {
-            notes.push("Updates were combined from shared segments. Every complete upload had its own update, mask and proof.".to_owned());
+            notes.push("Updates were combined from shared blocks and segments. Every complete upload had its own update, mask and proof.".to_owned());
         }
         if let Some(index) = scenario.faults.down_replica {
             notes.push(format!("Enclave replica {index} was down in every round."));

@@ -1,9 +1,12 @@
 //! Faulty uploads and forged results, for tests and simulations. Nothing here is constant-time.
 
+mod shared_blocks;
+
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+pub use self::shared_blocks::{BlockChoice, SharedBlocks};
 use crate::device::{BodyWriter, NoisyUpdate};
 use crate::executor::Executor;
 use crate::message::Plaintext;
