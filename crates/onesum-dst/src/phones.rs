@@ -106,6 +106,7 @@ impl Phones {
             is_in_slowest_decile: false,
             lag_us: 0,
             due: cluster.clock.read(),
+            own_time_us: 0,
             entry_digest: history
                 .attempts()
                 .last()

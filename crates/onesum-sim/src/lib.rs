@@ -48,7 +48,7 @@ pub use population::Population;
 pub use run::{RunOptions, run_scenario};
 pub use scenario::{
     Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
-    GeneratorSettings, Links, OutcomeKind, Retries, Scenario, ScenarioError,
+    GeneratorSettings, Links, MisbehavingPhones, OutcomeKind, Retries, Scenario, ScenarioError,
 };
 pub use seed::derive_rng;
 pub use shard::{ParseShardError, Shard};

@@ -34,7 +34,7 @@ const BREAK_ALLOWANCE: Duration = Duration::from_secs(1);
 #[serde(rename_all = "snake_case")]
 #[allow(
     missing_docs,
-    reason = "see `Dropouts`, `Retries`, `FaultyPhones` and `GeneratorSettings`"
+    reason = "see `Dropouts`, `Retries`, `MisbehavingPhones`, `FaultyPhones` and `GeneratorSettings`"
 )]
 pub enum Behavior {
     Reliable,
@@ -51,6 +51,9 @@ pub enum Behavior {
     LosesReply,
     SendsDuplicate,
     HeavyRetrier,
+    Stalls,
+    RestartsRepeatedly,
+    ResumesRepeatedly,
     WrongKey,
     FlippedBit,
     WrongCommitment,
@@ -98,16 +101,25 @@ impl Behavior {
         self == Self::DropsOutAfterUpload || !self.is_dropout()
     }
 
-    /// Whether the phone drops out without a receipt.
-    pub fn is_dropout(self) -> bool {
+    /// Whether the phone occupies the service until the round closes, and never finishes its upload.
+    pub fn is_misbehaving(self) -> bool {
         matches!(
             self,
-            Self::DropsOutBeforeUpload
-                | Self::DropsOutDuringUpload
-                | Self::GoesSilent
-                | Self::StopsOneByteShort
-                | Self::DropsOutAfterUpload
+            Self::Stalls | Self::RestartsRepeatedly | Self::ResumesRepeatedly
         )
+    }
+
+    /// Whether the phone ends without a receipt, by its own choice.
+    pub fn is_dropout(self) -> bool {
+        self.is_misbehaving()
+            || matches!(
+                self,
+                Self::DropsOutBeforeUpload
+                    | Self::DropsOutDuringUpload
+                    | Self::GoesSilent
+                    | Self::StopsOneByteShort
+                    | Self::DropsOutAfterUpload
+            )
     }
 }
 
@@ -153,7 +165,7 @@ pub(crate) struct PhonePlan {
     pub is_in_slowest_decile: bool,
     /// The phone's first aggregator, modulo the number of aggregators.
     pub node_choice: usize,
-    /// By ascending offset.
+    /// By ascending offset. A misbehaving phone has one, where its fast start ends.
     pub faults: Vec<Fault>,
     /// What the phone does if it becomes a member.
     pub download: Option<DownloadPlan>,
@@ -296,6 +308,12 @@ fn draw_faults(behavior: Behavior, upload_size: usize, rng: &mut impl Rng) -> Ve
         Behavior::StopsOneByteShort => (FaultKind::GoSilent, vec![upload_size - 1]),
         Behavior::BreaksConnection => (FaultKind::Break, draw_offsets(1)),
         Behavior::HeavyRetrier => (FaultKind::Break, draw_offsets(HEAVY_BREAK_COUNT)),
+        Behavior::Stalls | Behavior::RestartsRepeatedly => (FaultKind::DropOut, draw_offsets(1)),
+        // A replica is asked about an upload once it nears its end.
+        Behavior::ResumesRepeatedly => (
+            FaultKind::DropOut,
+            vec![rng.random_range(upload_size / 4 * 3..upload_size)],
+        ),
         Behavior::LosesReply => (FaultKind::LoseReply, vec![upload_size]),
         _ => return Vec::new(),
     };
@@ -310,6 +328,7 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
     let Scenario {
         dropouts,
         retries,
+        misbehaving,
         faulty,
         generator,
         ..
@@ -332,6 +351,9 @@ fn draw_behavior(scenario: &Scenario, rng: &mut impl Rng) -> Behavior {
         (Behavior::OversizedNoise, faulty.oversized_noise_share),
         (Behavior::OversizedNorm, faulty.oversized_norm_share),
         (Behavior::WrongModel, faulty.wrong_model_share),
+        (Behavior::Stalls, misbehaving.stall_share),
+        (Behavior::RestartsRepeatedly, misbehaving.restart_share),
+        (Behavior::ResumesRepeatedly, misbehaving.resume_share),
     ] {
         if sample < share {
             return behavior;

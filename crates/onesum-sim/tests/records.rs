@@ -38,6 +38,7 @@ impl Case {
             is_in_slowest_decile: true,
             lag_us: 50,
             due: Timestamp(1_000),
+            own_time_us: 900,
             entry_digest: Some(entry.digest()),
             prepare_cpu_us: None,
             attempt_result: AttemptResult::Receipted(Timestamp(1_100)),
@@ -252,6 +253,39 @@ fn traffic_counts_resent_bytes_latency_and_lateness() {
         ),
         (1, 1)
     );
+}
+
+#[test]
+fn the_wait_before_admission_is_in_the_excess_wait_and_not_in_the_receipt_latency() {
+    let mut record = Case::new().record;
+    let mut admitted = record.exchanges.swap_remove(2);
+    admitted.start = Timestamp(150);
+    let refused = Exchange {
+        start: Timestamp(30),
+        end: Timestamp(50),
+        ..build_exchange(
+            build_upload(0, 100, Some(Timestamp(40))),
+            Some(Reply::Problem(ErrorCode::Overloaded)),
+        )
+    };
+    let first_request = Exchange {
+        start: Timestamp(20),
+        ..build_exchange(Request::CurrentRound, None)
+    };
+    record.exchanges = vec![first_request, refused, admitted];
+    let mut traffic = Traffic::default();
+    traffic.add_phone(&record, true, Timestamp(2_000));
+    record.is_in_slowest_decile = false;
+    traffic.add_phone(&record, true, Timestamp(2_000));
+    for (distribution, expected) in [
+        (traffic.last_byte_to_receipt, (2, Some(0.2))),
+        (traffic.admission_wait, (2, Some(0.12))),
+        (traffic.excess_wait, (2, Some(0.18))),
+        (traffic.excess_wait_slowest_decile, (1, Some(0.18))),
+    ] {
+        let max_ms = distribution.compute_quantile_ms(1.0);
+        assert_eq!((distribution.count_samples(), max_ms), expected);
+    }
 }
 
 #[test]

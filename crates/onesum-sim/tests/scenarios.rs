@@ -46,6 +46,7 @@ fn an_unknown_key_is_refused_by_name_and_line() {
         "[links]",
         "[dropouts]",
         "[retries]",
+        "[misbehaving]",
         "[faulty]",
         "[downloads]",
         "[generator]",
@@ -78,7 +79,7 @@ fn a_value_out_of_range_is_refused_by_name() {
         ),
         (
             "dropouts.silent_share = 0.6\nretries.heavy_share = 0.5",
-            "[retries] and [faulty] is 1.1",
+            "[misbehaving] and [faulty] is 1.1",
         ),
     ] {
         let error = parse_error(&format!("phone_count = 1\n{text}"));

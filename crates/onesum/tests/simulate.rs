@@ -18,7 +18,7 @@ use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, ModelDigest};
 use onesum_sim::Behavior;
 use onesum_sim::history::{AttemptResult, Event, PhoneRecord, read_history};
-use onesum_sim::report::{Component, Report};
+use onesum_sim::report::{AttemptResultKind, Component, Report};
 use onesum_testing::wait_until_async;
 use program::get_program;
 
@@ -42,6 +42,12 @@ lost_reply_share = 0.02
 duplicate_share = 0.02
 heavy_share = 0.01
 heavy_repeat_count = 3
+
+[misbehaving]
+stall_share = 0.01
+restart_share = 0.01
+resume_share = 0.01
+interval_seconds = 0.5
 ";
 
 const FAULTY_SCENARIO: &str = r"
@@ -118,7 +124,11 @@ async fn phones_of_every_behavior_give_an_exact_sum() {
     let report = read_report(directory.path());
     assert!(report.passed && report.rounds[0].is_sum_exact);
     let measures = &report.overall.measures;
-    assert_eq!(measures.traffic.behaviors.0.len(), 11);
+    assert_eq!(measures.traffic.behaviors.0.len(), 14);
+    assert_eq!(
+        measures.traffic.excess_wait.count_samples(),
+        (measures.traffic.endings).get_count(AttemptResultKind::Receipted)
+    );
     assert!(measures.traffic.check_cpu.count_samples() > 0);
     let components = [
         Component::Aggregator,
@@ -161,6 +171,16 @@ async fn phones_of_every_behavior_give_an_exact_sum() {
     });
     assert_some_phone(Behavior::SendsDuplicate, |record| {
         record.list_receipts().count() >= 2
+    });
+    assert_some_phone(Behavior::RestartsRepeatedly, |record| {
+        record
+            .list_uploads()
+            .filter(|upload| upload.offset == 0)
+            .count()
+            >= 2
+    });
+    assert_some_phone(Behavior::ResumesRepeatedly, |record| {
+        (record.list_uploads()).any(|upload| upload.offset > 0 && upload.sent_bytes == 1)
     });
     assert_some_phone(Behavior::StopsOneByteShort, |record| {
         record.attempt_result == AttemptResult::DroppedOut

@@ -142,6 +142,7 @@ fn build_phone(index: usize) -> Event {
         is_in_slowest_decile: false,
         lag_us: 0,
         due: Timestamp(10),
+        own_time_us: 0,
         entry_digest: Some(entry.digest()),
         prepare_cpu_us: None,
         attempt_result: AttemptResult::Receipted(Timestamp(20)),

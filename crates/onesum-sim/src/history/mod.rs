@@ -72,6 +72,9 @@ pub struct PhoneRecord {
     pub lag_us: u64,
     /// When its upload would end at a server that never made it wait.
     pub due: Timestamp,
+    /// The time of its preparation, lag included, and of its upload at its link's speed.
+    #[serde(default)]
+    pub own_time_us: u64,
     /// The digest of the phone's entry, if it prepared one.
     pub entry_digest: Option<Digest>,
     /// The CPU time to mask, prove and sign, if the unmodified client did so.

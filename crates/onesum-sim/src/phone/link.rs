@@ -22,9 +22,11 @@ use super::recorder::{Recorder, read_offset};
 use crate::plan::{Fault, FaultKind, Speed};
 
 /// The time for the HTTP stack to write the bytes before a fault to its socket.
-const FLUSH_DELAY: Duration = Duration::from_millis(20);
+pub(super) const FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// A shorter wait is left to accumulate, because the timer's resolution is a millisecond.
 const MIN_SLEEP: Duration = Duration::from_millis(1);
+/// The most time that a link makes up for, after a late timer or a reader that did not read.
+const MAX_CATCH_UP: Duration = Duration::from_millis(250);
 /// A download pauses once in this many bytes. The socket buffers between the two ends hold more, so
 /// the server cannot tell.
 const DOWNLOAD_STEP_BYTES: usize = 256 << 10;
@@ -169,12 +171,18 @@ fn split_chunks(body: BodyStream, max_bytes: usize) -> BodyStream {
 /// Delays each chunk that reaches a multiple of `step_bytes` until a link of `speed` would have
 /// carried its last byte.
 ///
-/// The schedule is absolute, so a late timer does not slow the link down.
+/// A late timer does not slow the link down. A long pause is not made up for, since that would
+/// hide it from the excess wait.
 fn pace_stream(body: BodyStream, speed: Speed, step_bytes: usize) -> BodyStream {
-    let (mut start, mut byte_count) = (None, 0);
+    let (mut last_due, mut byte_count) = (None, 0);
     let delay_chunk = move |chunk: Bytes| {
+        let now = Instant::now();
+        let delay = last_due.map_or(Duration::ZERO, |due| now.duration_since(due));
+        let due = last_due.unwrap_or(now)
+            + delay.saturating_sub(MAX_CATCH_UP)
+            + speed.compute_transfer_time(chunk.len());
+        last_due = Some(due);
         byte_count += chunk.len();
-        let due = *start.get_or_insert_with(Instant::now) + speed.compute_transfer_time(byte_count);
         let ends_step = byte_count % step_bytes < chunk.len();
         async move {
             if ends_step && due > Instant::now() + MIN_SLEEP {
@@ -296,6 +304,19 @@ mod tests {
             .collect()
             .await;
         assert_eq!(writes, [(100, 1000), (100, 2000), (50, 2500), (100, 3500)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_does_not_make_up_for_a_long_pause() {
+        let speed = Speed {
+            bytes_per_second: 100.0,
+        };
+        let mut writes = pace_stream(build_stream(&[100, 100]), speed, 1);
+        writes.next().await;
+        sleep(Duration::from_secs(5)).await;
+        let start = Instant::now();
+        writes.next().await;
+        assert_eq!(start.elapsed() + MAX_CATCH_UP, Duration::from_secs(1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ mod buffer;
 mod digest;
 mod download;
 mod link;
+mod misbehave;
 mod prepare;
 mod recorder;
 mod submit;
@@ -114,6 +115,12 @@ pub(crate) async fn run_phone(
         due: fleet.clock.convert(
             start + attempt.lag + phone.plan.estimate_upload_time(phone.get_upload_size()),
         ),
+        own_time_us: (attempt.prepare_time
+            + phone
+                .plan
+                .uplink
+                .compute_transfer_time(phone.get_upload_size()))
+        .as_micros() as u64,
         entry_digest: attempt.entry_digest,
         prepare_cpu_us: attempt.prepare_cpu_time.map(|time| time.as_micros() as u64),
         attempt_result: attempt.result,

@@ -24,6 +24,8 @@ const STALE_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// What an attempt leaves behind, however far it got.
 pub(super) struct Attempt {
     pub lag: Duration,
+    /// The elapsed time of the preparation, with its lag.
+    pub prepare_time: Duration,
     pub entry_digest: Option<Digest>,
     pub prepare_cpu_time: Option<Duration>,
     pub receipt: Option<Receipt>,
@@ -40,6 +42,7 @@ impl Phone {
         let _slot = fleet.upload_slots.acquire().await;
         let mut attempt = Attempt {
             lag: start.elapsed(),
+            prepare_time: Duration::ZERO,
             entry_digest: None,
             prepare_cpu_time: None,
             receipt: None,
@@ -88,6 +91,12 @@ impl Phone {
             Ok(upload) => upload,
             Err(attempt_result) => return Ok(attempt_result),
         };
+
+        if self.plan.behavior.is_misbehaving() {
+            drop((client, link));
+            self.misbehave(&upload, activity).await?;
+            return Ok(AttemptResult::DroppedOut);
+        }
 
         let receipt = tokio::select! {
             result = self.upload_once(&client, &upload) => Some(result?),
@@ -163,7 +172,8 @@ impl Phone {
         let cpu_time = result
             .as_ref()
             .map_or(Duration::ZERO, |(_, cpu_time)| *cpu_time);
-        attempt.lag += start.elapsed().saturating_sub(cpu_time);
+        attempt.prepare_time = start.elapsed();
+        attempt.lag += attempt.prepare_time.saturating_sub(cpu_time);
         let (prepared, _) = result?;
         attempt.entry_digest = Some(prepared.upload.ticket.entry.digest());
         attempt.prepare_cpu_time = prepared.client_cpu_time;

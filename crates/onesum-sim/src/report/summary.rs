@@ -151,6 +151,15 @@ fn write_measures(output: &mut Formatter<'_>, measures: &Measures) -> fmt::Resul
             format_percentiles(&traffic.last_byte_to_receipt),
         ),
         (
+            "wait for admission",
+            format_percentiles(&traffic.admission_wait),
+        ),
+        ("excess wait", format_percentiles(&traffic.excess_wait)),
+        (
+            "  of the slowest decile",
+            format_percentiles(&traffic.excess_wait_slowest_decile),
+        ),
+        (
             "deadline to result",
             format_ms(Some(measures.deadline_to_result_ms)),
         ),

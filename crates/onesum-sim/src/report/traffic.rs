@@ -46,14 +46,25 @@ pub struct Traffic {
     pub resumed_count: u64,
     /// The body bytes of all uploads.
     pub sent_bytes: u64,
-    /// The part of `sent_bytes` that a phone had sent before, apart from scripted duplicates.
+    /// The part of `sent_bytes` that a phone had sent before, apart from duplicates and misbehavior.
     pub resent_bytes: u64,
     /// The members that downloaded the sum and checked its digest and their inclusion.
     pub download_count: u64,
     /// The bytes of all downloaded documents.
     pub downloaded_bytes: u64,
-    /// From an upload's last byte to its first receipt, also if the script then lost that reply.
+    /// From the first last byte that was not refused as `overloaded` to the first receipt, also if
+    /// the script then lost that reply.
     pub last_byte_to_receipt: Distribution,
+    /// From a receipted phone's first upload to its first that was not refused as `overloaded`.
+    #[serde(default)]
+    pub admission_wait: Distribution,
+    /// From a phone's first request until it holds a receipt, less its preparation and its upload's
+    /// time at its link's speed.
+    #[serde(default)]
+    pub excess_wait: Distribution,
+    /// The same, of the phones with an uplink in the slowest tenth.
+    #[serde(default)]
+    pub excess_wait_slowest_decile: Distribution,
     /// The CPU time to mask, prove and sign, of the phones that run the unmodified client.
     pub prepare_cpu: Distribution,
     /// The CPU time of the phone check, of the phones that opened the commitment.
@@ -150,6 +161,7 @@ impl Traffic {
             u64::from(is_member && record.attempt_result == AttemptResult::DroppedOut);
         self.add_submission(record, deadline);
         self.add_exchanges(record);
+        self.add_waits(record);
         if let Some(download) = &record.download {
             self.download_count += u64::from(download.error.is_none());
             self.download_lag
@@ -188,7 +200,6 @@ impl Traffic {
     }
 
     fn add_exchanges(&mut self, record: &PhoneRecord) {
-        let mut first_receipt = None;
         for exchange in &record.exchanges {
             self.request_count += 1;
             match exchange.reply {
@@ -197,7 +208,6 @@ impl Traffic {
                 Some(Reply::Document(_, size) | Reply::Range(size)) => {
                     self.downloaded_bytes += size
                 }
-                Some(Reply::Receipt(_)) => first_receipt = first_receipt.or(Some(exchange.end)),
                 Some(_) => {}
             }
             if let Request::Upload(upload) = exchange.request {
@@ -211,18 +221,43 @@ impl Traffic {
             .map(|upload| upload.offset + upload.sent_bytes)
             .max();
         self.sent_bytes += sent_bytes;
-        if record.behavior != Behavior::SendsDuplicate {
+        if record.behavior != Behavior::SendsDuplicate && !record.behavior.is_misbehaving() {
             self.resent_bytes += sent_bytes.saturating_sub(distinct_bytes.unwrap_or(0));
         }
+    }
 
-        let last_byte = record
-            .list_uploads()
-            .filter_map(|upload| upload.last_byte)
-            .min();
-        if let Some((receipt, last_byte)) = first_receipt.zip(last_byte) {
-            self.last_byte_to_receipt
-                .record(receipt.measure_since(last_byte));
+    /// Adds the waits of a phone that was sent a receipt.
+    fn add_waits(&mut self, record: &PhoneRecord) -> Option<()> {
+        let exchanges = record.exchanges.iter();
+        let receipts = (exchanges.clone())
+            .filter(|exchange| matches!(exchange.reply, Some(Reply::Receipt(_))));
+        let first_receipt = receipts.map(|exchange| exchange.end).min()?;
+        let uploads = exchanges
+            .clone()
+            .filter_map(|exchange| match exchange.request {
+                Request::Upload(progress) => Some((exchange, progress)),
+                _ => None,
+            });
+        let refusal = Some(Reply::Problem(ErrorCode::Overloaded));
+        let admitted = (uploads.clone()).filter(|(exchange, _)| exchange.reply != refusal);
+
+        if let AttemptResult::Receipted(end) = record.attempt_result {
+            let start = exchanges.map(|exchange| exchange.start).min()?;
+            let wait = (end.measure_since(start))
+                .saturating_sub(Duration::from_micros(record.own_time_us));
+            self.excess_wait.record(wait);
+            if record.is_in_slowest_decile {
+                self.excess_wait_slowest_decile.record(wait);
+            }
         }
+        let first_upload = uploads.map(|(exchange, _)| exchange.start).min()?;
+        let admission = admitted.clone().map(|(exchange, _)| exchange.start).min()?;
+        self.admission_wait
+            .record(admission.measure_since(first_upload));
+        let last_byte = admitted.filter_map(|(_, upload)| upload.last_byte).min()?;
+        self.last_byte_to_receipt
+            .record(first_receipt.measure_since(last_byte));
+        Some(())
     }
 }
 

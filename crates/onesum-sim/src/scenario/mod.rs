@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::tables::{
     Arrivals, ClusterSettings, DeploymentSettings, Downloads, Dropouts, FaultyPhones,
-    GeneratorSettings, Links, Retries,
+    GeneratorSettings, Links, MisbehavingPhones, Retries,
 };
 use crate::FaultSettings;
 
@@ -61,6 +61,9 @@ pub struct Scenario {
     /// Phones that send more than one request for their update.
     #[serde(default)]
     pub retries: Retries,
+    /// Phones that occupy the service and never finish their upload.
+    #[serde(default)]
+    pub misbehaving: MisbehavingPhones,
     /// Phones whose upload the service must refuse.
     #[serde(default)]
     pub faulty: FaultyPhones,
@@ -199,11 +202,13 @@ impl Scenario {
             dropouts.before_upload_share, dropouts.during_upload_share, dropouts.silent_share,
             dropouts.one_byte_short_share, dropouts.after_upload_share,
             retries.broken_connection_share, retries.lost_reply_share, retries.duplicate_share, retries.heavy_share,
+            misbehaving.stall_share, misbehaving.restart_share, misbehaving.resume_share,
             faulty.wrong_key_share, faulty.flipped_bit_share, faulty.wrong_commitment_share, faulty.wrong_hash_share,
             faulty.oversized_noise_share, faulty.oversized_norm_share, faulty.wrong_model_share,
             downloads.member_share, downloads.verify_share, downloads.window_share,
             generator.unmodified_share, faults.deadline_share);
         check!(0.0..=MAX_SECONDS => arrivals.burst_seconds, faults.max_gap_seconds, faults.max_duration_seconds);
+        check!(0.001..=MAX_SECONDS => misbehaving.interval_seconds);
         check!(0..=16 => faults.concurrency);
         check!(1.0..=MAX_SECONDS => generator.timeout_seconds);
         check!(0.001..=1e6 => links.median_uplink_mbit_s, links.downlink_ratio);
@@ -235,8 +240,11 @@ impl Scenario {
             self.arrivals.stampede_share + self.arrivals.rush_share,
         )?;
         check_total(
-            "the sum of the shares in [dropouts], [retries] and [faulty]",
-            self.dropouts.sum_shares() + self.retries.sum_shares() + self.faulty.sum_shares(),
+            "the sum of the shares in [dropouts], [retries], [misbehaving] and [faulty]",
+            self.dropouts.sum_shares()
+                + self.retries.sum_shares()
+                + self.misbehaving.sum_shares()
+                + self.faulty.sum_shares(),
         )
     }
 }

@@ -188,6 +188,38 @@ impl Default for Retries {
     }
 }
 
+/// The `[misbehaving]` table. Each share is of all phones. They go on until the round closes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MisbehavingPhones {
+    /// Sends up to a random offset, and then one byte in each interval.
+    pub stall_share: f64,
+    /// Sends up to a random offset, disconnects, and starts again at byte 0.
+    pub restart_share: f64,
+    /// Sends up to a random offset in the last quarter, and then resumes with one byte at a time.
+    pub resume_share: f64,
+    /// The least time between two uploads of such a phone.
+    pub interval_seconds: f64,
+}
+
+impl MisbehavingPhones {
+    /// The share of phones that misbehave in any way.
+    pub fn sum_shares(&self) -> f64 {
+        self.stall_share + self.restart_share + self.resume_share
+    }
+}
+
+impl Default for MisbehavingPhones {
+    fn default() -> Self {
+        Self {
+            stall_share: 0.0,
+            restart_share: 0.0,
+            resume_share: 0.0,
+            interval_seconds: 1.0,
+        }
+    }
+}
+
 /// The `[faulty]` table. Each value is a share of all phones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
