@@ -17,8 +17,9 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::net::TcpStream;
 use tower::{BoxError, Service, ServiceExt};
+
+use super::buffered_socket::BufferedSocket;
 
 /// A socket takes more of a body only while it holds fewer unsent bytes than this.
 ///
@@ -98,7 +99,7 @@ pub(super) struct RouteConnector {
 }
 
 impl Service<Uri> for RouteConnector {
-    type Response = MaybeHttpsStream<TokioIo<TcpStream>>;
+    type Response = MaybeHttpsStream<TokioIo<BufferedSocket>>;
     type Error = BoxError;
     type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 
@@ -120,7 +121,7 @@ impl Service<Uri> for RouteConnector {
     }
 }
 
-async fn open_socket(address: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
+async fn open_socket(address: Uri) -> Result<TokioIo<BufferedSocket>, BoxError> {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
@@ -135,7 +136,7 @@ async fn open_socket(address: Uri) -> Result<TokioIo<TcpStream>, BoxError> {
         let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT));
     }
-    Ok(stream)
+    Ok(TokioIo::new(BufferedSocket::new(stream.into_inner())))
 }
 
 #[cfg(test)]
