@@ -23,3 +23,16 @@ the queue, and the second slot took the notice.
 
 A gap ends the watch like a compaction, and the view continues from a snapshot. A commit without a put does not write the id, so
 its loss is not detected. The only such commit deletes expired refusals, which the view does not hold.
+
+## Omitted deletions
+
+The count does not show a second fault (etcd issue 18089). If the next revision of a slow watch is exactly the one to which etcd
+compacts, the watch gets that commit's puts without its deletions. After an outcome the view then kept the deleted lease of the finalizer,
+every write of the lease conflicted, and a lone aggregator never finalized again. A test with real members reproduced the omission at its first run.
+
+| Option | Why not, or why |
+|---|---|
+| Ignore a lease that is older than the outcome | It repairs one record. A forgotten node's record would still delay every close. |
+| Never compact to a revision with deletions | Another task or an operator can compact the same cluster. |
+| Count the deletions in the commit id | The writer does not know how many keys a prefix has. |
+| **Flag such commits in the id, and check that the revision before them still exists** | One read per node and round. A compaction ends the watch, and the view continues from a snapshot. |

@@ -63,6 +63,15 @@ impl CommitId {
         Self(rand::random())
     }
 
+    /// Sets the lowest bit to whether the commit deletes records, for a watch that can omit deletions.
+    pub(crate) fn with_deletion_flag(self, has_deletion: bool) -> Self {
+        Self(self.0 & !1 | u128::from(has_deletion))
+    }
+
+    pub(crate) fn has_deletion_flag(self) -> bool {
+        self.0 & 1 == 1
+    }
+
     pub(crate) fn to_bytes(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_le_bytes())
     }

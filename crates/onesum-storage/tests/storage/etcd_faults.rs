@@ -229,6 +229,38 @@ async fn a_slow_watch_that_is_compacted_fails_instead_of_skipping_commits() {
 }
 
 #[tokio::test]
+async fn a_slow_watch_that_is_compacted_at_its_next_commit_fails_instead_of_omitting_deletions() {
+    let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
+    let reader = cluster.open_ledger_on_members("task", &[0]).await;
+    let writer = cluster.open_ledger_on_members("task", &[0]).await;
+    let mut commits = reader.watch(reader.read_snapshot(&[]).await.unwrap().position);
+    apply_transaction(&*writer, Transaction::new().put("lease", "")).await;
+    commits.next().await.unwrap().unwrap();
+    // The large commits fill the HTTP/2 window, and the others the member's queue.
+    for index in 0.. {
+        let size = usize::from(index < 20) * (256 << 10);
+        apply_transaction(&*writer, Transaction::new().put("filler", vec![0; size])).await;
+        let slow_count = cluster.read_metric(0, "etcd_debugging_mvcc_slow_watcher_total");
+        if slow_count.await == Some(1.0) {
+            break;
+        }
+    }
+    let last_commit = Transaction::new().put("outcome", "").delete("lease");
+    apply_transaction(&*writer, last_commit).await;
+    for _ in 0..2 {
+        writer.maintain().await.unwrap();
+    }
+
+    loop {
+        match commits.next().await.unwrap() {
+            Ok(commit) if commit.changes[0].key == "filler" => {}
+            Ok(commit) => return assert_eq!(commit.changes.len(), 2),
+            Err(error) => return assert_eq!(error, LedgerError::PositionLost),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_dropped_watch_ends_at_its_member() {
     let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
     let ledger = cluster.open_ledger_on_members("task", &[0]).await;

@@ -3,8 +3,9 @@
 //! Progress notifications are not used: in older releases of 3.4 and 3.5, one can overtake the events that it
 //! claims to follow. The commit id shows how far a watch must get instead.
 //!
-//! Those releases can also skip a slow watch's compacted events without an error. So a watch checks that
-//! it gets every put of the commit id. See `journal/skipped-watch-events.md`.
+//! Those releases can also skip a slow watch's compacted events without an error, and omit the
+//! deletions of the very revision to which they have compacted. So a watch checks that it gets every put
+//! of the commit id, and that no compaction has reached a commit with deletions. See `journal/skipped-watch-events.md`.
 
 use tonic::{Code, Status, Streaming};
 
@@ -85,6 +86,7 @@ impl<'a> Watch<'a> {
         }
         events.retain(|event| Version(event.entry.modification_revision) > self.position.version);
         self.check_continuity(&events)?;
+        self.check_deletions(&events).await?;
         let changes = events.into_iter().filter_map(|event| {
             let change = Change {
                 key: event.entry.key.strip_prefix(self.key_prefix)?.to_owned(),
@@ -104,6 +106,26 @@ impl<'a> Watch<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Fails if a compaction may have removed deletions from `events`. That takes one read, which
+    /// only a commit with deletions causes.
+    async fn check_deletions(&self, events: &[Event]) -> Result<(), LedgerError> {
+        let Some(event) = events.iter().find(|event| {
+            event.entry.key == self.key_prefix
+                && CommitId::from_value(Some(&event.entry.value)).has_deletion_flag()
+        }) else {
+            return Ok(());
+        };
+        let request = RangeRequest {
+            revision: event.entry.modification_revision - 1,
+            ..RangeRequest::for_key(self.key_prefix)
+        };
+        match self.cluster.send_with_retries(request).await {
+            Ok(_) => Ok(()),
+            Err(status) if is_position_lost(&status) => Err(LedgerError::PositionLost),
+            Err(status) => Err(status.into()),
+        }
     }
 }
 
