@@ -7,7 +7,7 @@ use onesum_crypto::RunningSum;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
-use crate::commit::SPARE_SUM_COUNT;
+use crate::commit::{BATCH_SUM_COUNT, SPARE_SUM_COUNT};
 use crate::config::{MemoryLimit, Settings};
 use crate::error::AggregatorError;
 use crate::finalize::CONCURRENT_READ_COUNT;
@@ -109,8 +109,9 @@ fn compute_reserved_bytes(task: &Task) -> u64 {
     let encoded_list = member_count * Entry::SIZE as u64;
     let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
-    // Beside the spares: two checkpoints, the working sum, and the sum of a batch.
-    let running_sums = (4 + SPARE_SUM_COUNT as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+    // Beside the spares: two checkpoints, the working sum, and the sums of batches.
+    let running_sums =
+        (3 + (BATCH_SUM_COUNT + SPARE_SUM_COUNT) as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
     let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
     // The checkpoints are freed before the sum is unmasked and encoded.
     let finalization = masked_sum

@@ -9,26 +9,27 @@ mod migration;
 #[allow(dead_code)]
 mod records;
 
-use migration::{ClockV1, ClockV2, NodeRecordV1, ScheduleV1};
+use migration::{BatchV1, ClockV1, ClockV2, NodeRecordV1, Refusals, ScheduleV1};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
-use records::{Batch, Claim, Clock, FinalizerLease, NodeRecord, Refusals, RoundModel, Schedule};
+use records::{Batch, Clock, CoveredPrefix, FinalizerLease, NodeRecord, RoundModel, Schedule};
 
 struct Format {
     build_seed: fn() -> Vec<u8>,
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 12] = [
+const FORMATS: [Format; 13] = [
     describe_format::<Batch, Batch>(),
-    describe_format::<Claim, Claim>(),
+    describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
     describe_format::<ClockV1, Clock>(),
     describe_format::<ClockV2, Clock>(),
+    describe_format::<CoveredPrefix, CoveredPrefix>(),
     describe_format::<FinalizerLease, FinalizerLease>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),
-    describe_format::<Refusals, Refusals>(),
+    describe_format::<Refusals, Batch>(),
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),
     describe_format::<ScheduleV1, Schedule>(),

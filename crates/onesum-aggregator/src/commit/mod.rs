@@ -1,17 +1,22 @@
 //! From a staged upload to its receipt: running sum, checkpoint, log, watermark.
 
 mod appender;
-mod claims;
+mod checker;
 mod committer;
+mod pacing;
+mod persister;
 mod progress;
+mod publisher;
 mod queue;
 mod receipts;
 mod running_sum;
 mod watermarks;
 
+pub(crate) use checker::BATCH_SUM_COUNT;
 pub(crate) use committer::Committer;
 pub(crate) use progress::CommitProgress;
-pub(crate) use queue::{CommitQueue, ProvenBody};
+pub(crate) use publisher::CoveragePublisher;
+pub(crate) use queue::{BodyLost, CommitQueue};
 pub(crate) use receipts::{Membership, Receipts};
 pub(crate) use running_sum::SPARE_SUM_COUNT;
 pub(crate) use watermarks::{Coverage, Watermarks, is_authentic};

@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use onesum_crypto::{ProvenUpload, StagedUpload};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Entry, RoundNumber, ValidEntry};
+use onesum_protocol::{DeviceId, Entry, RoundNumber, ValidEntry};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use crate::ingest::StagedBody;
+/// A staged body whose proof holds.
+pub(crate) type ProvenBody = Box<dyn StagedUpload + Send>;
 
-/// A body whose proof holds.
-pub(crate) struct ProvenBody {
-    pub proof: ProvenUpload,
-    pub body: StagedBody,
-}
+/// The node lost a complete upload before its verdict, so the device must send it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the aggregator could not read the staged body back; upload it again")]
+pub(crate) struct BodyLost;
 
 /// A complete upload with the result of its validation.
 pub(super) struct QueuedUpload<T = Result<ProvenBody, RefusedUpload>> {
@@ -29,7 +29,7 @@ pub(super) struct QueuedUpload<T = Result<ProvenBody, RefusedUpload>> {
 
 impl StagedUpload for QueuedUpload<ProvenBody> {
     fn proven_upload(&self) -> &ProvenUpload {
-        &self.content.proof
+        self.content.proven_upload()
     }
 
     fn read_range<'a>(
@@ -37,11 +37,20 @@ impl StagedUpload for QueuedUpload<ProvenBody> {
         range: Range<usize>,
         scratch: &'a mut Vec<u8>,
     ) -> io::Result<&'a [u8]> {
-        self.content.body.read_range(range, scratch)
+        self.content.read_range(range, scratch)
     }
 }
 
 impl<T> QueuedUpload<T> {
+    pub fn device_id(&self) -> DeviceId {
+        self.pending.entry.device_id()
+    }
+
+    /// See [`Reply::settle`].
+    pub fn settle(self) {
+        self.pending.reply.settle();
+    }
+
     pub fn map_content<U>(self, map: impl FnOnce(T) -> U) -> QueuedUpload<U> {
         QueuedUpload {
             pending: self.pending,
@@ -50,17 +59,25 @@ impl<T> QueuedUpload<T> {
     }
 }
 
-/// A complete upload that has no verdict in the log. Dropping it wakes the request.
+/// A complete upload that has no verdict in the log. It counts in the backlog.
 pub(crate) struct PendingUpload {
     pub round: RoundNumber,
     pub entry: Entry,
-    /// When the committer first left it to another node that claimed the device.
-    pub deferred_at: Option<Instant>,
-    _on_drop: oneshot::Sender<()>,
+    pub reply: Reply,
     _registration: Registration,
 }
 
-/// When each upload that the committer is not done with became complete, by ascending ticket.
+/// Wakes an upload's request. Dropping it reports [`BodyLost`].
+pub(crate) struct Reply(oneshot::Sender<()>);
+
+impl Reply {
+    /// Reports that the round's log has the answer: a verdict on the device, no room, or the close.
+    pub fn settle(self) {
+        let _request_has_ended = self.0.send(());
+    }
+}
+
+/// When each upload that has no verdict became complete, by ascending ticket.
 type QueueTimes = Arc<Mutex<BTreeMap<u64, Instant>>>;
 
 /// One upload's entry in [`QueueTimes`], which is removed on drop.
@@ -97,21 +114,23 @@ pub(crate) struct CommitQueue {
 
 impl CommitQueue {
     /// Counts a complete upload in the backlog. The future resolves when the committer is done with
-    /// it, whether or not it became a member: only the round's log says which.
+    /// it. Only the round's log says whether it became a member.
     pub fn register_upload(
         &self,
         round: RoundNumber,
         entry: &ValidEntry,
-    ) -> (PendingUpload, impl Future<Output = ()> + use<>) {
+    ) -> (
+        PendingUpload,
+        impl Future<Output = Result<(), BodyLost>> + use<>,
+    ) {
         let (sender, receiver) = oneshot::channel();
         let pending = PendingUpload {
             round,
             entry: *entry.entry(),
-            deferred_at: None,
-            _on_drop: sender,
+            reply: Reply(sender),
             _registration: Registration::new(&self.queue_times),
         };
-        (pending, async { drop(receiver.await) })
+        (pending, async { receiver.await.map_err(|_| BodyLost) })
     }
 
     pub fn push(&self, pending: PendingUpload, content: Result<ProvenBody, RefusedUpload>) {
@@ -121,12 +140,16 @@ impl CommitQueue {
         self.pushed.notify_one();
     }
 
-    /// Returns an upload to the front of the queue.
-    pub(super) fn requeue(&self, upload: QueuedUpload) {
-        self.uploads.lock().push_front(upload);
+    /// Returns `uploads` to the front of the queue. They do not wait for the commit interval again.
+    pub(super) fn requeue(&self, uploads: Vec<QueuedUpload>) {
+        for upload in uploads.into_iter().rev() {
+            self.uploads.lock().push_front(upload);
+            self.pushed.notify_one();
+            self.request_flush();
+        }
     }
 
-    /// Returns the age of the oldest upload that the committer is not done with, or zero.
+    /// Returns the age of the oldest upload that has no verdict in the log, or zero.
     pub fn measure_backlog(&self) -> Duration {
         (self.queue_times.lock().values().next()).map_or(Duration::ZERO, Instant::elapsed)
     }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, LedgerView, RoundLog};
+use crate::ledger::{Extent, Head, LedgerView, RoundLog};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::results::Archive;
 
@@ -119,15 +119,17 @@ impl Receipts {
                 members.count(),
             )
         };
-        let watermarks = &self.watermarks;
-        let coverage = match member {
-            Some((index, _)) => watermarks.persist_member_prefix(log, index + 1).await,
-            None if was_complete => watermarks.persist_complete_list(log).await,
-            None if member_count >= self.task.parameters().max_clients => {
-                watermarks.persist_member_prefix(log, member_count).await
-            }
+        let (member_count, is_final) = match member {
+            Some((index, _)) => (index + 1, false),
+            None if was_complete => (member_count, true),
+            None if member_count >= self.task.parameters().max_clients => (member_count, false),
             None => return Ok(Some(Membership::Undecided)),
         };
+        let extent = Extent {
+            member_count,
+            is_final,
+        };
+        let coverage = self.watermarks.wait_for_extent(log, extent).await;
         match (coverage, member) {
             (Coverage::Durable, Some((_, entry))) => {
                 Ok(Some(self.sign_receipt(log.round(), &entry)))

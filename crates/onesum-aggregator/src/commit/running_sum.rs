@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::parallel::{BatchAdder, BatchVerdicts};
-use onesum_crypto::{RoundParameters, UploadError};
-use onesum_protocol::{Digest, Round, RoundNumber};
+use onesum_crypto::RoundParameters;
+use onesum_crypto::parallel::BatchAdder;
+use onesum_protocol::{Digest, RoundNumber};
 use onesum_runtime::run_blocking;
-use onesum_storage::{BlobBuffer, BlobStore};
+use onesum_storage::{BlobBuffer, BlobName, BlobStore};
 use tokio::time::Instant;
 
-use super::queue::{ProvenBody, QueuedUpload};
 use crate::blobs::{build_checkpoint_directory, build_checkpoint_name, delete_in_background};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Checkpoint, ProcessId};
@@ -26,20 +25,24 @@ pub(crate) const SPARE_SUM_COUNT: usize = 2;
 /// After this time since its write, a checkpoint is also checked before each attempt to append it.
 const CHECKPOINT_RECHECK_DELAY: Duration = Duration::from_secs(1);
 
-/// The result of checking a batch and adding what passed.
-pub(super) struct CheckedBatch {
-    /// These enter the log together or not at all: a subset of them has not passed the check.
-    pub accepted: Vec<QueuedUpload<ProvenBody>>,
-    pub refused: Vec<(QueuedUpload<ProvenBody>, UploadError)>,
-    /// The committed sum plus `accepted`.
-    pub checkpoint: Arc<BlobBuffer>,
-}
-
 /// A running sum that is durable in the blob stores.
 pub(super) struct StoredSum {
     pub checkpoint: Checkpoint,
     buffer: Arc<BlobBuffer>,
     write_started_at: Instant,
+}
+
+/// A checkpoint that its process no longer reads. It stays in the stores if this is dropped.
+#[must_use]
+pub(super) struct SupersededCheckpoint {
+    blobs: BlobStore,
+    name: BlobName,
+}
+
+impl SupersededCheckpoint {
+    pub fn delete_in_background(self) {
+        delete_in_background(&self.blobs, self.name);
+    }
 }
 
 pub(super) struct RunningSum {
@@ -50,7 +53,6 @@ pub(super) struct RunningSum {
     committed: Option<StoredSum>,
     /// The committed sum, decoded, plus the batch that is being saved.
     working: Option<Sum>,
-    adder: BatchAdder,
     attempt_count: u64,
     spare_sums: Vec<Arc<BlobBuffer>>,
 }
@@ -64,7 +66,6 @@ impl RunningSum {
             round: RoundNumber::FIRST,
             committed: None,
             working: None,
-            adder: BatchAdder::default(),
             attempt_count: 0,
             spare_sums: Vec::new(),
         }
@@ -80,34 +81,29 @@ impl RunningSum {
         }
     }
 
-    /// Checks the commitments of `uploads`, and adds those that pass to the committed sum.
-    pub async fn add_uploads(
+    /// Returns the encoding of the committed sum plus the batch that `adder` has accepted.
+    pub async fn add_batch(
         &mut self,
-        round: &Round,
-        uploads: Vec<QueuedUpload<ProvenBody>>,
-    ) -> Result<CheckedBatch> {
-        self.enter_round(round.number());
+        round: RoundNumber,
+        parameters: RoundParameters,
+        adder: &mut BatchAdder,
+    ) -> Result<Arc<BlobBuffer>> {
+        self.enter_round(round);
         let mut checkpoint = self.take_buffer().map_err(AggregatorError::Staging)?;
         let committed = self.committed.as_ref().map(|sum| Arc::clone(&sum.buffer));
-        let (working, parameters) = (self.working.take(), round.to_parameters());
-        let mut adder = std::mem::take(&mut self.adder);
+        let (working, mut moved_adder) = (self.working.take(), std::mem::take(adder));
         let addition = run_blocking(move || {
             let mut sum = match working {
                 Some(sum) => sum,
                 None => decode_sum(&parameters, committed.as_deref())?,
             };
-            let BatchVerdicts { accepted, refused } = adder.add_uploads(&mut sum, uploads)?;
+            moved_adder.add_accepted(&mut sum)?;
             sum.write_checkpoint(&mut checkpoint);
-            let batch = CheckedBatch {
-                accepted,
-                refused,
-                checkpoint: Arc::new(checkpoint),
-            };
-            Result::<_>::Ok((sum, adder, batch))
+            Result::<_>::Ok((Some(sum), moved_adder, checkpoint))
         });
-        let (sum, adder, batch) = addition.await?;
-        (self.working, self.adder) = (Some(sum), adder);
-        Ok(batch)
+        let checkpoint;
+        (self.working, *adder, checkpoint) = addition.await?;
+        Ok(Arc::new(checkpoint))
     }
 
     /// Writes a sum to the blob stores under a name that has never been deleted.
@@ -154,30 +150,29 @@ impl RunningSum {
         self.repair_checkpoint(sum).await
     }
 
-    /// Makes `sum`, which the log now names, the committed sum.
-    pub fn commit_checkpoint(&mut self, sum: StoredSum) {
-        if let Some(superseded) = self.committed.replace(sum) {
-            self.delete_checkpoint(superseded);
-        }
+    /// Makes `sum`, which the log now names, the committed sum, and returns the previous one.
+    pub fn commit_checkpoint(&mut self, sum: StoredSum) -> Option<SupersededCheckpoint> {
+        let superseded = self.committed.replace(sum)?;
+        Some(self.release_checkpoint(superseded))
     }
 
     /// Deletes a sum that the log does not name, and that no transaction in flight can make it name.
     pub fn discard_checkpoint(&mut self, sum: StoredSum) {
         self.discard_batch();
-        self.delete_checkpoint(sum);
+        self.release_checkpoint(sum).delete_in_background();
     }
 
-    /// Undoes the last [`Self::add_uploads`].
+    /// Undoes the last [`Self::add_batch`].
     fn discard_batch(&mut self) {
         self.working = None;
     }
 
-    fn delete_checkpoint(&mut self, sum: StoredSum) {
-        delete_in_background(
-            &self.blobs,
-            build_checkpoint_name(self.round, sum.checkpoint),
-        );
+    fn release_checkpoint(&mut self, sum: StoredSum) -> SupersededCheckpoint {
         self.keep_spare(sum.buffer);
+        SupersededCheckpoint {
+            blobs: self.blobs.clone(),
+            name: build_checkpoint_name(self.round, sum.checkpoint),
+        }
     }
 
     fn keep_spare(&mut self, buffer: Arc<BlobBuffer>) {

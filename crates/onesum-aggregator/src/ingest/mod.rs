@@ -16,4 +16,4 @@ pub(crate) use pending::PendingVerdicts;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
 pub(crate) use staging::{CompleteUpload, StagedBody, Staging, StagingError};
-pub(crate) use validation::{ProofCheck, Validation, build_refusal};
+pub(crate) use validation::{ProofCheck, Validation};

@@ -48,13 +48,6 @@ impl PendingVerdicts {
     }
 }
 
-impl PendingGuard {
-    /// The future resolves when this guard is dropped.
-    pub fn wait_for_end(&self) -> impl Future<Output = ()> + use<> {
-        self.ended.clone().cancelled_owned()
-    }
-}
-
 impl Drop for PendingGuard {
     fn drop(&mut self) {
         let mut verdicts = self.verdicts.0.lock();

@@ -1,9 +1,10 @@
 //! Reads the records of earlier format versions. The next write of each replaces it with the current one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, RoundNumber};
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{Digest, Document, Entry, RoundNumber};
 
-use super::records::{Clock, NodeRecord, ProcessId, Schedule};
+use super::records::{Batch, Checkpoint, Clock, NewMembers, NodeRecord, ProcessId, Schedule};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ScheduleV1 {
@@ -103,6 +104,57 @@ impl Document for NodeRecordV1 {
 impl From<NodeRecordV1> for NodeRecord {
     fn from(old: NodeRecordV1) -> Self {
         Self::new(old.next_round)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct BatchV1 {
+    checkpoint: Checkpoint,
+    entries: Vec<Entry>,
+}
+
+impl Document for BatchV1 {
+    const NAME: &'static str = Batch::NAME;
+    const MAGIC: [u8; 4] = Batch::MAGIC;
+}
+
+impl From<BatchV1> for Batch {
+    fn from(
+        BatchV1 {
+            checkpoint,
+            entries,
+        }: BatchV1,
+    ) -> Self {
+        Self {
+            process: checkpoint.process,
+            members: Some(NewMembers {
+                checkpoint,
+                entries,
+            }),
+            refusals: Vec::new(),
+        }
+    }
+}
+
+/// Release 0.2 wrote a commit's refusals as a second record of the log, and kept a copy of it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Refusals {
+    process: ProcessId,
+    pub uploads: Vec<RefusedUpload>,
+}
+
+impl Document for Refusals {
+    const NAME: &'static str = "refusals record";
+    const MAGIC: [u8; 4] = *b"1SLR";
+}
+
+impl From<Refusals> for Batch {
+    fn from(old: Refusals) -> Self {
+        Self {
+            process: old.process,
+            members: None,
+            refusals: old.uploads,
+        }
     }
 }
 

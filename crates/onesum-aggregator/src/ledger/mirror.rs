@@ -117,7 +117,9 @@ impl<'a> Mirror<'a> {
     fn put_round_record(&self, pending_round: RoundNumber, record: Record) -> Result<()> {
         match keys::parse_round_key(&record.key).filter(|(round, _)| *round >= pending_round) {
             Some((round, RoundKey::Log)) => self.view.get_or_create_log(round).apply(record)?,
-            Some((round, RoundKey::Claim)) => self.view.get_or_create_log(round).set_claim(record),
+            Some((round, RoundKey::Coverage)) => {
+                self.view.get_or_create_log(round).apply_coverage(&record)?
+            }
             Some((_, RoundKey::Announcement)) | None => {}
         }
         Ok(())

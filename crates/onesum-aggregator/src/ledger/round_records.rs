@@ -7,7 +7,8 @@ use onesum_storage::{Ledger, Transaction};
 
 use super::head::Head;
 use super::keys;
-use super::records::{Claim, ProcessId, Refusals};
+use super::migration::Refusals;
+use super::records::CoveredPrefix;
 use super::versioned::Versioned;
 use crate::error::Result;
 
@@ -27,10 +28,10 @@ impl Head {
         (self.require_pending_round()).put(keys::build_abort_key(round), Bytes::new())
     }
 
-    /// Builds the transaction that replaces the claim of `process` while the open round is open.
-    pub fn build_claim(&self, process: ProcessId, claim: &Claim) -> Transaction {
-        let key = keys::build_claim_key(self.open_round(), process);
-        self.require_open_round().put(key, claim.to_bytes())
+    /// Builds the transaction that publishes the coverage of `round`, unless a round has closed or ended.
+    pub fn build_coverage(&self, round: RoundNumber, prefix: CoveredPrefix) -> Transaction {
+        (self.require_same_outcome(self.require_open_round()))
+            .put(keys::build_coverage_key(round), prefix.to_bytes())
     }
 }
 
@@ -47,18 +48,7 @@ pub(crate) async fn has_abort_request(ledger: &dyn Ledger, round: RoundNumber) -
     Ok(ledger.get(&keys::build_abort_key(round)).await?.is_some())
 }
 
-/// Extends `transaction` to store a copy, which outlives the log, of its record at `batch_index`.
-pub(crate) fn put_refusals(
-    transaction: Transaction,
-    round: RoundNumber,
-    batch_index: u32,
-    refusals: &Refusals,
-) -> Transaction {
-    let key = keys::build_refusals_key(round, refusals.process, batch_index);
-    transaction.put(key, refusals.to_bytes())
-}
-
-/// Reads every stored refusal of `round`. A device may have several.
+/// Reads the refusals of `round` that release 0.2 kept in the ledger. A device may have several.
 pub(crate) async fn read_refusals(
     ledger: &dyn Ledger,
     round: RoundNumber,

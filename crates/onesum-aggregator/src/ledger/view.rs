@@ -65,6 +65,19 @@ impl LedgerView {
             .expect("the sender is alive and the predicate saw a head")
     }
 
+    /// Calls `find_value` with the latest head after each commit, until it returns a value. Unlike
+    /// the predicate of [`Self::wait_for`], it may depend on the logs.
+    pub async fn wait_for_value<T>(&self, find_value: impl Fn(&Arc<Head>) -> Option<T>) -> T {
+        let mut versions = self.version.subscribe();
+        loop {
+            if let Some(value) = self.head().as_ref().and_then(&find_value) {
+                return value;
+            }
+            // This fails only if the sender is dropped, and `self` holds it.
+            let _ = versions.changed().await;
+        }
+    }
+
     /// Waits for another head than `head`. One follows each change under `head/`, each announcement
     /// and each read.
     pub async fn wait_for_next_head(&self, head: &Arc<Head>) -> Arc<Head> {
@@ -82,6 +95,10 @@ impl LedgerView {
         self.wait_for(|head| head.pending_round() > round).await
     }
 
+    pub fn is_round_open(&self, round: RoundNumber) -> bool {
+        self.head().is_some_and(|head| head.open_round() == round)
+    }
+
     /// Returns the log of a round that has opened and has no outcome.
     pub fn get_log(&self, round: RoundNumber) -> Result<Arc<RoundLog>> {
         self.logs
@@ -89,6 +106,11 @@ impl LedgerView {
             .get(&round)
             .cloned()
             .ok_or(AggregatorError::RoundNotLoaded(round))
+    }
+
+    pub fn list_logs_from(&self, first_round: RoundNumber) -> Vec<Arc<RoundLog>> {
+        let logs = self.logs.lock();
+        (logs.range(first_round..).map(|(_, log)| Arc::clone(log))).collect()
     }
 
     /// Brings the view up to every write that finished before this call.
@@ -125,14 +147,8 @@ impl LedgerView {
     /// Brings the view up to a write that has finished. That takes no read if the watch soon makes
     /// `is_visible` true.
     pub async fn wait_for_write(&self, is_visible: impl Fn() -> bool) -> Result<Arc<Head>> {
-        let (requested_at, mut versions) = (Instant::now(), self.version.subscribe());
-        let delivery = async {
-            while !is_visible() {
-                // This fails only if the sender is dropped, and `self` holds it.
-                let _ = versions.changed().await;
-            }
-            self.wait_for(|_| true).await
-        };
+        let requested_at = Instant::now();
+        let delivery = self.wait_for_value(|head| is_visible().then(|| Arc::clone(head)));
         match timeout(WATCH_DELAY, delivery).await {
             Ok(head) => Ok(head),
             Err(_) => self.read_since(requested_at).await,
@@ -170,11 +186,6 @@ impl LedgerView {
     pub(super) fn get_or_create_log(&self, round: RoundNumber) -> Arc<RoundLog> {
         let create_log = || Arc::new(RoundLog::new(round, self.max_clients));
         Arc::clone(self.logs.lock().entry(round).or_insert_with(create_log))
-    }
-
-    pub(super) fn list_logs_from(&self, first_round: RoundNumber) -> Vec<Arc<RoundLog>> {
-        let logs = self.logs.lock();
-        (logs.range(first_round..).map(|(_, log)| Arc::clone(log))).collect()
     }
 
     /// The logs must hold every record that precedes `head`.

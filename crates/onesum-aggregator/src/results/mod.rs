@@ -8,4 +8,4 @@ mod refusals;
 pub(crate) use archive::{Archive, MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES};
 pub(crate) use downloads::{Downloads, ResultFile};
 pub(crate) use pins::MAX_PINNED_ROUND_COUNT;
-pub(crate) use refusals::RefusalReader;
+pub(crate) use refusals::{RefusalReader, store_refusals};

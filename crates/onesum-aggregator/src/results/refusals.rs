@@ -1,29 +1,69 @@
-//! The record of a round's refused uploads.
+//! The record of a round's refused uploads: its log until the outcome, and then a result file.
 
 use std::sync::Arc;
 
-use onesum_protocol::RoundNumber;
+use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
-use onesum_storage::Ledger;
+use onesum_protocol::{Document, RoundNumber};
+use onesum_storage::{BlobStore, Ledger};
 use tokio::sync::Mutex;
 
+use crate::blobs::{RESULTS, build_round_directory};
 use crate::error::Result;
-use crate::ledger::read_refusals;
+use crate::ledger::{LedgerView, RoundLog, read_refusals};
 
-/// The lock keeps a flood of requests to one read of the ledger at a time.
-pub(crate) struct RefusalReader(Mutex<Arc<dyn Ledger>>);
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RefusalList(Vec<RefusedUpload>);
+
+impl Document for RefusalList {
+    const NAME: &'static str = "refusal list";
+    const MAGIC: [u8; 4] = *b"1SRF";
+}
+
+pub(crate) struct RefusalReader {
+    pub ledger: Arc<dyn Ledger>,
+    pub blobs: BlobStore,
+    pub view: Arc<LedgerView>,
+    /// Keeps a flood of requests to one read of the storage at a time.
+    pub read_lock: Mutex<()>,
+}
 
 impl RefusalReader {
-    pub fn new(ledger: Arc<dyn Ledger>) -> Self {
-        Self(ledger.into())
-    }
-
     /// Returns one refusal per device, a confirmed one if there is any, by ascending id.
     pub async fn read_refusals(&self, round: RoundNumber) -> Result<Vec<RefusedUpload>> {
-        let ledger = self.0.lock().await;
-        let mut uploads = read_refusals(&**ledger, round).await?;
+        let head = self.view.refresh().await?;
+        let mut uploads = match self.view.get_log(round) {
+            Ok(log) => log.list_refusals(),
+            Err(_) if round > head.open_round() => Vec::new(),
+            Err(_) => self.read_stored_refusals(round).await?,
+        };
         uploads.sort_by_key(|upload| (upload.device_id, !upload.is_confirmed));
         uploads.dedup_by_key(|upload| upload.device_id);
         Ok(uploads)
     }
+
+    /// A round has several files if a restored ledger finalized it again.
+    async fn read_stored_refusals(&self, round: RoundNumber) -> Result<Vec<RefusedUpload>> {
+        let _guard = self.read_lock.lock().await;
+        let mut uploads = read_refusals(&*self.ledger, round).await?;
+        for name in self.blobs.list(&build_refusal_directory(round)).await? {
+            uploads.extend(RefusalList::from_bytes(&self.blobs.get(&name).await?)?.0);
+        }
+        Ok(uploads)
+    }
+}
+
+/// Stores the refusals of a complete `log`, if it has any. This must precede the round's outcome.
+pub(crate) async fn store_refusals(blobs: &BlobStore, log: &RoundLog) -> Result<()> {
+    let list = RefusalList(log.list_refusals());
+    if !list.0.is_empty() {
+        let directory = build_refusal_directory(log.round());
+        blobs.put(&directory, list.to_bytes().into()).await?;
+    }
+    Ok(())
+}
+
+/// It is inside the round's results, with which it is repaired, backed up and deleted.
+fn build_refusal_directory(round: RoundNumber) -> String {
+    build_round_directory(RESULTS, round) + "/refusals"
 }

@@ -1,14 +1,14 @@
 //! Seeded mutation of every record and blob that an aggregator decodes.
 
+use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
-use crate::ingest::build_refusal;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, FinalizerLease, Head, NodeRecord, ProcessId, Refusals, RoundLog,
+    Batch, Checkpoint, Clock, FinalizerLease, Head, NewMembers, NodeRecord, ProcessId, RoundLog,
     build_epoch_start, keys, load_epochs,
 };
 use crate::storage_admin::BackupManifest;
@@ -18,13 +18,23 @@ const ROUND: RoundNumber = RoundNumber::FIRST;
 
 fn build_batch(fixture: &Fixture) -> Batch {
     let round = fixture.derive_round(ROUND);
-    Batch {
+    let members = NewMembers {
         checkpoint: Checkpoint {
             process: ProcessId(1),
             attempt: 7,
             digest: Digest([1; 32]),
         },
         entries: Vec::from([0, 1].map(|index| fixture.prepare(&round, index, &[1]).entry)),
+    };
+    let refusal = RefusedUpload {
+        device_id: DeviceId([1; 16]),
+        reason: RefusalReason::Proof,
+        is_confirmed: true,
+    };
+    Batch {
+        process: ProcessId(1),
+        members: Some(members),
+        refusals: vec![refusal; 2],
     }
 }
 
@@ -46,11 +56,6 @@ fn mutated_documents_are_refused_or_round_trip() {
     fuzz_document(&FinalizerLease {
         holder: ProcessId(1),
     });
-    let refusal = build_refusal(DeviceId([1; 16]), onesum_crypto::InvalidUpload::Proof);
-    fuzz_document(&Refusals {
-        process: ProcessId(1),
-        uploads: vec![refusal; 2],
-    });
     fuzz_document(&BackupManifest {
         revocation_count: 2,
         task_digest: fixture.trust.task.digest(),
@@ -69,11 +74,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let _applied = original.commit(start).await.unwrap();
     let records = Transaction::new().put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
     let max_clients = task.parameters().max_clients;
-    let records = RoundLog::new(ROUND, max_clients).build_append(
-        records,
-        ProcessId(1),
-        &build_batch(&fixture),
-    );
+    let records = RoundLog::new(ROUND, max_clients).build_append(records, &build_batch(&fixture));
     let _applied = original.commit(records).await.unwrap();
 
     for record in original.scan("", "").await.unwrap() {

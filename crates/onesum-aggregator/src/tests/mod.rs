@@ -3,7 +3,6 @@
 
 mod admission;
 mod announcements;
-mod claims;
 mod commits;
 mod crash_points;
 mod deadline;
@@ -17,6 +16,7 @@ mod models;
 mod outages;
 mod overload;
 mod partial_upload;
+mod pipeline;
 mod refusals;
 mod replica_probe;
 mod restored_ledger;

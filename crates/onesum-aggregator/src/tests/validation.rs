@@ -4,6 +4,7 @@ use onesum_protocol::api::{self, ErrorCode, RefusalReason, RefusedUpload};
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Round, RoundNumber};
 use onesum_storage::testing::Fault;
+use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
 use tokio::io::AsyncWriteExt;
 
@@ -78,6 +79,53 @@ async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
 
 async fn wait_until_refusals_expire(node: &TestNode, round: RoundNumber) {
     wait_for_value(async || fetch_refusals(node, round).await.is_empty().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusals_outlive_the_log_outside_the_ledger() {
+    let cluster = Cluster::new(11);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    assert_refused(&node, &prepare_faulty_phones(&cluster, &round)[0]).await;
+    let refusals = fetch_refusals(&node, round.number()).await;
+    assert_eq!(refusals.len(), 1);
+
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, round.number()).await;
+    assert_eq!(fetch_refusals(&node, round.number()).await, refusals);
+    assert_eq!(cluster.ledger.scan("refusals/", "").await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusals_of_release_0_2_stand_and_are_listed_until_they_expire() {
+    let mut cluster = Cluster::new(11);
+    cluster.settings.retained_rounds = 2;
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(1)).await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let refusal = RefusedUpload {
+        device_id: phones[0].device.id(),
+        reason: RefusalReason::Proof,
+        is_confirmed: true,
+    };
+    let fields = borsh::to_vec(&(7_u128, vec![refusal])).unwrap();
+    let record = [b"1SLR\x01", &fields[..]].concat();
+    let keys = ["refusals/1/7/0", "refusals/2/7/0", "rounds/2/log/7/0"];
+    let write = (keys.into_iter()).fold(Transaction::new(), |write, key| {
+        write.put(key, record.clone())
+    });
+    let _applied = cluster.ledger.commit(write).await.unwrap();
+
+    for round in [1, 2].map(RoundNumber) {
+        assert_eq!(fetch_refusals(&node, round).await, [refusal]);
+    }
+    assert_refused(&node, &phones[0]).await;
+    for _ in 0..3 {
+        cluster.close_round().await;
+    }
+    wait_until_refusals_expire(&node, RoundNumber(2)).await;
+    assert_eq!(cluster.ledger.scan("refusals/", "").await.unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

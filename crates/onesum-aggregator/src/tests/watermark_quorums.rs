@@ -17,7 +17,7 @@ async fn a_receipt_waits_for_three_replicas() {
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
     let replicas = &cluster.enclave.replicas;
     // The upload is admitted and validated while every replica works.
-    let append = (node.faults).inject_once(Fault::BlockAfter, is_append);
+    let append = (node.faults).inject_once(Fault::BlockBefore, is_append);
     let upload = node.spawn_upload(&phones[0]);
     append.wait_until_triggered().await;
     replicas[2..].iter().for_each(|replica| replica.stop());

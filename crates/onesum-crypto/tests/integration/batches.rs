@@ -296,7 +296,9 @@ fn parallel_operations_match_at_full_size() {
         vec![&faulty],
         vec![&staged[2]],
     ] {
-        for member in adder.add_uploads(&mut sum, batch).unwrap().accepted {
+        let verdicts = adder.check_uploads(&round.parameters, batch).unwrap();
+        adder.add_accepted(&mut sum).unwrap();
+        for member in verdicts.accepted {
             key_sum.add_seed(&Seed::from_bytes(member.upload.seed));
         }
     }

@@ -1,0 +1,208 @@
+//! Committers and their watermarks, in virtual time and without HTTP.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::stream;
+use onesum_protocol::testing::Fault as UploadFault;
+use onesum_protocol::{Digest, MemberSet, Round, RoundNumber};
+use onesum_storage::Ledger;
+use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::harness::{Cluster, Phone, is_append};
+use crate::AggregatorError;
+use crate::commit::BodyLost;
+use crate::ingest::CompleteUpload;
+use crate::ledger::{Clock, CoveredPrefix, Extent};
+use crate::parts::Parts;
+use crate::submission::ProvenBody;
+
+struct TestCommitter {
+    node: Arc<Parts>,
+    faults: FaultInjector,
+    round: Round,
+    _tasks: [AbortOnDropHandle<Result<(), AggregatorError>>; 2],
+}
+
+impl TestCommitter {
+    async fn start(cluster: &Cluster) -> Self {
+        let faults = FaultInjector::new();
+        let dependencies = cluster.open_dependencies(&faults);
+        let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+        let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
+        let head = node.view.refresh().await.unwrap();
+        let announced = node
+            .announcements
+            .load_announcement(&head, RoundNumber::FIRST)
+            .await
+            .unwrap();
+        let (committer, watermarks) = (node.build_committer(), node.watermarks.clone());
+        let publisher = node.build_publisher();
+        let run = async move {
+            tokio::try_join!(committer.run(), publisher.run(), watermarks.run_writers()).map(drop)
+        };
+        Self {
+            _tasks: [follower, AbortOnDropHandle::new(tokio::spawn(run))],
+            round: announced.round.clone(),
+            node,
+            faults,
+        }
+    }
+
+    /// Queues `phones` as one batch. The future resolves when the committer is done with them all.
+    async fn queue_uploads(
+        &self,
+        phones: &[Phone],
+    ) -> impl Future<Output = Vec<Result<(), BodyLost>>> + use<> {
+        let mut uploads = Vec::new();
+        for phone in phones {
+            let entry = self.round.validate_entry(&phone.entry).unwrap();
+            let mut check = self.node.validation.start_check(&self.round, entry);
+            let writer = self.node.staging.open_writer(
+                phone.round,
+                &phone.entry,
+                0,
+                check.create_validator(),
+            );
+            let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
+            let staged = writer
+                .await
+                .unwrap()
+                .receive(frames, |header| check.start_query(header));
+            let CompleteUpload { body, received } = staged.await.unwrap();
+            let verdict = check.finish(received).await;
+            uploads.push((
+                entry,
+                verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _),
+            ));
+        }
+        join_all(uploads.into_iter().map(|(entry, verdict)| {
+            let (pending, done) = self
+                .node
+                .commit_queue
+                .register_upload(self.round.number(), &entry);
+            self.node.commit_queue.push(pending, verdict);
+            done
+        }))
+    }
+
+    async fn commit_uploads(&self, phones: &[Phone]) {
+        let results = self.queue_uploads(phones).await.await;
+        assert!(results.iter().all(Result::is_ok));
+    }
+
+    /// Returns the updates that it committed, and its void batches.
+    fn get_counts(&self) -> (u64, u64) {
+        let metrics = &self.node.metrics;
+        (
+            metrics.committed_updates.get(),
+            metrics.append_conflicts.get(),
+        )
+    }
+}
+
+fn is_coverage_write(call: &Call) -> bool {
+    call.matches(CallKind::Commit, "/coverage")
+}
+
+/// Starts a leader and a follower.
+async fn start_pair(cluster: &Cluster) -> [TestCommitter; 2] {
+    let leader = TestCommitter::start(cluster).await;
+    let head = cluster.read_head().await;
+    let clock = Clock {
+        leader: Some(leader.node.build_publisher().process),
+        ..head.clock.value
+    };
+    let _applied = cluster
+        .ledger
+        .commit(head.build_clock_update(clock))
+        .await
+        .unwrap();
+    [leader, TestCommitter::start(cluster).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_record_holds_the_members_and_the_refusals_of_a_commit() {
+    let cluster = Cluster::new(11);
+    let committer = TestCommitter::start(&cluster).await;
+    let mut phones = cluster.prepare_phones(&committer.round, 2);
+    phones.extend((0..).zip(UploadFault::ALL).map(|(index, fault)| {
+        let device = cluster.enclave.fixture.derive_device(index);
+        Phone::prepare_faulty(&committer.round, device, fault)
+    }));
+    committer.commit_uploads(&phones).await;
+
+    let calls = committer.faults.take_calls();
+    assert_eq!(calls.iter().filter(|call| is_append(call)).count(), 1);
+    let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
+    assert_eq!(log.count_members(), 2);
+    assert_eq!(log.list_refusals().len(), UploadFault::ALL.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_checked_behind_a_void_one_is_committed() {
+    let cluster = Cluster::new(3);
+    let [winner, loser] = start_pair(&cluster).await;
+    let phones = cluster.prepare_phones(&loser.round, 4);
+    let append = loser.faults.inject_once(Fault::BlockBefore, is_append);
+    let void_batch = loser.queue_uploads(&phones[..2]).await;
+    append.wait_until_triggered().await;
+    let next_batch = loser.queue_uploads(&phones[2..]).await;
+    loser.node.commit_queue.request_flush();
+    winner.commit_uploads(&phones[..1]).await;
+    append.release().await;
+
+    assert_eq!(void_batch.await, [Ok(()); 2]);
+    assert_eq!(next_batch.await, [Ok(()); 2]);
+    assert_eq!((winner.get_counts(), loser.get_counts()), ((1, 0), (3, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_leader_writes_watermarks() {
+    let cluster = Cluster::new(3);
+    let [leader, follower] = start_pair(&cluster).await;
+    for phone in cluster.prepare_phones(&follower.round, 5) {
+        follower.commit_uploads(&[phone]).await;
+    }
+    let write_counts = [leader, follower].map(|committer| {
+        let calls = committer.faults.take_calls();
+        calls.iter().filter(|call| is_coverage_write(call)).count()
+    });
+    assert_eq!(write_counts, [5, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_writes_the_watermark_that_a_hung_leader_does_not() {
+    let cluster = Cluster::new(3);
+    let [leader, follower] = start_pair(&cluster).await;
+    let _reads = (leader.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
+    (follower.commit_uploads(&cluster.prepare_phones(&follower.round, 2))).await;
+
+    let states = cluster.enclave.connect().probe_replicas().await;
+    let holders = (states.iter().flatten().flat_map(|state| &state.watermarks))
+        .filter(|watermark| watermark.statement.members.count == 2);
+    assert!(holders.count() >= 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coverage_record_of_another_history_covers_nothing() {
+    let cluster = Cluster::new(3);
+    let committer = TestCommitter::start(&cluster).await;
+    let phones = cluster.prepare_phones(&committer.round, 1);
+    let _writes = (committer.faults).inject_always(Fault::BlockBefore, is_coverage_write);
+    committer.commit_uploads(&phones).await;
+
+    let prefix = CoveredPrefix {
+        members: MemberSet {
+            count: 1,
+            root: Digest([1; 32]),
+        },
+        is_final: false,
+    };
+    let late_write = (cluster.read_head().await).build_coverage(RoundNumber::FIRST, prefix);
+    let _applied = cluster.ledger.commit(late_write).await.unwrap();
+    committer.node.view.refresh().await.unwrap();
+    let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
+    assert_eq!(log.get_covered_extent(), Extent::default());
+}
