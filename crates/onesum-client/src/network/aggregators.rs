@@ -1,5 +1,6 @@
 //! The aggregators' URLs, and bounded exchanges with one of them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,11 +11,13 @@ use futures::stream::{self, FuturesUnordered};
 use http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use http::{Method, Request, Response};
 use onesum_protocol::api::{STATUS_PATH, Status};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use url::Url;
 
 use super::failover::Failover;
+use super::hedging::HedgedAttempts;
 use super::transport::describe_root_cause;
 use super::{BodyStream, KnownProgress, Transport};
 use crate::reply::{check_status, parse_json};
@@ -22,6 +25,9 @@ use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
 const MAX_REPLY_BYTES: usize = 1 << 20;
+
+/// A URL that answered this recently gets a body without another request first.
+const MAX_REPLY_AGE: Duration = Duration::from_secs(60);
 
 /// Interchangeable aggregators of one task. Clones share which URL worked last.
 #[derive(Clone)]
@@ -32,6 +38,8 @@ pub struct Aggregators {
     max_reply_bytes: usize,
     transport: Arc<dyn Transport>,
     preferred_index: Arc<AtomicUsize>,
+    /// When each URL last answered, unless it has failed to since.
+    reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// Set for requests whose replies depend on the epoch.
     pub(super) known_progress: Option<Arc<KnownProgress>>,
     pub(crate) options: ClientOptions,
@@ -61,6 +69,7 @@ impl Aggregators {
             max_reply_bytes: MAX_REPLY_BYTES,
             transport,
             preferred_index: Arc::default(),
+            reply_times: Arc::default(),
             known_progress: None,
             options,
         })
@@ -128,7 +137,8 @@ impl Aggregators {
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
         let exchange = |url_index, timeout| self.get(url_index, path, &[], server_wait + timeout);
-        self.retry_exchange(retry_timeout, exchange, parse).await
+        self.retry_exchange(server_wait, retry_timeout, exchange, parse)
+            .await
     }
 
     /// Like [`Self::fetch`], for an idempotent `PUT` of a small body.
@@ -141,21 +151,23 @@ impl Aggregators {
         let exchange = |url_index, timeout| {
             self.send_document(url_index, Method::PUT, path, body.clone(), timeout)
         };
-        self.retry_exchange(self.options.retry_timeout, exchange, parse)
+        self.retry_exchange(Duration::ZERO, self.options.retry_timeout, exchange, parse)
             .await
     }
 
     /// Calls `exchange` with a URL's index and its reply timeout until `parse` accepts a reply.
     pub(super) async fn retry_exchange<T, F: Future<Output = Result<Reply, RequestError>>>(
         &self,
+        server_wait: Duration,
         retry_timeout: Duration,
         exchange: impl Fn(usize, Duration) -> F,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, retry_timeout);
+        let mut attempts = HedgedAttempts::new(server_wait);
         loop {
-            let url_index = failover.wait_for_url().await?;
-            match exchange(url_index, failover.get_reply_timeout()).await {
+            let (url_index, result) = attempts.wait_for_reply(&mut failover, &exchange).await?;
+            match result {
                 Ok(reply) => {
                     let parse = || parse(reply.status, &reply.body);
                     match self.reconcile_reply(&mut failover, url_index, parse).await {
@@ -227,6 +239,15 @@ impl Aggregators {
         self.preferred_index.store(url_index, Ordering::Relaxed);
     }
 
+    pub(super) fn has_recent_reply(&self, url_index: usize) -> bool {
+        (self.reply_times.lock().get(&self.urls[url_index]))
+            .is_some_and(|replied_at| replied_at.elapsed() < MAX_REPLY_AGE)
+    }
+
+    pub(super) fn forget_reply(&self, url_index: usize) {
+        self.reply_times.lock().remove(&self.urls[url_index]);
+    }
+
     /// Makes one `GET` with a small reply.
     pub(super) async fn get(
         &self,
@@ -283,7 +304,9 @@ impl Aggregators {
             })
             .body(body)
             .map_err(|error| RequestError::Connection(error.to_string()))?;
-        self.transport.send(request).await
+        let response = self.transport.send(request).await?;
+        (self.reply_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
+        Ok(response)
     }
 
     pub(super) async fn read_reply(

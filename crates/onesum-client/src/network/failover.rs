@@ -22,12 +22,12 @@ const MAX_OVERLOADS_WITHOUT_PAUSE: u32 = 2;
 const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
-/// What a paused aggregator costs. It doubles with each timeout, so a slow link gets through.
+/// It doubles with each timeout, so a slow link gets through.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 pub(super) struct Failover<'a> {
-    aggregators: &'a Aggregators,
+    pub(super) aggregators: &'a Aggregators,
     retry_timeout: Duration,
     urls: Vec<UrlState>,
     url_index: usize,
@@ -76,28 +76,43 @@ impl<'a> Failover<'a> {
     }
 
     /// Waits until a URL may be tried, and returns its index.
-    pub(super) async fn wait_for_url(&mut self) -> Result<usize, ClientError> {
+    pub(super) async fn wait_for_backoff(&mut self) -> Result<usize, ClientError> {
         let is_pinned =
             std::mem::take(&mut self.is_pinned) && !self.urls[self.url_index].is_excluded;
-        if !is_pinned {
-            let earliest = self
-                .list_usable_urls()
-                .min_by_key(|&index| self.urls[index].ready_at);
-            self.url_index = earliest.ok_or_else(|| self.summarize_failures())?;
-        }
-        let ready_at = self.urls[self.url_index].ready_at.max(self.paused_until);
-        let now = Instant::now();
-        let is_overdue = self
-            .failing_since
-            .is_some_and(|since| ready_at.max(now) - since >= self.retry_timeout);
-        if is_overdue && self.urls.iter().all(|state| state.last_error.is_some()) {
-            return Err(self.summarize_failures());
-        }
-        if ready_at > now {
+        let next_url = self.find_next_url(|index| !is_pinned || index == self.url_index);
+        let (url_index, ready_at) = next_url.ok_or_else(|| self.summarize_failures())?;
+        if ready_at > Instant::now() {
             sleep_until(ready_at).await;
         }
-        self.aggregators.set_preferred_index(self.url_index);
-        Ok(self.url_index)
+        self.select_url(url_index);
+        Ok(url_index)
+    }
+
+    /// Returns the index of the candidate URL that may be tried first, and from when. Returns `None` if
+    /// there is none, or if the operation is to fail.
+    pub(super) fn find_next_url(
+        &self,
+        is_candidate: impl Fn(usize) -> bool,
+    ) -> Option<(usize, Instant)> {
+        let url_index = (self.list_usable_urls())
+            .filter(|&index| is_candidate(index))
+            .min_by_key(|&index| self.urls[index].ready_at)?;
+        let ready_at = self.urls[url_index].ready_at.max(self.paused_until);
+        let is_overdue = (self.failing_since)
+            .is_some_and(|since| ready_at.max(Instant::now()) - since >= self.retry_timeout);
+        let has_tried_all = self.urls.iter().all(|state| state.last_error.is_some());
+        (!is_overdue || !has_tried_all).then_some((url_index, ready_at))
+    }
+
+    /// Makes `url_index` the current URL, and the first of later operations.
+    pub(super) fn select_url(&mut self, url_index: usize) {
+        self.url_index = url_index;
+        self.aggregators.set_preferred_index(url_index);
+    }
+
+    /// Whether the next attempt could go to more than one URL.
+    pub(super) fn has_choice(&self) -> bool {
+        !self.is_pinned && self.list_usable_urls().nth(1).is_some()
     }
 
     /// Makes the next attempt go to `url_index`, unless it is excluded.
@@ -113,10 +128,15 @@ impl<'a> Failover<'a> {
 
     /// How long the current URL may be silent.
     pub(super) fn get_reply_timeout(&self) -> Duration {
-        FIRST_REPLY_TIMEOUT
-            * (1 << self.urls[self.url_index]
-                .timeout_count
-                .min(MAX_TIMEOUT_DOUBLINGS))
+        (self.get_extended_timeout(self.url_index)).unwrap_or(FIRST_REPLY_TIMEOUT)
+    }
+
+    /// How long `url_index` may be silent, if it has timed out before.
+    pub(super) fn get_extended_timeout(&self, url_index: usize) -> Option<Duration> {
+        let doubling_count = self.urls[url_index]
+            .timeout_count
+            .min(MAX_TIMEOUT_DOUBLINGS);
+        (doubling_count > 0).then(|| FIRST_REPLY_TIMEOUT * (1 << doubling_count))
     }
 
     /// Whether the current URL has confirmed the client's witness.
@@ -154,6 +174,12 @@ impl<'a> Failover<'a> {
         let url = &self.aggregators.urls()[self.url_index];
         self.aggregators
             .report_progress(Progress::RequestFailed { url, error: &error });
+        if matches!(
+            error,
+            RequestError::Connection(_) | RequestError::Timeout(_)
+        ) {
+            self.aggregators.forget_reply(self.url_index);
+        }
         let now = Instant::now();
         self.failing_since.get_or_insert(now);
         if let RequestError::Rollback(rollback) = &error {

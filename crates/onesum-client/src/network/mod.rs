@@ -6,6 +6,7 @@ mod connector;
 mod download;
 mod epochs;
 mod failover;
+mod hedging;
 mod transport;
 mod upload;
 

@@ -3,6 +3,7 @@
 mod awaited_model;
 mod bundle;
 mod clipping;
+mod dead_urls;
 mod device_file;
 mod epochs;
 mod mock;

@@ -39,10 +39,9 @@ impl Scenario {
     }
 
     async fn try_upload(&self, node_count: usize) -> Result<Receipt, ClientError> {
-        self.mock
-            .build_client(node_count)
-            .upload(&self.upload)
-            .await
+        let client = self.mock.build_client(node_count);
+        self.mock.prime_client(&client).await;
+        client.upload(&self.upload).await
     }
 
     /// Returns the seconds that a successful upload took.
@@ -80,6 +79,7 @@ async fn a_failed_aggregator_s_devices_spread_over_all_others() {
     for index in 0..200 {
         let (trust, options) = (mock.fixture.trust.clone(), ClientOptions::default());
         let client = Client::with_transport(trust, urls.clone(), mock.clone(), options).unwrap();
+        mock.prime_client(&client).await;
         let count_uploads = |node| mock.count_requests(&format!("PUT node{node}"));
         let before: [_; NODE_COUNT] = std::array::from_fn(count_uploads);
         let submission = mock.fixture.prepare(&round, index, &[1]);
@@ -285,7 +285,8 @@ async fn an_overloaded_service_gets_no_lookups() {
     };
     scenario.mock.inject_times("PUT", 20, refusal);
     scenario.time_upload(NODE_COUNT).await;
-    assert_eq!(scenario.mock.count_requests("GET"), 0);
+    assert_eq!(scenario.mock.count_requests("GET /updates/"), 0);
+    assert_eq!(scenario.mock.count_requests("GET"), NODE_COUNT - 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -337,6 +338,7 @@ async fn a_stalled_upload_probes_few_of_many_urls() {
     let client = Client::with_transport(trust, urls.collect(), mock, ClientOptions::default());
     scenario.mock.inject_always("", Fault::Hang);
     let client = client.unwrap();
+    scenario.mock.prime_client(&client).await;
     let upload = timeout(Duration::from_secs(6), client.upload(&scenario.upload));
     assert!(upload.await.is_err());
     assert_eq!(scenario.mock.count_requests("GET"), 3);

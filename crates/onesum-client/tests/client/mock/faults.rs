@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::header::RETRY_AFTER;
 use http::{HeaderMap, Request, Response};
-use onesum_client::{BodyStream, RequestError, Transport};
+use onesum_client::{BodyStream, Client, RequestError, Transport};
 use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep};
 
@@ -89,6 +89,14 @@ impl Mock {
             remaining_count,
             fault,
         });
+    }
+
+    /// Has `client` fetch the open round, as it does before an upload, without faults or a log entry.
+    pub async fn prime_client(&self, client: &Client) {
+        let rules = std::mem::take(&mut *self.rules.lock());
+        client.fetch_open_round().await.unwrap();
+        *self.rules.lock() = rules;
+        self.log.lock().pop();
     }
 
     pub fn clear_faults(&self) {

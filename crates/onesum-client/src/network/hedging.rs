@@ -1,0 +1,109 @@
+//! Starts a small request at the next URL while an earlier one is silent, and takes the first reply.
+//!
+//! No attempt is cancelled for being slow, so the delay can be far shorter than a timeout: a slow link
+//! costs a second small request, never a failure. Bodies are not hedged. They go to a URL that has just
+//! answered.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{Join, Ready, join, ready};
+use futures::stream::FuturesUnordered;
+use onesum_protocol::api::CURRENT_ROUND_PATH;
+use tokio::time::{Instant, sleep_until};
+
+use super::aggregators::Reply;
+use super::failover::Failover;
+use crate::{ClientError, RequestError};
+
+/// What a dead URL costs. TCP, TLS and a request take three round trips, so a healthy URL is hedged
+/// only above a round trip of 130 ms, and only on a new connection.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+
+/// Bounds the requests of one operation at a service that is slow everywhere.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// The unanswered attempts of one operation, at most one for each URL.
+pub(super) struct HedgedAttempts<F: Future> {
+    /// How long a healthy server may hold a request.
+    server_wait: Duration,
+    replies: FuturesUnordered<Join<Ready<usize>, F>>,
+    /// Each attempt's URL index and start, oldest first.
+    starts: Vec<(usize, Instant)>,
+}
+
+impl<F: Future<Output = Result<Reply, RequestError>>> HedgedAttempts<F> {
+    pub(super) fn new(server_wait: Duration) -> Self {
+        Self {
+            server_wait,
+            replies: FuturesUnordered::new(),
+            starts: Vec::new(),
+        }
+    }
+
+    /// Calls `exchange` with a URL's index and its reply timeout until an attempt ends. Makes that
+    /// attempt's URL the current one of `failover`, and returns its index. The other attempts stay.
+    pub(super) async fn wait_for_reply(
+        &mut self,
+        failover: &mut Failover<'_>,
+        exchange: impl Fn(usize, Duration) -> F,
+    ) -> Result<(usize, F::Output), ClientError> {
+        loop {
+            let url_index = match self.starts.last() {
+                None => failover.wait_for_backoff().await?,
+                Some(&(_, started_at)) => {
+                    let is_idle = |index| self.starts.iter().all(|&(busy, _)| busy != index);
+                    let hedge = (failover.find_next_url(is_idle))
+                        .filter(|_| self.starts.len() < MAX_ATTEMPT_COUNT);
+                    let wait_for_hedge = async {
+                        let (url_index, ready_at) = hedge?;
+                        let delay = self.server_wait + choose_hedge_delay(failover, url_index);
+                        sleep_until(ready_at.max(started_at + delay)).await;
+                        Some(url_index)
+                    };
+                    tokio::select! {
+                        biased;
+                        Some((url_index, result)) = self.replies.next() => {
+                            self.starts.retain(|&(index, _)| index != url_index);
+                            failover.select_url(url_index);
+                            return Ok((url_index, result));
+                        }
+                        Some(url_index) = wait_for_hedge => url_index,
+                    }
+                }
+            };
+            failover.select_url(url_index);
+            let reply = exchange(url_index, failover.get_reply_timeout());
+            self.replies.push(join(ready(url_index), reply));
+            self.starts.push((url_index, Instant::now()));
+        }
+    }
+}
+
+/// Attempts at URLs that have timed out are spread over their growing timeouts. During an outage of all,
+/// one then starts every few seconds, instead of all at once after each timeout.
+fn choose_hedge_delay(failover: &Failover<'_>, url_index: usize) -> Duration {
+    (failover.get_extended_timeout(url_index))
+        .map_or(HEDGE_DELAY, |timeout| timeout / MAX_ATTEMPT_COUNT as u32)
+}
+
+impl Failover<'_> {
+    /// Waits until a URL may get a request that cannot be hedged, and returns its index. Unless the URL
+    /// is the only choice or has answered recently, a hedged request first finds one that answers.
+    pub(super) async fn wait_for_url(&mut self) -> Result<usize, ClientError> {
+        let (aggregators, has_choice) = (self.aggregators, self.has_choice());
+        let url_index = self.wait_for_backoff().await?;
+        if !has_choice || aggregators.has_recent_reply(url_index) {
+            return Ok(url_index);
+        }
+        self.pin_url(url_index);
+        let mut attempts = HedgedAttempts::new(Duration::ZERO);
+        let exchange = |index, timeout| aggregators.get(index, CURRENT_ROUND_PATH, &[], timeout);
+        loop {
+            match attempts.wait_for_reply(self, exchange).await? {
+                (url_index, Ok(_)) => return Ok(url_index),
+                (_, Err(error)) => self.record_failure(error, None)?,
+            }
+        }
+    }
+}
