@@ -10,8 +10,10 @@ use crate::ledger::{Clock, NodeRecord};
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
 pub(super) const RETURN_MS: u64 = 10_000;
 
-/// Bounds the time for repeating an upload, which is no slower in a long round: 12.8 MB take 205 s
-/// at 0.5 Mbit/s.
+/// 0.6 Mbit/s. If uplinks are log-normal around 10 Mbit/s, one device in 400 is slower.
+const SLOW_UPLINK_BYTES_PER_MS: u64 = 75;
+
+/// Bounds the time for repeating an upload, which is no slower in a long round.
 const MAX_REPEAT_MS: u64 = 600_000;
 
 /// However often nodes fail, no extension begins after this many durations.
@@ -21,20 +23,24 @@ const MAX_DURATION_FACTOR: u64 = 2;
 /// that two of them would not outlast the clients' retries.
 const MIN_EXTENSION_LIMIT_MS: u64 = 60_000;
 
-/// Computes the deadline of `round`, whose clock is `clock`.
+/// Computes the deadline of `round`, whose clock is `clock` and whose uploads have `upload_size` bytes.
 pub(super) fn compute_deadline_ms<'a>(
     round: RoundNumber,
     clock: &Clock,
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
+    upload_size: usize,
 ) -> u64 {
     let duration_ms = clock.duration_ms.max(1);
     let limit_ms = duration_ms.saturating_mul(MAX_DURATION_FACTOR);
 
-    // A restart of all nodes loses every upload in progress. Three quarters of a round are enough
-    // for 99% of devices to repeat theirs.
+    // A restart of all nodes loses every upload in progress. The time to repeat one covers the queue
+    // of returning devices, and a slow link, which is no faster in a short round.
     let after_restart = clock.restart_ms.map(|restart_ms| {
-        let repeat_ms = (duration_ms - duration_ms / 4).min(MAX_REPEAT_MS);
-        restart_ms.saturating_add(repeat_ms).min(limit_ms)
+        let repeat_ms = (upload_size as u64 / SLOW_UPLINK_BYTES_PER_MS)
+            .clamp(duration_ms - duration_ms / 4, limit_ms)
+            .min(MAX_REPEAT_MS);
+        (restart_ms.saturating_add(repeat_ms))
+            .min(limit_ms.max(duration_ms.saturating_add(repeat_ms)))
     });
 
     // A fault must not abort a round. So one that is underfilled at a multiple of its duration gets

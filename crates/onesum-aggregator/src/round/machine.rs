@@ -32,6 +32,7 @@ pub(super) struct Observation<'a> {
     pub nodes: &'a BTreeMap<String, NodeRecord>,
     pub member_count: u32,
     pub min_member_count: u32,
+    pub upload_size: usize,
     /// The member count of the latest outcome.
     pub last_member_count: u32,
     /// Whether the round lacks its model. It then counts no time and can lose no upload.
@@ -243,7 +244,7 @@ impl RoundMachine {
 
 impl Observation<'_> {
     fn compute_deadline_ms(&self, clock: &Clock) -> u64 {
-        compute_deadline_ms(self.round, clock, self.nodes.values())
+        compute_deadline_ms(self.round, clock, self.nodes.values(), self.upload_size)
     }
 
     fn is_underfilled(&self) -> bool {

@@ -22,6 +22,7 @@ struct Simulation {
     records: BTreeMap<String, NodeRecord>,
     round_duration: Duration,
     min_member_count: u32,
+    upload_size: usize,
     last_member_count: u32,
     /// The last round that has its model.
     last_model_round: RoundNumber,
@@ -44,6 +45,7 @@ impl Simulation {
             records: BTreeMap::new(),
             round_duration,
             min_member_count: 1_000,
+            upload_size: 100_000,
             last_member_count: 0,
             last_model_round: RoundNumber(u64::MAX),
             backlog: Duration::ZERO,
@@ -70,7 +72,8 @@ impl Simulation {
 
     fn poll(&mut self, index: usize, member_count: u32) -> Writes {
         let round = RoundNumber::FIRST.advance_by(self.close_seconds.len() as u64);
-        let deadline_ms = compute_deadline_ms(round, &self.clock, self.records.values());
+        let deadline_ms =
+            compute_deadline_ms(round, &self.clock, self.records.values(), self.upload_size);
         let machine = self.machines.get_mut(&index).unwrap();
         let writes = machine.handle_observation(&Observation {
             now: self.start + self.now,
@@ -80,6 +83,7 @@ impl Simulation {
             nodes: &self.records,
             member_count,
             min_member_count: self.min_member_count,
+            upload_size: self.upload_size,
             last_member_count: self.last_member_count,
             is_awaiting_model: round > self.last_model_round,
             will_await_model: round >= self.last_model_round,
@@ -92,7 +96,10 @@ impl Simulation {
         match writes.clock {
             Some(ClockWrite::Update(clock)) => {
                 self.clock = clock;
-                assert!(compute_deadline_ms(round, &clock, self.records.values()) >= deadline_ms);
+                assert!(
+                    compute_deadline_ms(round, &clock, self.records.values(), self.upload_size)
+                        >= deadline_ms
+                );
             }
             Some(ClockWrite::Close(clock)) => {
                 self.clock = clock;
@@ -334,6 +341,24 @@ fn a_restart_of_all_nodes_leaves_three_quarters_of_a_round_to_repeat_uploads() {
 }
 
 #[test]
+fn a_restart_of_all_nodes_leaves_time_to_repeat_a_large_upload_on_a_slow_link() {
+    // 14 MB take 186.7 s at 0.6 Mbit/s, and get at most two durations.
+    for (round_seconds, restart_seconds, close_seconds) in [
+        (180, 10.0, 196),
+        (180, 175.0, 361),
+        (90, 85.0, 265),
+        (10, 5.0, 25),
+    ] {
+        let mut simulation = Simulation::new(round_seconds);
+        simulation.upload_size = 14_000_000;
+        simulation.run(restart_seconds, 0..3, 1_000);
+        simulation.restart(0..3);
+        simulation.run(200.0, 0..3, 1_000);
+        assert_eq!(simulation.close_seconds[0] as u32, close_seconds);
+    }
+}
+
+#[test]
 fn lost_replies_do_not_cancel_the_extension_after_a_restart() {
     let mut simulation = Simulation::new(180);
     simulation.run(160.0, 0..3, 1_000);
@@ -447,6 +472,7 @@ fn the_deadline_is_bounded_and_grows_with_each_fact() {
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..100_000 {
         let duration_ms = rng.random_range(1..400_000);
+        let upload_size = *[0, 14_000_000].choose(&mut rng).unwrap();
         let mut facts =
             [(); 4].map(|()| Some(rng.random_range(0..1_500_000)).filter(|_| rng.random()));
         let compute = |[underfilled_ms, restart_ms, loss_ms, node_loss_ms]: [Option<u64>; 4]| {
@@ -462,7 +488,7 @@ fn the_deadline_is_bounded_and_grows_with_each_fact() {
                 loss_ms: node_loss_ms,
                 ..NodeRecord::new(RoundNumber::FIRST)
             };
-            compute_deadline_ms(RoundNumber::FIRST, &clock, [&node])
+            compute_deadline_ms(RoundNumber::FIRST, &clock, [&node], upload_size)
         };
         let earlier_ms = compute(facts);
         let fact = facts.choose_mut(&mut rng).unwrap();

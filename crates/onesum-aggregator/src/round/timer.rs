@@ -40,5 +40,10 @@ impl RoundTimer {
 
 /// Returns the intake time at which the round that is open in `head` ends, with its extensions.
 pub(crate) fn get_deadline_ms(head: &Head) -> u64 {
-    compute_deadline_ms(head.open_round(), &head.clock.value, head.nodes.values())
+    compute_deadline_ms(
+        head.open_round(),
+        &head.clock.value,
+        head.nodes.values(),
+        head.upload_size,
+    )
 }
