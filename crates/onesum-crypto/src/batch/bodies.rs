@@ -10,15 +10,10 @@ use crate::header::{Header, create_masked_hasher};
 use crate::layout::Layout;
 use crate::modular::Modulus;
 use crate::simd::{Simd, dispatch};
-use crate::tile::{
-    PackedTile, TILE_LENGTH, TILE_SIZE, Tile, add_tile, pack_tile, prefetch_tile, unpack_tile,
-};
+use crate::tile::{MAX_ADDEND_COUNT, PackedTile, TILE_SIZE, Tile, add_packed_tiles, pack_tile};
 
 /// Tiles in one read. Their sums stay in cache while every upload is added.
 pub(super) const TILES_PER_READ: usize = 32;
-
-/// Uploads that are read together. One sequential read leaves memory bandwidth unused.
-const UPLOADS_PER_PASS: usize = 4;
 
 /// Additions of a tile that make a job of about a millisecond.
 const MIN_ADDITIONS_PER_JOB: usize = 16_384;
@@ -82,25 +77,19 @@ fn add_tile_range(
     output: &mut [PackedTile],
 ) -> io::Result<()> {
     let mut sums = Buffer::<Tile>::new(TILES_PER_READ);
-    let mut scratches: [Vec<u8>; UPLOADS_PER_PASS] = Default::default();
+    let mut scratches: [Vec<u8>; MAX_ADDEND_COUNT] = Default::default();
     for (output, start) in output
         .chunks_mut(TILES_PER_READ)
         .zip((first_index..).step_by(TILES_PER_READ))
     {
         let sums = &mut sums[..output.len()];
         sums.as_flattened_mut().fill(0);
-        for uploads in uploads.chunks(UPLOADS_PER_PASS) {
-            let mut addends = [[].as_slice(); UPLOADS_PER_PASS];
+        for uploads in uploads.chunks(MAX_ADDEND_COUNT) {
+            let mut addends = [[].as_slice(); MAX_ADDEND_COUNT];
             for ((addend, upload), scratch) in addends.iter_mut().zip(uploads).zip(&mut scratches) {
                 *addend = read_tiles(*upload, start..start + output.len(), scratch)?;
             }
-            dispatch!(|simd| add_packed_tiles(
-                simd,
-                layout,
-                start,
-                sums,
-                &addends[..uploads.len()]
-            ));
+            dispatch!(|simd| add_pass(simd, layout, start, sums, addends));
         }
         for (sum, packed) in sums.iter().zip(output) {
             dispatch!(|_simd| pack_tile(sum, packed));
@@ -109,21 +98,19 @@ fn add_tile_range(
     Ok(())
 }
 
+/// Adds several uploads at once, since one sequential read leaves memory bandwidth unused. An empty
+/// addend counts as zero.
 #[inline(always)]
-fn add_packed_tiles<S: Simd>(
+fn add_pass<S: Simd>(
     simd: S,
     layout: &Layout,
     first_index: usize,
     sums: &mut [Tile],
-    addends: &[&[PackedTile]],
+    addends: [&[PackedTile]; MAX_ADDEND_COUNT],
 ) {
-    let mut tile = [0; TILE_LENGTH];
     for (offset, sum) in sums.iter_mut().enumerate() {
         let modulus = Modulus::new(simd, layout.get_tile_prime(first_index + offset));
-        for addend in addends {
-            prefetch_tile(&addend[offset], PREFETCH_DISTANCE);
-            unpack_tile(&addend[offset], &mut tile);
-            add_tile(modulus, sum, &tile);
-        }
+        let tiles = addends.map(|tiles| tiles.get(offset).unwrap_or(&[0; TILE_SIZE]));
+        add_packed_tiles(modulus, sum, tiles, PREFETCH_DISTANCE);
     }
 }
