@@ -30,6 +30,7 @@ use crate::low_priority::LowPriorityQueue;
 use crate::peer_stream::PeerStream;
 use crate::self_wake::absorb_self_wakes;
 use crate::shared_stream::SharedStream;
+use crate::tls::TlsAcceptor;
 
 /// The memory to allow for one connection: 64 KiB of TLS records that its peer has not yet taken,
 /// a record of input in each of rustls and hyper, and its task. A long poll uses about a quarter.
@@ -52,7 +53,7 @@ const MAX_LINGER_BYTES: u64 = 256 << 20;
 /// What the connections of one server share.
 pub(crate) struct ConnectionHandler {
     pub(crate) router: Router,
-    pub(crate) tls_config: Option<Arc<rustls::ServerConfig>>,
+    pub(crate) acceptor: Option<TlsAcceptor>,
     pub(crate) low_priority_queue: LowPriorityQueue,
     pub(crate) shutdown: CancellationToken,
 }
@@ -95,10 +96,10 @@ impl ConnectionHandler {
     }
 
     async fn accept_tls(&self, stream: &mut PeerStream<impl Socket>) -> Result<(), BoxError> {
-        let Some(config) = &self.tls_config else {
+        let Some(acceptor) = &self.acceptor else {
             return Ok(());
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, stream.accept_tls(Arc::clone(config)));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, stream.accept_tls(acceptor));
         let result = self.shutdown.run_until_cancelled(handshake).await;
         Ok(result.ok_or("the server shut down during the TLS handshake")???)
     }
@@ -110,7 +111,7 @@ impl ConnectionHandler {
     ) -> Result<(), BoxError> {
         let guarded_stream = TokioIo::new(GuardedStream::new(stream.clone(), Arc::clone(activity)));
         let service = service_fn(|request| self.handle_request(stream, activity, request));
-        let max_buffer_bytes = match self.tls_config {
+        let max_buffer_bytes = match self.acceptor {
             Some(_) => MAX_BUFFER_BYTES_WITH_TLS,
             None => MAX_BUFFER_BYTES,
         };
@@ -254,7 +255,7 @@ mod tests {
                     .route("/upload", put(async |_body: Bytes| ()))
                     .route("/poll", get(wait_for_event))
                     .route("/download", get(async || vec![0u8; 1 << 20])),
-                tls_config: None,
+                acceptor: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
             });

@@ -6,14 +6,13 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::scratch::{SCRATCH_BYTES, Scratch};
+use crate::tls::TlsAcceptor;
 use crate::tls_session::{MAX_INCOMPLETE_BYTES, TlsSession};
 
 /// The size of a read of the socket. It stays in cache until it has been decrypted.
@@ -44,8 +43,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PeerStream<S> {
     }
 
     /// Performs the server's side of a TLS handshake. The stream is encrypted from then on.
-    pub async fn accept_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
-        self.session = Some(Box::new(TlsSession::new(config)?));
+    pub async fn accept_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
+        self.session = Some(Box::new(TlsSession::new(acceptor)?));
         poll_fn(|context| {
             loop {
                 ready!(self.poll_send(context))?;

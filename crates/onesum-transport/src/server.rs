@@ -18,7 +18,7 @@ use crate::burst_socket::{BurstSocket, ExpectedBytes};
 use crate::connection::ConnectionHandler;
 use crate::eviction::{EvictionQueue, Evictor};
 use crate::low_priority::LowPriorityQueue;
-use crate::{ServerTls, TransportError};
+use crate::{ServerTls, TlsAcceptor, TransportError};
 
 /// The default of [`ServerConfig::max_connections`].
 pub const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
@@ -63,7 +63,7 @@ impl ServerConfig {
 pub struct Server {
     listener: TcpListener,
     local_address: SocketAddr,
-    tls_config: Option<Arc<rustls::ServerConfig>>,
+    acceptor: Option<TlsAcceptor>,
     slots: Arc<Semaphore>,
     spare_slot_count: usize,
     eviction_queue: Arc<EvictionQueue>,
@@ -75,7 +75,11 @@ impl Server {
         if config.max_connections == 0 {
             return Err(TransportError::ZeroConnections);
         }
-        let tls_config = config.tls.as_ref().map(ServerTls::load).transpose()?;
+        let acceptor = config
+            .tls
+            .as_ref()
+            .map(ServerTls::load_acceptor)
+            .transpose()?;
         let map_error = |cause| TransportError::Bind {
             address: config.listen,
             cause,
@@ -84,7 +88,7 @@ impl Server {
         Ok(Self {
             local_address: listener.local_addr().map_err(map_error)?,
             listener,
-            tls_config: tls_config.map(Arc::new),
+            acceptor,
             slots: Arc::new(Semaphore::new(
                 config.max_connections.min(Semaphore::MAX_PERMITS),
             )),
@@ -107,7 +111,7 @@ impl Server {
         let handler = Arc::new(ConnectionHandler {
             // Builds the routes once, instead of on every request.
             router: router.with_state(()),
-            tls_config: self.tls_config.clone(),
+            acceptor: self.acceptor.clone(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });

@@ -7,11 +7,14 @@ use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use rustls::ServerConfig;
+use rustls::ProtocolVersion;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus, WriteTraffic,
 };
+
+use crate::in_place::Location;
+use crate::tls::TlsAcceptor;
 
 /// The limit of rustls's buffered interface on the records of one handshake message.
 pub(crate) const MAX_INCOMPLETE_BYTES: usize = 64 << 10;
@@ -33,9 +36,10 @@ pub(crate) struct TlsSession {
 }
 
 impl TlsSession {
-    pub(crate) fn new(config: Arc<ServerConfig>) -> io::Result<Self> {
+    pub(crate) fn new(acceptor: &TlsAcceptor) -> io::Result<Self> {
         Ok(Self {
-            connection: UnbufferedServerConnection::new(config).map_err(io::Error::other)?,
+            connection: UnbufferedServerConnection::new(Arc::clone(&acceptor.0))
+                .map_err(io::Error::other)?,
             incomplete_input: Vec::new(),
             has_peer_closed: false,
             failure: None,
@@ -113,15 +117,23 @@ impl TlsSession {
         unsent: &mut BytesMut,
         mut deliver: impl FnMut(&[u8]),
     ) -> Result<&'a [u8], rustls::Error> {
+        let lost_plaintext = || rustls::Error::General("a plaintext is not in the input".into());
         loop {
+            // Application data is never processed in the call that negotiates the version.
+            let is_in_place = self.connection.protocol_version() == Some(ProtocolVersion::TLSv1_3);
+            let mut location = None;
             let UnbufferedStatus { mut discard, state } =
                 self.connection.process_tls_records(input);
             let mut needs_input = false;
             match state? {
                 ConnectionState::ReadTraffic(mut traffic) => {
-                    while let Some(record) = traffic.next_record().transpose()? {
+                    if let Some(record) = traffic.next_record().transpose()? {
                         discard += record.discard;
-                        deliver(record.payload);
+                        if is_in_place {
+                            location = Some(Location::from_bytes(record.payload));
+                        } else {
+                            deliver(record.payload);
+                        }
                     }
                 }
                 ConnectionState::EncodeTlsData(message) => append_message(message, unsent),
@@ -132,6 +144,10 @@ impl TlsSession {
                 | ConnectionState::Closed => needs_input = true,
                 // The configuration accepts no early data.
                 state => return Err(rustls::Error::General(format!("unexpected {state:?}"))),
+            }
+            if let Some(location) = location {
+                let plaintext = location.and_then(|location| location.find_plaintext(input));
+                deliver(plaintext.ok_or_else(lost_plaintext)?);
             }
             input = &mut input[discard..];
             if needs_input {

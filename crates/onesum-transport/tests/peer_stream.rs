@@ -47,7 +47,7 @@ async fn connect_pair(
         io::Result::Ok(client)
     };
     let accepting = async {
-        (server.accept_tls(Arc::new(identity.server.load().unwrap()))).await?;
+        (server.accept_tls(&identity.server.load_acceptor().unwrap())).await?;
         server.write_u8(0).await?;
         server.flush().await
     };
@@ -141,7 +141,7 @@ async fn invalid_handshakes_fail() {
     // A ClientHello of 60,000 bytes, in records of one byte.
     let message = [1, 0, 0xea, 0x60].into_iter().chain([0; 20_000]);
     let fragments = Vec::from_iter(message.flat_map(|byte| [22, 3, 1, 0, 1, byte]));
-    let config = Arc::new(TestIdentity::generate().server.load().unwrap());
+    let acceptor = TestIdentity::generate().server.load_acceptor().unwrap();
     let cases: [(&[u8], _); 4] = [
         (b"GET / HTTP/1.1\r\n\r\n", ErrorKind::InvalidData),
         (&[22, 3, 1, 0, 4, 1, 0, 0, 0], ErrorKind::InvalidData),
@@ -153,7 +153,7 @@ async fn invalid_handshakes_fail() {
         client.write_all(input).await.unwrap();
         client.shutdown().await.unwrap();
         let mut server = PeerStream::new(server);
-        let error = server.accept_tls(Arc::clone(&config)).await.unwrap_err();
+        let error = server.accept_tls(&acceptor).await.unwrap_err();
         assert_eq!(error.kind(), expected_kind, "{error}");
     }
 }

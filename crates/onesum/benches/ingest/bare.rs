@@ -9,7 +9,6 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -19,7 +18,7 @@ use onesum_crypto::{
     UploadClaim, Validator, check_batch,
 };
 use onesum_transport::pki::{Authority, CertificateUsage};
-use onesum_transport::{BurstSocket, ExpectedBytes, PeerStream, ServerTls};
+use onesum_transport::{BurstSocket, ExpectedBytes, PeerStream, ServerTls, TlsAcceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -131,7 +130,7 @@ impl Drop for BareServer {
 
 /// Prints the port, and serves until the process is killed.
 pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
-    let tls_config = Arc::new(locate_tls_files(directory).load()?);
+    let acceptor = locate_tls_files(directory).load_acceptor()?;
     let sample = Rc::new(Sample::derive(layout)?);
     let accumulator = Rc::new(RefCell::new(Accumulator {
         sum: RunningSum::new(&sample.round),
@@ -147,7 +146,7 @@ pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
         loop {
             let (socket, _) = listener.accept().await?;
             tokio::task::spawn_local(serve_connection(
-                Arc::clone(&tls_config),
+                acceptor.clone(),
                 socket,
                 Rc::clone(&sample),
                 Rc::clone(&accumulator),
@@ -157,7 +156,7 @@ pub fn serve(directory: &Path, layout: &Layout) -> anyhow::Result<()> {
 }
 
 async fn serve_connection(
-    tls_config: Arc<rustls::ServerConfig>,
+    acceptor: TlsAcceptor,
     socket: TcpStream,
     sample: Rc<Sample>,
     accumulator: Rc<RefCell<Accumulator>>,
@@ -165,7 +164,7 @@ async fn serve_connection(
     let expected_bytes = ExpectedBytes::default();
     let socket = BurstSocket::new(socket, expected_bytes.clone());
     let mut stream = PeerStream::new(socket);
-    stream.accept_tls(tls_config).await?;
+    stream.accept_tls(&acceptor).await?;
     if [stream.read_u8().await?] == DOWNLOAD_COMMAND.as_bytes() {
         stream.write_all(&sample.body).await?;
         return Ok(stream.shutdown().await?);
