@@ -94,7 +94,7 @@ the stores by a hash of their names and the blob's digest. A test counts the wri
 
 | Option | Why not, or why |
 |---|---|
-| Record the stores in the batch | A new record format. A reader would still have to search after a repair or a replacement. |
+| Record the stores in the batch | A new record format. A reader would still have to search after a repair or a replacement. [Added later](checkpoint-stores.md), as a hint. |
 | Rotate the list by the digest, as before | A lost store's whole share goes to one neighbor, and the order depends on the configured list |
 | **Rendezvous hashing** | Neither. A read goes on through every store, so it finds the checkpoints of earlier releases. |
 
@@ -110,4 +110,26 @@ At three stores only the commit interval changes the traffic. These are computed
 | 1,000 | 27 | 14 | 1.50 (1.37-1.79), estimated |
 
 The estimate adds the difference of the intervals, as one aggregator showed: 0.94 s at an interval of 0.74 s, and 1.70 s at 1.48 s.
-One second would meet the target for the stores and miss the one for receipts, so the default is 750.
+One second would meet the target for the stores and miss the one for receipts, so the default became 750.
+
+That estimate was too high: on an idle host, 750 ms gave a p99 of 1.0 s and 35 to 39 MB/s. The default is now 1,050 ms.
+
+## What is fundamental
+
+A receipt needs its upload on two disks, inside a sum or by itself. So a node that has uploads writes two checkpoints per receipt latency, and their share of its
+ingress is two over the uploads in a commit.
+
+| Load | Uploads per commit at 1,050 ms | Share, computed |
+|---|---:|---:|
+| 40,000 phones, 3 nodes | 64 | 3% |
+| 40,000 phones, 13 nodes; or 400,000 phones, 128 nodes | 15 | 13% |
+
+The share depends on each node's load, not on the node count. Nodes beyond what the load needs raise it, and only a longer wait lowers it.
+
+| Option | Why not |
+|---|---|
+| Compress or truncate the sum | Its residues are uniform, and the release certifies every bit of them |
+| Store only the batch's sum | It has the same size, and the finalizer would read one for each commit |
+| Two halves and their parity on three stores | A quarter fewer bytes. But each write waits for the slowest of three, falls back to copies when one of three stores is down, and each range needs decoding. |
+| Count the aggregator's memory as one copy | A crash and one lost store would lose receipts |
+| Commit when the batch reaches a multiple of the checkpoint's size | By itself it has no bound on latency. With one, it only makes commits earlier, so it serves small sums, whose interval is shorter. |

@@ -8,7 +8,8 @@ use onesum_protocol::{
     generate_secret,
 };
 use onesum_quorum::SharedMembers;
-use onesum_storage::{CommitStatus, Ledger, open_ledger};
+use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId, open_ledger};
+use url::Url;
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
@@ -64,6 +65,32 @@ impl Admin {
             let _read_back = self.ledger.commit(close).await?;
         }
         Ok(())
+    }
+
+    /// Has every aggregator use the store server at `url`. Until that answers, they use the others.
+    pub async fn add_store(&self, id: StoreId, url: &Url) -> Result<(), AggregatorError> {
+        self.change_stores(|changes| {
+            changes.added.insert(id, url.to_string());
+            Ok(())
+        })
+        .await
+    }
+
+    /// Applies `edit` to the ledger's changes of the stores. A conflict applies it again.
+    pub(crate) async fn change_stores(
+        &self,
+        edit: impl Fn(&mut StoreChanges) -> Result<(), AggregatorError>,
+    ) -> Result<(), AggregatorError> {
+        loop {
+            let head = self.read_head().await?;
+            let head = head.ok_or(AggregatorError::EmptyLedger)?;
+            let mut changes = head.get_store_changes();
+            edit(&mut changes)?;
+            let change = head.build_store_changes(changes);
+            if self.ledger.commit(change).await? != CommitStatus::Conflict {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the revoked devices, in ascending order.

@@ -2,25 +2,19 @@
 //! for the enclave.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use onesum_protocol::api::encode_base64;
 use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::jitter::Jitter;
-use crate::ledger::{Head, LedgerView, ProcessId, read_announcement};
+use crate::lease::Lease;
+use crate::ledger::{Head, LedgerView, read_announcement};
 use crate::retry::FailureLog;
-
-/// How long a missing announcement waits for the leader before another node fetches it. This covers
-/// a leader that renews its lease but is cut off from the enclave.
-const LEADER_TIMEOUT: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
 
 /// A verified announcement.
 pub(crate) struct AnnouncedRound {
@@ -151,10 +145,9 @@ impl Announcements {
 
 /// Loads every announcement within the lookahead.
 pub(crate) struct Announcer {
-    pub process: ProcessId,
+    pub lease: Lease,
     pub announcements: Arc<Announcements>,
     pub view: Arc<LedgerView>,
-    pub jitter: Jitter,
     pub failures: FailureLog,
 }
 
@@ -167,26 +160,20 @@ impl Announcer {
                 .wait_for(|head| self.find_unannounced_round(head).is_some()))
             .await;
             tokio::select! {
-                // A leader does not start a read that it would abandon at once.
                 biased;
-                () = self.wait_for_lease_or_timeout() => {
-                    if let Err(error) = self.fetch_until_complete().await {
-                        self.failures.back_off("announce", error).await?;
-                    }
-                }
+                result = self.lease.run_until_done(|| self.fetch_until_complete()) => result?,
                 result = self.read_until_complete() => result?,
             }
         }
     }
 
-    async fn wait_for_lease_or_timeout(&self) {
-        let lease = self.view.wait_for(|head| head.is_led_by(self.process));
-        let _ = timeout(self.jitter.draw_value(LEADER_TIMEOUT), lease).await;
-    }
-
-    /// Follows the ledger, into which the leader puts the announcements.
+    /// Follows the ledger, into which the lease's holder puts the announcements.
     async fn read_until_complete(&self) -> Result<()> {
-        while let Some((head, round)) = self.find_next_work() {
+        while let Some((head, round)) = self.find_missing_announcement() {
+            if self.lease.is_held(&head) {
+                self.lease.wait_until_lost().await;
+                continue;
+            }
             match self.announcements.read_announcement(&head, round).await {
                 Ok(Some(_)) => {}
                 Ok(None) => drop(self.view.wait_for_next_head(&head).await),
@@ -198,7 +185,7 @@ impl Announcer {
 
     async fn fetch_until_complete(&self) -> Result<()> {
         let announcements = &self.announcements;
-        while let Some((head, round)) = self.find_next_work() {
+        while let Some((head, round)) = self.find_missing_announcement() {
             // Another node may have reached the enclave although this one cannot.
             if announcements
                 .read_announcement(&head, round)
@@ -217,7 +204,7 @@ impl Announcer {
         Ok(())
     }
 
-    fn find_next_work(&self) -> Option<(Arc<Head>, RoundNumber)> {
+    fn find_missing_announcement(&self) -> Option<(Arc<Head>, RoundNumber)> {
         let head = self.view.head()?;
         self.find_unannounced_round(&head)
             .map(|round| (head, round))

@@ -1,9 +1,9 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
 use onesum_protocol::{Digest, RoundNumber, Task};
-use onesum_storage::{BlobName, BlobStore};
+use onesum_storage::{BlobName, CheckpointLocation, Holders};
 
-use crate::ledger::{Checkpoint, ProcessId};
+use crate::ledger::{Checkpoint, ProcessId, RangeRecord};
 
 /// Running sums of rounds without an outcome.
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
@@ -44,11 +44,34 @@ pub(crate) fn parse_attempt(name: &BlobName, process: ProcessId) -> Option<u64> 
         .filter(|_| writer == process.to_string())
 }
 
-pub(crate) fn build_checkpoint_name(round: RoundNumber, checkpoint: Checkpoint) -> BlobName {
-    BlobName {
+pub(crate) fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> CheckpointLocation {
+    let name = BlobName {
         directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),
         digest: checkpoint.digest.0,
-    }
+    };
+    let holders = Holders(checkpoint.holder_ids);
+    CheckpointLocation { name, holders }
+}
+
+/// Names the directory of the sum of one range of all checkpoints of `round`.
+pub(crate) fn build_range_directory(round: RoundNumber, range_index: usize) -> String {
+    format!(
+        "{}/range-{range_index}",
+        build_round_directory(CHECKPOINTS, round)
+    )
+}
+
+pub(crate) fn locate_range_sum(
+    round: RoundNumber,
+    range_index: usize,
+    record: RangeRecord,
+) -> CheckpointLocation {
+    let name = BlobName {
+        directory: build_range_directory(round, range_index),
+        digest: record.digest.0,
+    };
+    let holders = Holders(record.holder_ids);
+    CheckpointLocation { name, holders }
 }
 
 pub(crate) fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
@@ -67,16 +90,6 @@ pub(crate) fn build_outcome_directory(round: RoundNumber) -> String {
         "{}/{round}",
         build_outcome_group_directory(round.0 / OUTCOME_GROUP_SIZE)
     )
-}
-
-/// Deletes a superseded blob without waiting. Maintenance removes whatever this misses.
-pub(crate) fn delete_in_background(blobs: &BlobStore, name: BlobName) {
-    let blobs = blobs.clone();
-    tokio::spawn(async move {
-        if let Err(error) = blobs.delete(&name).await {
-            tracing::debug!(%name, %error, "a superseded blob was not deleted");
-        }
-    });
 }
 
 /// Lists the groups of certificates up to that of `pending_round`, except those inside a gap.

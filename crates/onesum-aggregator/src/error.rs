@@ -9,7 +9,7 @@ use onesum_protocol::{
     VerificationError,
 };
 use onesum_quorum::QuorumError;
-use onesum_storage::{BlobError, LedgerError};
+use onesum_storage::{BlobError, LedgerError, StoreId};
 use onesum_transport::TransportError;
 
 pub(crate) type Result<T, E = AggregatorError> = std::result::Result<T, E>;
@@ -75,6 +75,10 @@ pub enum AggregatorError {
     CheckpointUnreadable { round: RoundNumber, reason: String },
     #[error("round {0} cannot be aborted: only a closed round without an outcome can")]
     NotAbortable(RoundNumber),
+    #[error("the deployment has no {0}; `onesum status` lists its stores")]
+    UnknownStore(StoreId),
+    #[error("the removal of {0} is unfinished; run `onesum remove-store {0}` first")]
+    RemovalUnfinished(StoreId),
     #[error("the ledger is empty; start an aggregator first")]
     EmptyLedger,
     #[error("cannot use the backup at {path}: {reason}")]

@@ -14,13 +14,14 @@
 //! | `memory` | Divides the memory budget. |
 //! | `submission` | A device's calls: the open round, its upload and its receipt. |
 //! | `models` | The trainer's call. |
-//! | `round` | The lease, the intake time and the deadline. |
+//! | `round` | The leader, the intake time and the deadline. |
 //! | `readiness` | Whether an upload can expect a receipt. |
 //! | `finalize` | From a closed round to its certified outcome. |
 //! | `recovery` | Brings a restored ledger up to what the replicas hold. |
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
 //! | `ingest` | Admission, staging within a fixed budget, and the check of each proof. |
+//! | `lease` | Lets one node at a time do a duty. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
 //!
 //! I/O, randomness and the wall clock come from [`Dependencies`], and time from Tokio's clock, so a simulation can
@@ -36,6 +37,7 @@ mod finalize;
 mod http;
 mod ingest;
 mod jitter;
+mod lease;
 mod ledger;
 mod ledger_admin;
 mod ledger_checks;
@@ -56,6 +58,7 @@ mod round;
 mod service;
 mod status;
 mod storage_admin;
+mod stores;
 mod submission;
 #[cfg(any(test, feature = "testing"))]
 mod testing;

@@ -1,4 +1,4 @@
-//! The leader's periodic work on storage: garbage collection, repair, scrubbing and compaction.
+//! One node's periodic work on storage: garbage collection, repair, scrubbing and compaction.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,19 +7,19 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
-use onesum_storage::{BlobName, BlobStore, Ledger};
+use onesum_storage::{BlobError, BlobName, BlobStore, CheckpointStore, CopyCheck, Ledger};
 use prometheus::IntCounter;
 use tokio::time::{sleep, timeout};
 
 use crate::blobs::{
     CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
-    build_round_directory, list_outcome_groups, parse_round,
+    build_round_directory, list_outcome_groups, locate_checkpoint, parse_round,
 };
 use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
-use crate::ledger::{Head, LedgerView, ProcessId, delete_refusals};
-use crate::probes::StoreProbe;
+use crate::lease::Lease;
+use crate::ledger::{Head, LedgerView, delete_refusals};
 use crate::results::Archive;
 use crate::retry::FailureLog;
 
@@ -29,19 +29,23 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(15);
 /// The time between two scrubs. Each reads all copies of one result and of one certificate.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Leaves the stores' threads and connections free for checkpoints while a backlog is deleted.
-const CONCURRENT_DELETE_COUNT: usize = 4;
+/// The time between two checks of the checkpoints' copies. It exceeds the commit interval, so a busy
+/// node has replaced its checkpoint by the next.
+const CHECKPOINT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Leaves the stores' threads and connections free for checkpoints while a backlog is deleted or copied.
+const CONCURRENT_CALL_COUNT: usize = 4;
 
 pub(crate) struct Maintenance {
-    pub process: ProcessId,
+    pub lease: Lease,
     pub task: Task,
     pub retained_rounds: u64,
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
+    pub checkpoints: CheckpointStore,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
     pub archive: Arc<Archive>,
-    pub store_probe: Arc<StoreProbe>,
     pub repaired_blobs: IntCounter,
     pub jitter: Jitter,
     pub failures: FailureLog,
@@ -50,32 +54,52 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        let this = &self;
+        loop {
+            let acquisition = self.lease.acquire().await;
+            let tenure = async {
+                match acquisition {
+                    Ok(_) => self.lease.wait_until_lost().await,
+                    // A full disk can fail the lease's write too, and only maintenance frees space.
+                    Err(error) => {
+                        self.failures.back_off("maintain", error).await?;
+                        sleep(MAINTENANCE_INTERVAL).await;
+                    }
+                }
+                Ok(())
+            };
+            tokio::select! {
+                biased;
+                result = tenure => result,
+                result = self.run_steps() => result,
+                never = self.lease.renew_forever() => match never {},
+            }?;
+        }
+    }
+
+    /// Runs until a fatal error.
+    async fn run_steps(&self) -> Result<()> {
         // No step waits for another: an enclave outage must not stop repair, and the repair of an empty
         // store must not let the ledger grow.
         tokio::try_join!(
             self.repeat_step(|head, _| async move {
-                archive_and_relay_outcome(&this.archive, &this.quorum, &head).await
+                archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
             self.repeat_step(|head, pass_index| self.maintain_blobs(head, pass_index)),
             self.repeat_step(|_, _| async { Ok(self.ledger.maintain().await?) }),
+            self.run_checkpoint_repair(),
             self.run_scrubber(),
         )
         .map(drop)
     }
 
-    /// On the leader, runs `step` with the head and a pass index after each outcome and at least every
+    /// Runs `step` with the head and a pass index after each outcome and at least every
     /// [`MAINTENANCE_INTERVAL`], until a fatal error.
-    ///
-    /// Full stores leave no node fit to lead, so a node whose writes fail runs it too.
     async fn repeat_step<F: Future<Output = Result<()>>>(
         &self,
         step: impl Fn(Arc<Head>, u64) -> F,
     ) -> Result<()> {
         for pass_index in self.jitter.draw_value(0..u64::from(u32::MAX)).. {
-            let is_responsible =
-                |head: &Head| head.is_led_by(self.process) || !self.store_probe.has_majority();
-            let head = self.view.wait_for(is_responsible).await;
+            let head = self.view.wait_for(|_| true).await;
             let pending_round = head.pending_round();
             if let Err(error) = step(head, pass_index).await {
                 self.failures.back_off("maintain", error).await?;
@@ -89,14 +113,42 @@ impl Maintenance {
         Ok(())
     }
 
-    /// On the leader, checks the copies of randomly drawn finished rounds. Repair only compares
+    /// Restores the lost copies of each checkpoint that has been current for a whole interval. Its
+    /// process is idle or dead, and the round needs it until the outcome.
+    async fn run_checkpoint_repair(&self) -> Result<()> {
+        let mut previous = Vec::new();
+        loop {
+            let head = self.view.wait_for(|_| true).await;
+            let mut current = Vec::new();
+            for log in self.view.list_logs_from(head.pending_round()) {
+                let checkpoints = log.list_checkpoints().into_iter();
+                current.extend(checkpoints.map(|one| locate_checkpoint(log.round(), one)));
+            }
+            let repairs: Vec<_> = (current.iter())
+                .filter(|location| previous.contains(*location))
+                .map(|location| (self.checkpoints).restore_copies(location, CopyCheck::Presence))
+                .collect();
+            let mut repairs =
+                futures::stream::iter(repairs).buffer_unordered(CONCURRENT_CALL_COUNT);
+            while let Some(result) = repairs.next().await {
+                match result {
+                    Ok(copied_count) => self.repaired_blobs.inc_by(copied_count as u64),
+                    // It was superseded meanwhile. If it is lost, the finalizer reports that.
+                    Err(BlobError::NotFound(_)) => {}
+                    Err(error) => self.failures.report_failure("repair", &error.into()),
+                }
+            }
+            drop(repairs);
+            previous = current;
+            sleep(CHECKPOINT_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Checks the copies of randomly drawn finished rounds. Repair only compares
     /// listings, so damage to a blob that nobody downloads would accumulate until no copy is intact.
     async fn run_scrubber(&self) -> Result<()> {
         loop {
-            let head = self
-                .view
-                .wait_for(|head| head.is_led_by(self.process))
-                .await;
+            let head = self.view.wait_for(|_| true).await;
             if let Err(error) = self.scrub_random_rounds(&head).await {
                 self.failures.back_off("scrub", error).await?;
             }
@@ -130,8 +182,11 @@ impl Maintenance {
 
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {
         // Listing finds what a crash, a paused writer or an absent store left behind.
-        let checkpoints = self.list_blobs(CHECKPOINTS, |round| round < head.pending_round());
-        self.delete_blobs(&checkpoints.await?).await?;
+        let is_finished =
+            |name: &_| parse_round(name).is_some_and(|round| round < head.pending_round());
+        self.checkpoints
+            .delete_where(CHECKPOINTS, is_finished)
+            .await?;
         let results =
             (self.list_blobs(RESULTS, |round| self.archive.is_expired(&head, round))).await?;
         // Every round has a member list, so the listing also names the rounds whose refusals expire.
@@ -145,10 +200,8 @@ impl Maintenance {
         let older_index = pass_index.checked_rem(older_groups.len() as u64);
         let older_group = older_index.map(|index| older_groups[index as usize]);
         let groups = newest_group.into_iter().chain(older_group);
-        for directory in [CHECKPOINTS, RESULTS]
-            .map(String::from)
-            .into_iter()
-            .chain(groups.map(build_outcome_group_directory))
+        for directory in
+            std::iter::once(RESULTS.to_owned()).chain(groups.map(build_outcome_group_directory))
         {
             let copied_count = self.blobs.repair(&directory).await?.copied_count;
             self.repaired_blobs.inc_by(copied_count as u64);
@@ -176,7 +229,7 @@ impl Maintenance {
     async fn delete_blobs(&self, names: &[BlobName]) -> Result<()> {
         let deletions: Vec<_> = names.iter().map(|name| self.blobs.delete(name)).collect();
         futures::stream::iter(deletions)
-            .buffer_unordered(CONCURRENT_DELETE_COUNT)
+            .buffer_unordered(CONCURRENT_CALL_COUNT)
             .try_collect::<()>()
             .await?;
         Ok(())

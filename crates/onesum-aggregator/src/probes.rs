@@ -1,12 +1,13 @@
 //! What this node last learned about the stores and the replicas.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::api::{ReplicaStatus, StoreStatus};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
-use onesum_storage::BlobStore;
+use onesum_storage::{StoreId, StoreSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,37 +18,69 @@ use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Each probe also covers this many stores outside the archive, in rotation, and those that failed.
+const ROTATING_STORE_COUNT: usize = 3;
+
 /// Stands for an error in the public status, which names no address or path.
 const REDACTED_ERROR: &str = "unavailable; see this aggregator's log";
 
 /// Decides readiness while no checkpoint is being written.
 #[derive(Default)]
-pub(crate) struct StoreProbe(Mutex<Vec<StoreStatus>>);
+pub(crate) struct StoreProbe(Mutex<StoreReport>);
+
+#[derive(Default)]
+struct StoreReport {
+    /// Whether each store took its latest probe. One that has had none counts as working.
+    is_working: BTreeMap<StoreId, bool>,
+    archive_length: usize,
+}
 
 impl StoreProbe {
     pub fn list_statuses(&self) -> Vec<StoreStatus> {
-        self.0.lock().clone()
+        let to_status = |(id, &is_working): (&StoreId, &bool)| StoreStatus {
+            name: id.to_string(),
+            error: (!is_working).then(|| REDACTED_ERROR.into()),
+        };
+        self.0.lock().is_working.iter().map(to_status).collect()
     }
 
+    /// Whether a majority of the archive takes writes. Those stores suffice for checkpoints too.
     pub fn has_majority(&self) -> bool {
-        let stores = self.0.lock();
-        2 * stores.iter().filter(|store| store.error.is_some()).count() < stores.len().max(1)
+        let report = self.0.lock();
+        let archive = report.is_working.values().take(report.archive_length);
+        2 * archive.filter(|&is_working| !is_working).count() < report.archive_length.max(1)
     }
 
     /// Never returns.
-    pub async fn run(&self, blobs: &BlobStore, failures: &FailureLog) -> Result<()> {
-        loop {
-            let backends = blobs.check_backends().await.into_iter().enumerate();
-            let stores = backends.map(|(index, backend)| StoreStatus {
-                name: format!("store-{index}"),
-                error: backend.error.map(|error| {
+    pub async fn run(&self, stores: &StoreSet, failures: &FailureLog) -> Result<()> {
+        for probe_index in 0_usize.. {
+            let (ids, archive_length) = stores.list_ids();
+            let (archive, others) = ids.split_at(archive_length);
+            let previous = self.0.lock().is_working.clone();
+            let mut is_working: BTreeMap<_, _> = (ids.iter())
+                .map(|&id| (id, previous.get(&id) != Some(&false)))
+                .collect();
+            let mut groups = others.chunks(ROTATING_STORE_COUNT);
+            let group = (probe_index.checked_rem(groups.len())).and_then(|index| groups.nth(index));
+            let is_selected = |id| {
+                [archive, group.unwrap_or_default()]
+                    .iter()
+                    .any(|ids| ids.contains(&id))
+                    || is_working.get(&id) == Some(&false)
+            };
+            for backend in stores.check_backends(is_selected).await {
+                is_working.insert(backend.id, backend.error.is_none());
+                if let Some(error) = backend.error {
                     log_error(failures, "store probe", &backend.name, &error);
-                    REDACTED_ERROR.into()
-                }),
-            });
-            *self.0.lock() = stores.collect();
+                }
+            }
+            *self.0.lock() = StoreReport {
+                is_working,
+                archive_length,
+            };
             sleep(PROBE_INTERVAL).await;
         }
+        Ok(())
     }
 }
 

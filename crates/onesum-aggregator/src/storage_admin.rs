@@ -1,4 +1,4 @@
-//! An operator's work on the blob stores: repair, backup and restore.
+//! An operator's work on the blob stores: repair, removal, backup and restore.
 //!
 //! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the
 //! results and the revocations. It holds no secret and nothing of a round without an outcome.
@@ -9,21 +9,29 @@ use std::path::Path;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DeviceId, Digest, Document, RoundNumber, Task};
-use onesum_storage::{BackendConfig, BlobError, BlobName, BlobStore, RepairReport};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber, Task};
+use onesum_storage::{
+    BackendConfig, BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck,
+    RepairReport, StoreChanges, StoreId,
+};
 
 use crate::admin::Admin;
 use crate::blobs::{
-    CHECKPOINTS, OUTCOME_GROUP_SIZE, RESULTS, build_outcome_directory,
-    build_outcome_group_directory, parse_round,
+    OUTCOME_GROUP_SIZE, RESULTS, build_outcome_directory, build_outcome_group_directory,
+    locate_checkpoint, parse_round,
 };
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
+use crate::ledger::RoundLog;
 use crate::ledger_admin::LedgerAdmin;
 use crate::recovery::LostRevocations;
 
 const MANIFEST_FILE: &str = "backup.bin";
 const BLOB_DIRECTORY: &str = "blobs";
+
+/// How long a store drains before its blobs are copied. An aggregator that has not seen the change
+/// by then refuses uploads, and the writes that began before it have ended.
+const DRAIN_DURATION: Duration = Duration::from_secs(5);
 
 /// An operator's connection to the ledger and the stores. Every command can be
 /// repeated after an error, and continues where it stopped.
@@ -144,13 +152,13 @@ impl StorageAdmin {
         Self::connect(config).await
     }
 
-    /// Copies every blob to each store that lacks an intact copy. It is safe during a round.
+    /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
+    /// gives each checkpoint its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
         let head = self.admin.read_head().await?;
         let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
-        let directories = std::iter::once(CHECKPOINTS.to_owned());
-        let mut total = RepairReport::default();
-        for directory in directories.chain(list_archive_directories(pending_round)) {
+        let mut total = self.repair_checkpoints(mode).await?;
+        for directory in list_archive_directories(pending_round) {
             let report = match mode {
                 RepairMode::List => self.blobs.repair(&directory).await?,
                 RepairMode::Scrub => self.blobs.scrub(&directory).await?,
@@ -167,6 +175,77 @@ impl StorageAdmin {
         total.unreachable_backends.sort();
         total.unreachable_backends.dedup();
         Ok(total)
+    }
+
+    /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
+    /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
+    pub async fn remove_store(&self, id: StoreId) -> Result<RepairReport> {
+        let stores = self.blobs.stores();
+        let start_draining = |changes: &mut StoreChanges| {
+            match changes.draining.replace(id) {
+                Some(other) if other != id => {
+                    return Err(AggregatorError::RemovalUnfinished(other));
+                }
+                _ => stores.apply_changes(changes)?,
+            }
+            let is_known = stores.list_ids().0.contains(&id) || changes.removed.contains(&id);
+            is_known
+                .then_some(())
+                .ok_or(AggregatorError::UnknownStore(id))
+        };
+        self.admin.change_stores(start_draining).await?;
+        tokio::time::sleep(DRAIN_DURATION).await;
+        let report = self.repair_stores(RepairMode::List).await?;
+        if report.is_complete() {
+            let remove = |changes: &mut StoreChanges| {
+                changes
+                    .removed
+                    .extend(changes.draining.take_if(|draining| *draining == id));
+                Ok(())
+            };
+            self.admin.change_stores(remove).await?;
+        }
+        Ok(report)
+    }
+
+    async fn repair_checkpoints(&self, mode: RepairMode) -> Result<RepairReport> {
+        let check = match mode {
+            RepairMode::List => CopyCheck::Presence,
+            RepairMode::Scrub => CopyCheck::Digest,
+        };
+        let store = CheckpointStore::new(self.blobs.stores().clone());
+        let (mut report, mut absent) = (RepairReport::default(), Vec::new());
+        for location in self.list_checkpoints().await? {
+            match store.restore_copies(&location, check).await {
+                Ok(copied_count) => report.copied_count += copied_count,
+                Err(error) => absent.push((location, error)),
+            }
+        }
+        // A running aggregator may have superseded a checkpoint since it was listed.
+        let current = self.list_checkpoints().await?;
+        for (location, error) in absent.into_iter().filter(|(one, _)| current.contains(one)) {
+            match error {
+                BlobError::NotFound(_) => report.unrecoverable.push(location.name),
+                _ => report.failed_count += 1,
+            }
+        }
+        Ok(report)
+    }
+
+    /// Lists the checkpoints that the rounds without an outcome need.
+    async fn list_checkpoints(&self) -> Result<Vec<CheckpointLocation>> {
+        let Some(head) = self.admin.read_head().await? else {
+            return Ok(Vec::new());
+        };
+        let (max_clients, mut locations) = (self.task.parameters().max_clients, Vec::new());
+        // No round past the lookahead has been announced, so none has members.
+        let rounds = (head.pending_round().0..=head.open_round().0).map(RoundNumber);
+        for round in rounds.take(DESCRIPTOR_LOOKAHEAD as usize) {
+            let log = RoundLog::read(&*self.admin.ledger, round, max_clients).await?;
+            let checkpoints = log.list_checkpoints().into_iter();
+            locations.extend(checkpoints.map(|checkpoint| locate_checkpoint(round, checkpoint)));
+        }
+        Ok(locations)
     }
 
     /// Creates a backup in `directory`, or brings the one there up to date. It is safe during a round.

@@ -13,7 +13,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onesum_storage::{BackendConfig, BlobBuffer, BlobStore, StoreConfig, StoreServer};
+use onesum_storage::{
+    BackendConfig, BlobBuffer, BlobStore, CheckpointStore, StoreConfig, StoreServer,
+};
 use onesum_transport::ServerConfig;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -71,22 +73,17 @@ async fn main() {
     }
     for (kind, backends) in [("directories", &directories[..]), ("stores", &servers)] {
         let store = BlobStore::open(backends, Some(&certificates.client)).unwrap();
-        for (method, is_transient) in [("put", false), ("put_transient", true)] {
-            let mut previous_name = None;
-            measure_row(&format!("{kind}: {method}"), async |index| {
-                let directory = format!("checkpoints/1/{method}-{index}");
-                let (name, latency) = if is_transient {
-                    time_call(store.put_transient(&directory, content.clone())).await
-                } else {
-                    time_call(store.put(&directory, content.clone())).await
-                };
-                if let Some(name) = previous_name.replace(name.unwrap()) {
-                    store.delete(&name).await.unwrap();
-                }
-                latency
-            })
-            .await;
-        }
+        let checkpoints = CheckpointStore::new(store.stores().clone());
+        let mut previous = None;
+        measure_row(&format!("{kind}: checkpoint"), async |index| {
+            let directory = format!("checkpoints/1/{index}");
+            let (written, latency) = time_call(checkpoints.put(&directory, content.clone())).await;
+            if let Some(superseded) = previous.replace(written.unwrap()) {
+                checkpoints.delete(&superseded).await;
+            }
+            latency
+        })
+        .await;
         let name = store.put("results", content.clone()).await.unwrap();
         measure_row(&format!("{kind}: get"), async |_| {
             let (result, latency) = time_call(store.get(&name)).await;

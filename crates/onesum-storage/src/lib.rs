@@ -1,7 +1,8 @@
-//! Durable state of the aggregators: a linearizable [`Ledger`] of small records, and a
-//! [`BlobStore`] of immutable, digest-checked blobs on a majority of its backends.
+//! Durable state of the aggregators: a linearizable [`Ledger`] of small records, and immutable,
+//! digest-checked blobs in a [`StoreSet`]: results in a [`BlobStore`], and running sums in a
+//! [`CheckpointStore`].
 //!
-//! Both are trusted for availability only. Every call has a bounded timeout, and none blocks a
+//! All are trusted for availability only. Every call has a bounded timeout, and none blocks a
 //! tokio worker thread. `docs/storage.md` describes the backends and their operation.
 
 mod blob;
@@ -11,8 +12,9 @@ pub mod testing;
 
 pub use blob::{
     Backend, BackendConfig, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError,
-    BlobName, BlobStore, MAX_BLOB_SIZE, RepairReport, S3Config, StoreConfig, StoreServer,
-    run_store,
+    BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, Holders, MAX_BLOB_SIZE,
+    RepairReport, S3Config, StoreChanges, StoreConfig, StoreId, StoreServer, StoreSet,
+    WrittenCheckpoint, run_store,
 };
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,

@@ -12,23 +12,26 @@ mod records;
 use migration::{BatchV1, ClockV1, ClockV2, NodeRecordV1, Refusals, ScheduleV1};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
-use records::{Batch, Clock, CoveredPrefix, FinalizerLease, NodeRecord, RoundModel, Schedule};
+use records::{
+    Batch, Clock, CoveredPrefix, LeaseRecord, NodeRecord, RangeRecord, RoundModel, Schedule,
+};
 
 struct Format {
     build_seed: fn() -> Vec<u8>,
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 13] = [
+const FORMATS: [Format; 14] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
     describe_format::<ClockV1, Clock>(),
     describe_format::<ClockV2, Clock>(),
     describe_format::<CoveredPrefix, CoveredPrefix>(),
-    describe_format::<FinalizerLease, FinalizerLease>(),
+    describe_format::<LeaseRecord, LeaseRecord>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),
+    describe_format::<RangeRecord, RangeRecord>(),
     describe_format::<Refusals, Batch>(),
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),

@@ -10,10 +10,10 @@ use onesum_crypto::RoundParameters;
 use onesum_crypto::parallel::BatchAdder;
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_runtime::run_blocking;
-use onesum_storage::{BlobBuffer, BlobName, BlobStore};
+use onesum_storage::{BlobBuffer, CheckpointStore, WrittenCheckpoint};
 use tokio::time::Instant;
 
-use crate::blobs::{build_checkpoint_directory, build_checkpoint_name, delete_in_background};
+use crate::blobs::build_checkpoint_directory;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Checkpoint, ProcessId};
 
@@ -28,6 +28,7 @@ const CHECKPOINT_RECHECK_DELAY: Duration = Duration::from_secs(1);
 /// A running sum that is durable in the blob stores.
 pub(super) struct StoredSum {
     pub checkpoint: Checkpoint,
+    written: WrittenCheckpoint,
     buffer: Arc<BlobBuffer>,
     write_started_at: Instant,
 }
@@ -35,18 +36,18 @@ pub(super) struct StoredSum {
 /// A checkpoint that its process no longer reads. It stays in the stores if this is dropped.
 #[must_use]
 pub(super) struct SupersededCheckpoint {
-    blobs: BlobStore,
-    name: BlobName,
+    store: CheckpointStore,
+    written: WrittenCheckpoint,
 }
 
 impl SupersededCheckpoint {
     pub fn delete_in_background(self) {
-        delete_in_background(&self.blobs, self.name);
+        tokio::spawn(async move { self.store.delete(&self.written).await });
     }
 }
 
 pub(super) struct RunningSum {
-    blobs: BlobStore,
+    store: CheckpointStore,
     process: ProcessId,
     sum_size: usize,
     round: RoundNumber,
@@ -58,9 +59,9 @@ pub(super) struct RunningSum {
 }
 
 impl RunningSum {
-    pub fn new(blobs: BlobStore, process: ProcessId, sum_size: usize) -> Self {
+    pub fn new(store: CheckpointStore, process: ProcessId, sum_size: usize) -> Self {
         Self {
-            blobs,
+            store,
             process,
             sum_size,
             round: RoundNumber::FIRST,
@@ -112,18 +113,17 @@ impl RunningSum {
     pub async fn store_checkpoint(&mut self, buffer: Arc<BlobBuffer>) -> Result<StoredSum> {
         let (attempt, write_started_at) = (self.attempt_count + 1, Instant::now());
         let directory = build_checkpoint_directory(self.round, self.process, attempt);
-        let name = self
-            .blobs
-            .put_transient(&directory, buffer.share_bytes())
-            .await?;
+        let written = self.store.put(&directory, buffer.share_bytes()).await?;
         self.attempt_count = attempt;
         let checkpoint = Checkpoint {
             process: self.process,
             attempt,
-            digest: Digest(name.digest),
+            digest: Digest(written.location.name.digest),
+            holder_ids: written.location.holders.0,
         };
         Ok(StoredSum {
             checkpoint,
+            written,
             buffer,
             write_started_at,
         })
@@ -132,11 +132,12 @@ impl RunningSum {
     /// Writes `sum` again if a restore has removed it. A restore between its write and its append
     /// leaves no trace in the ledger, which would then name a checkpoint that no store has.
     pub async fn repair_checkpoint(&self, sum: &StoredSum) -> Result<()> {
-        let name = build_checkpoint_name(self.round, sum.checkpoint);
-        if !self.blobs.list(&name.directory).await?.contains(&name) {
-            self.blobs
-                .put_transient(&name.directory, sum.buffer.share_bytes())
-                .await?;
+        let location = &sum.written.location;
+        if !self.store.has_copy(location).await? {
+            (self
+                .store
+                .put(&location.name.directory, sum.buffer.share_bytes()))
+            .await?;
         }
         Ok(())
     }
@@ -170,8 +171,8 @@ impl RunningSum {
     fn release_checkpoint(&mut self, sum: StoredSum) -> SupersededCheckpoint {
         self.keep_spare(sum.buffer);
         SupersededCheckpoint {
-            blobs: self.blobs.clone(),
-            name: build_checkpoint_name(self.round, sum.checkpoint),
+            store: self.store.clone(),
+            written: sum.written,
         }
     }
 

@@ -2,10 +2,10 @@
 
 mod checkpoints;
 mod finalizer;
-mod lease;
-mod verdict;
+mod ranges;
+mod stages;
 
 pub(crate) use checkpoints::CONCURRENT_READ_COUNT;
 pub(crate) use finalizer::{Finalizer, archive_and_relay_outcome};
-pub(crate) use lease::FinalizerElection;
-pub(crate) use verdict::OutcomeBuilder;
+pub(crate) use ranges::{CheckpointAdder, RangeWorker};
+pub(crate) use stages::OutcomeBuilder;

@@ -3,7 +3,7 @@
 use onesum_protocol::{Document, Statement, Task, Trust, Witness};
 use onesum_storage::{Ledger, Transaction};
 
-use super::head::{Head, build_first_schedule, put_schedule, require_unchanged};
+use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
 use super::records::Clock;
 use super::versioned::read_epoch_chain;
@@ -33,10 +33,9 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
     ];
     (prefixes.into_iter())
         .fold(
-            put_schedule(unchanged, build_first_schedule(task), clock),
+            put_schedule(delete_leases(unchanged), build_first_schedule(task), clock),
             Transaction::delete_prefix,
         )
-        .delete(keys::FINALIZER)
         .delete(keys::ROLLBACK)
         .put(keys::EPOCHS, task.to_chain().to_bytes())
 }

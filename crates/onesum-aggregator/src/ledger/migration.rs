@@ -109,7 +109,9 @@ impl From<NodeRecordV1> for NodeRecord {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct BatchV1 {
-    checkpoint: Checkpoint,
+    process: ProcessId,
+    attempt: u64,
+    digest: Digest,
     entries: Vec<Entry>,
 }
 
@@ -119,17 +121,18 @@ impl Document for BatchV1 {
 }
 
 impl From<BatchV1> for Batch {
-    fn from(
-        BatchV1 {
-            checkpoint,
-            entries,
-        }: BatchV1,
-    ) -> Self {
+    fn from(old: BatchV1) -> Self {
+        let checkpoint = Checkpoint {
+            process: old.process,
+            attempt: old.attempt,
+            digest: old.digest,
+            holder_ids: [None; 2],
+        };
         Self {
-            process: checkpoint.process,
+            process: old.process,
             members: Some(NewMembers {
                 checkpoint,
-                entries,
+                entries: old.entries,
             }),
             refusals: Vec::new(),
         }

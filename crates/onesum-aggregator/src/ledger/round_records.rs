@@ -1,5 +1,7 @@
 //! Reads and writes the records of one round that are outside the head and the log.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Announcement, Document, RoundNumber};
@@ -8,7 +10,7 @@ use onesum_storage::{Ledger, Transaction};
 use super::head::Head;
 use super::keys;
 use super::migration::Refusals;
-use super::records::CoveredPrefix;
+use super::records::{CoveredPrefix, RangeRecord};
 use super::versioned::Versioned;
 use crate::error::Result;
 
@@ -21,6 +23,12 @@ impl Head {
     ) -> Transaction {
         (self.require_pending_round())
             .put(keys::build_announcement_key(round), announcement.to_bytes())
+    }
+
+    /// Builds the transaction that names the sum of a range of the pending round, while that is pending.
+    pub fn build_range_record(&self, range_index: usize, record: &RangeRecord) -> Transaction {
+        let prefix = keys::build_range_prefix(self.pending_round());
+        (self.require_pending_round()).put(format!("{prefix}{range_index}"), record.to_bytes())
     }
 
     /// Builds the transaction that permits the abort of `round`, unless a round has ended.
@@ -42,6 +50,19 @@ pub(crate) async fn read_announcement(
 ) -> Result<Option<Announcement>> {
     let record = ledger.get(&keys::build_announcement_key(round)).await?;
     (record.map(|record| Ok(Versioned::decode(&record)?.value))).transpose()
+}
+
+/// Reads the range records of `round`, by range index.
+pub(crate) async fn read_range_records(
+    ledger: &dyn Ledger,
+    round: RoundNumber,
+) -> Result<BTreeMap<usize, RangeRecord>> {
+    let prefix = keys::build_range_prefix(round);
+    let records = ledger.scan(&prefix, "").await?;
+    (records.iter())
+        .filter_map(|record| Some((record.key.strip_prefix(&prefix)?.parse().ok()?, record)))
+        .map(|(index, record)| Ok((index, Versioned::decode(record)?.value)))
+        .collect()
 }
 
 pub(crate) async fn has_abort_request(ledger: &dyn Ledger, round: RoundNumber) -> Result<bool> {

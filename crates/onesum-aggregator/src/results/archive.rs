@@ -13,6 +13,7 @@ use onesum_protocol::{
     Certificate, Digest, Document, MemberList, Outcome, RoundNumber, Statement, Task,
     VerifiedOutcome,
 };
+use onesum_quorum::SharedMembers;
 use onesum_runtime::run_blocking;
 use onesum_storage::BlobStore;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -47,6 +48,8 @@ pub(crate) struct Archive {
     old_lists: Cache<RoundNumber, Arc<MemberList>>,
     /// Requests for old rounds thus take at most one core, and the memory of one list.
     old_list_decoder: Arc<Mutex<()>>,
+    /// The members in this node's log of the latest closed round, until a request needs them.
+    closed_members: parking_lot::Mutex<Option<SharedMembers>>,
 }
 
 /// Emptied on eviction. The cache drops an evicted value only when every thread has left its epoch,
@@ -81,6 +84,7 @@ impl Archive {
             recent_lists: configure_cache(RECENT_ROUND_COUNT + 1).build(),
             old_lists: configure_cache(CACHED_OLD_LIST_COUNT).build(),
             old_list_decoder: Arc::default(),
+            closed_members: Default::default(),
         }
     }
 
@@ -205,6 +209,22 @@ impl Archive {
         (slot.lock().clone()).ok_or(AggregatorError::TooManyOldDownloads)
     }
 
+    /// Keeps the members of a closed round's log. Otherwise every node would read the whole list from
+    /// the same few stores as soon as the round has its outcome.
+    pub fn keep_members(&self, members: SharedMembers) {
+        *self.closed_members.lock() = Some(members);
+    }
+
+    /// Returns the members from [`Self::keep_members`], if they are those of `outcome`.
+    async fn take_kept_members(&self, outcome: &Outcome) -> Option<MemberList> {
+        let is_certified = |members: &mut SharedMembers| members.read().to_set() == outcome.members;
+        let members = self.closed_members.lock().take_if(is_certified)?;
+        Some(match Arc::try_unwrap(members) {
+            Ok(members) => members.into_inner(),
+            Err(members) => run_blocking(move || members.read().clone()).await,
+        })
+    }
+
     pub async fn load_members(
         &self,
         head: &Head,
@@ -212,6 +232,9 @@ impl Archive {
     ) -> Result<Arc<MemberList>> {
         let outcome = verified.outcome();
         let load = async {
+            if let Some(members) = self.take_kept_members(outcome).await {
+                return Ok(Arc::new(members));
+            }
             let encoded_list = self
                 .load_result_file(head, outcome.round(), outcome.list_digest)
                 .await?;

@@ -8,7 +8,7 @@ use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, FinalizerLease, Head, NewMembers, NodeRecord, ProcessId, RoundLog,
+    Batch, Checkpoint, Clock, Head, LeaseRecord, NewMembers, NodeRecord, ProcessId, RoundLog,
     build_epoch_start, keys, load_epochs,
 };
 use crate::storage_admin::BackupManifest;
@@ -23,6 +23,7 @@ fn build_batch(fixture: &Fixture) -> Batch {
             process: ProcessId(1),
             attempt: 7,
             digest: Digest([1; 32]),
+            holder_ids: [Some(0), Some(4)],
         },
         entries: Vec::from([0, 1].map(|index| fixture.prepare(&round, index, &[1]).entry)),
     };
@@ -53,7 +54,7 @@ fn mutated_documents_are_refused_or_round_trip() {
     fuzz_document(&build_batch(&fixture));
     fuzz_document(&NodeRecord::new(ROUND));
     fuzz_document(&Clock::default());
-    fuzz_document(&FinalizerLease {
+    fuzz_document(&LeaseRecord {
         holder: ProcessId(1),
     });
     fuzz_document(&BackupManifest {

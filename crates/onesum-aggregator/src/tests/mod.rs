@@ -7,6 +7,7 @@ mod commits;
 mod crash_points;
 mod deadline;
 mod eviction;
+mod finalization;
 mod fuzzing;
 mod harness;
 mod imports;

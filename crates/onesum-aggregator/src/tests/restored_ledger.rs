@@ -426,8 +426,9 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_is_aborted_without_an_
     let (backup, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
     let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
     cluster.fill_round(&node, 1).await;
-    wait_until_async("each store holds only the last checkpoint", async || {
-        cluster.count_blobs("checkpoints").await == cluster.stores.len()
+    let checkpoints = node.state.upgrade().unwrap().checkpoints.clone();
+    wait_until_async("the stores hold only the last checkpoint", async || {
+        checkpoints.list("checkpoints").await.unwrap().len() == 1
     })
     .await;
     crash(node).await;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::select_all;
 use onesum_runtime::unwrap_joined;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -14,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::hedge::MIN_HEDGE_DELAY;
 use super::replica::Replica;
-use super::{BackendError, BlobError};
+use super::{BackendError, BlobError, BlobName, StoreId};
 
 /// How long [`FanOut::wait_for_remaining`] waits for a replica that is not known to be slow.
 const REMAINING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -98,6 +99,41 @@ where
         Ok(())
     }
 
+    /// Like [`Self::wait_for_successes`], but it tries every replica even if too few can succeed,
+    /// and does not wait for a slow one.
+    pub async fn wait_for_prompt_successes(&mut self, required_count: usize) {
+        while self.successes.len() < required_count && !self.unstarted.is_empty() {
+            if self.successes.len() + self.running.len() < required_count
+                || (timeout(self.hedge_delay, self.join_next_call()).await).is_err()
+            {
+                self.start_next_call();
+            }
+        }
+        if self.successes.len() < required_count {
+            self.wait_for_remaining().await;
+        }
+    }
+
+    /// Returns the first success of a read of `name`. Fails with [`BlobError::NotFound`] only if
+    /// every replica answered that it has no intact copy.
+    pub async fn wait_for_copy(&mut self, name: &BlobName) -> Result<T, BlobError> {
+        match self.wait_for_successes(1).await {
+            Ok(()) => Ok(self.successes.swap_remove(0).1),
+            Err(_) if (self.failures.iter()).all(|(_, error)| error.is_absent_copy()) => {
+                Err(BlobError::NotFound(name.clone()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Lists the replicas on which the call has started.
+    pub fn list_started_ids(&self) -> Vec<StoreId> {
+        (self.successes.iter().map(|(replica, _)| replica.id))
+            .chain(self.failures.iter().map(|(replica, _)| replica.id))
+            .chain(self.running.iter().map(|call| call.replica.id))
+            .collect()
+    }
+
     /// Waits briefly for the running calls, unless only slow replicas remain.
     pub async fn wait_for_remaining(&mut self) {
         let deadline = Instant::now() + REMAINING_TIMEOUT;
@@ -161,4 +197,24 @@ where
             Err(error) => self.failures.push((replica, error)),
         }
     }
+}
+
+/// Reads `name` from the first of `sources` that has an intact copy, and rewrites each corrupt copy
+/// before it.
+pub(super) async fn read_intact_copy(
+    sources: Vec<Arc<Replica>>,
+    name: &BlobName,
+    hedge_delay: Duration,
+) -> Result<Bytes, BlobError> {
+    let mut reads = FanOut::start(sources, 1, hedge_delay, |replica| replica.get(name.clone()));
+    let content = reads.wait_for_copy(name).await?;
+    // A missing copy is left to repair: a put or delete of it may be in progress.
+    let failures = reads.failures.drain(..);
+    let corrupt = failures.filter(|(_, error)| *error == BackendError::Corrupt);
+    let corrupt = corrupt.map(|(replica, _)| replica).collect();
+    FanOut::start_all(corrupt, |replica| {
+        replica.put(name.clone(), content.clone())
+    })
+    .detach_remaining(content.len());
+    Ok(content)
 }

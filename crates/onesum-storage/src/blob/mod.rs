@@ -1,7 +1,8 @@
-//! Immutable blobs, named by their digest and replicated on a majority of backends.
+//! Immutable blobs, named by their digest and replicated on several stores.
 
 mod backend;
 mod buffer;
+mod checkpoints;
 mod error;
 mod fan_out;
 mod hedge;
@@ -10,14 +11,17 @@ mod repair;
 mod replica;
 mod server;
 mod store;
+mod store_set;
 
 pub use backend::{Backend, BackendConfig, S3Config};
 pub use buffer::BlobBuffer;
+pub use checkpoints::{CheckpointLocation, CheckpointStore, CopyCheck, Holders, WrittenCheckpoint};
 pub use error::{BackendError, BackendFailure, BlobError};
 pub use name::BlobName;
 pub use repair::RepairReport;
 pub use server::{StoreConfig, StoreServer, run_store};
-pub use store::{BackendHealth, BlobStore};
+pub use store::BlobStore;
+pub use store_set::{BackendHealth, StoreChanges, StoreId, StoreSet};
 
 /// The maximum size of a blob, in bytes.
 pub const MAX_BLOB_SIZE: usize = 1 << 30;

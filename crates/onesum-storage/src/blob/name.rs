@@ -6,7 +6,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use onesum_runtime::run_blocking;
 
-use super::BlobError;
+use super::{BlobError, MAX_BLOB_SIZE};
 
 const MAX_SEGMENT_COUNT: usize = 8;
 /// Shorter than a digest in hexadecimal, so that no directory can collide with a blob.
@@ -73,6 +73,18 @@ pub(super) fn parse_list_directory(directory: &str) -> Result<&str, BlobError> {
         validate_directory(directory)?;
     }
     Ok(directory)
+}
+
+/// Returns the name under which `content` is stored in `directory`, if both are valid.
+pub(super) async fn name_content(directory: &str, content: &Bytes) -> Result<BlobName, BlobError> {
+    validate_directory(directory)?;
+    if content.len() > MAX_BLOB_SIZE {
+        return Err(BlobError::TooLarge(content.len()));
+    }
+    Ok(BlobName {
+        directory: directory.to_owned(),
+        digest: compute_digest(content).await,
+    })
 }
 
 /// Returns the digest of `content` without blocking a worker thread.

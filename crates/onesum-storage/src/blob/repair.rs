@@ -27,7 +27,7 @@ pub struct RepairReport {
     pub failed_count: usize,
     /// Listed blobs of which no backend has an intact copy: lost, or deleted meanwhile.
     pub unrecoverable: Vec<BlobName>,
-    /// The backends that could not be listed, and were skipped.
+    /// The backends that could not be listed, and were skipped. A draining one does not count.
     pub unreachable_backends: Vec<String>,
 }
 
@@ -80,6 +80,7 @@ impl BlobStore {
         let listings = self
             .list_replicas(parse_list_directory(directory)?, &mut report)
             .await?;
+        let archive_length = listings.len() + report.unreachable_backends.len();
         let replicas: Vec<_> = listings
             .iter()
             .map(|(replica, _)| replica.clone())
@@ -95,7 +96,7 @@ impl BlobStore {
                 write_copies(&name, content, targets, &mut report).await;
             } else if !errors.iter().all(BackendError::is_absent_copy) {
                 report.failed_count += 1;
-            } else if targets.len() == self.replicas.len() {
+            } else if targets.len() == archive_length {
                 report.unrecoverable.push(name.clone());
             }
         }
@@ -110,7 +111,11 @@ impl BlobStore {
         let listings = self.list_replicas(directory, report).await?;
         let all_names: BTreeSet<_> = listings.iter().flat_map(|(_, names)| names).collect();
         let mut missing_copies = MissingCopies::new();
-        for (replica, names) in &listings {
+        let members = self.stores().get_members();
+        for (replica, names) in listings
+            .iter()
+            .filter(|(replica, _)| !members.is_draining(replica))
+        {
             for &name in all_names.iter().filter(|name| !names.contains(name)) {
                 missing_copies
                     .entry(name.clone())
@@ -127,15 +132,17 @@ impl BlobStore {
         directory: &str,
         report: &mut RepairReport,
     ) -> Result<Vec<(Arc<Replica>, BTreeSet<BlobName>)>, BlobError> {
-        let mut listings = FanOut::start_all(self.replicas.to_vec(), |replica| {
+        let members = self.stores().get_members();
+        let mut listings = FanOut::start_all(members.archive().to_vec(), |replica| {
             replica.list(directory.to_owned())
         });
         listings
-            .wait_for_successes(self.get_majority_count())
+            .wait_for_successes(members.get_majority_count())
             .await?;
         listings.wait_for_all().await;
         let unreachable = listings.failures.iter();
         report.unreachable_backends = unreachable
+            .filter(|(replica, _)| !members.is_draining(replica))
             .map(|(replica, _)| replica.name.clone())
             .collect();
         let collect_names = |(replica, names): (_, Vec<_>)| {

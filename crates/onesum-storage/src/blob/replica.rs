@@ -1,6 +1,7 @@
 //! One backend of a blob store, with timeouts, digest checks and its recent health.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 
 use super::hedge::MIN_HEDGE_DELAY;
 use super::name::compute_digest;
-use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE};
+use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE, StoreId};
 
 /// Bounds a call, before the allowance for its content.
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +28,7 @@ const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 const BACKGROUND_BUDGET_MIB: u32 = 64;
 
 pub(super) struct Replica {
+    pub id: StoreId,
     pub name: String,
     backend: Arc<dyn Backend>,
     failing_until: Mutex<Instant>,
@@ -37,8 +39,9 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub fn new(backend: Arc<dyn Backend>) -> Self {
+    pub fn new(id: StoreId, backend: Arc<dyn Backend>) -> Self {
         Self {
+            id,
             name: backend.get_name(),
             backend,
             failing_until: Mutex::new(Instant::now()),
@@ -83,6 +86,27 @@ impl Replica {
             return Err(BackendError::Corrupt);
         }
         Ok(content)
+    }
+
+    /// Returns all of `range` of this replica's copy. A copy that is too short is corrupt.
+    pub async fn get_range(
+        self: Arc<Self>,
+        name: BlobName,
+        range: Range<usize>,
+    ) -> Result<Bytes, BackendError> {
+        let size = range.len();
+        let read = self.backend.get_range(&name, range);
+        let content = self.run_call(get_transfer_timeout(size), read).await?;
+        (content.len() == size)
+            .then_some(content)
+            .ok_or(BackendError::Corrupt)
+    }
+
+    /// Succeeds if this replica has a copy of `name`, whose directory should hold few other blobs.
+    pub async fn check_copy(self: Arc<Self>, name: BlobName) -> Result<(), BackendError> {
+        let listing = self.backend.list(&name.directory);
+        let names = self.run_call(BASE_TIMEOUT, listing).await?;
+        (names.contains(&name).then_some(())).ok_or(BackendError::Missing)
     }
 
     pub async fn list(self: Arc<Self>, directory: String) -> Result<Vec<BlobName>, BackendError> {

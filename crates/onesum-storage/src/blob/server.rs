@@ -3,6 +3,7 @@
 //! Invariant: a PUT is acknowledged only once content with the digest in its name is durable.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use super::name::{get_health_blob, parse_list_directory};
 use super::{Backend, BackendError, BlobError, BlobName, MAX_BLOB_SIZE};
 
 pub(super) const BLOBS_PATH: &str = "/v1/blobs";
+pub(super) const RANGES_PATH: &str = "/v1/ranges";
 pub(super) const LIST_PATH: &str = "/v1/list";
 /// Marks a 404 response as the answer that the blob does not exist.
 pub(super) const MISSING_HEADER: &str = "onesum-blob-missing";
@@ -83,6 +85,7 @@ impl StoreServer {
                 &format!("{BLOBS_PATH}/{{*name}}"),
                 get(get_blob).put(put_blob).delete(delete_blob),
             )
+            .route(&format!("{RANGES_PATH}/{{*name}}"), get(get_range))
             .route(LIST_PATH, get(list_blobs))
             .route("/healthz", get(check_health))
             .with_state(self.backend);
@@ -134,7 +137,23 @@ async fn get_blob(
     State(backend): BackendState,
     Path(name): Path<String>,
 ) -> Result<Response, Rejection> {
-    let (size, chunks) = backend.get_stream(name.parse()?).await?;
+    send_content(&backend, &name, None).await
+}
+
+async fn get_range(
+    State(backend): BackendState,
+    Path(name): Path<String>,
+    Query(range): Query<Range<usize>>,
+) -> Result<Response, Rejection> {
+    send_content(&backend, &name, Some(range)).await
+}
+
+async fn send_content(
+    backend: &DirectoryBackend,
+    name: &str,
+    range: Option<Range<usize>>,
+) -> Result<Response, Rejection> {
+    let (size, chunks) = backend.get_stream(name.parse()?, range).await?;
     Ok(([(CONTENT_LENGTH, size)], Body::from_stream(chunks)).into_response())
 }
 

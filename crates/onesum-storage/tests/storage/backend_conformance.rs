@@ -51,7 +51,11 @@ async fn wrong_s3_bucket_or_secret_is_not_a_missing_blob() {
             Err(BlobError::Unavailable(_))
         ));
         assert!(store.delete(&name).await.is_err());
-        assert!(store.check_backends().await[0].error.is_some());
+        assert!(
+            store.stores().check_backends(|_| true).await[0]
+                .error
+                .is_some()
+        );
     }
 }
 
@@ -89,7 +93,8 @@ async fn check_empty_store(backends: &Backends) {
     assert_eq!(store.list("absent").await, Ok(Vec::new()));
     assert!(
         store
-            .check_backends()
+            .stores()
+            .check_backends(|_| true)
             .await
             .iter()
             .all(|health| health.error.is_none())
@@ -115,13 +120,15 @@ async fn check_round_trips(backends: &Backends) {
         let content = generate_content(size as u64, size);
         let name = put_everywhere(backends, "sizes/a-1_b.2", &content).await;
         assert_eq!(name, compute_name("sizes/a-1_b.2", &content));
-        assert_eq!(
-            store
-                .put_transient(&name.directory, content.clone())
-                .await
-                .as_ref(),
-            Ok(&name)
-        );
+        let backend = &backends.backends[0];
+        for range in [0..size, size / 3..size / 2, size / 7..size] {
+            if !range.is_empty() {
+                let read = backend.get_range(&name, range.clone()).await;
+                assert!(read == Ok(content.slice(range)), "size {size}");
+            }
+        }
+        let too_long = backend.get_range(&name, 0..size + 1).await;
+        assert!(!too_long.is_ok_and(|content| content.len() > size));
         assert!(store.get(&name).await == Ok(content), "size {size}");
         store.delete(&name).await.unwrap();
         for backend in &backends.backends {

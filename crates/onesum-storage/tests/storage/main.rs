@@ -3,6 +3,7 @@
 //! `scripts/install-test-servers` installs the servers, and each test starts its own.
 
 mod backend_conformance;
+mod checkpoints;
 mod configuration;
 mod directory;
 mod etcd_faults;

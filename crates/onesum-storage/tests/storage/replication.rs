@@ -78,10 +78,6 @@ async fn every_call_tolerates_one_failed_or_hung_backend() {
             let start_time = Instant::now();
             assert_eq!(store.put("results", CONTENT).await.as_ref(), Ok(&name));
             assert_eq!(start_time.elapsed(), Duration::ZERO);
-            assert_eq!(
-                store.put_transient("results", CONTENT).await.as_ref(),
-                Ok(&name)
-            );
             assert_eq!(store.get(&name).await, Ok(CONTENT));
             assert_eq!(store.list("").await, Ok(vec![name.clone()]));
             assert_eq!(store.delete(&name).await, Ok(()));
@@ -91,7 +87,7 @@ async fn every_call_tolerates_one_failed_or_hung_backend() {
                 "{fault:?} at {index}"
             );
 
-            let health = store.check_backends().await;
+            let health = store.stores().check_backends(|_| true).await;
             assert_eq!(
                 health.iter().position(|health| health.error.is_some()),
                 Some(index)
@@ -120,105 +116,10 @@ async fn only_reads_succeed_without_a_majority() {
             panic!("a put succeeded on one backend of three");
         };
         assert_eq!(failures.len(), 2);
-        assert!(store.put_transient("results", CONTENT).await.is_err());
         assert!(store.list("").await.is_err());
         assert!(store.repair("").await.is_err());
         assert!(store.delete(&name).await.is_err());
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn transient_put_writes_two_copies_and_repair_adds_the_rest() {
-    let fixture = Fixture::new();
-    fixture
-        .store
-        .put_transient("results", CONTENT)
-        .await
-        .unwrap();
-    assert_eq!(fixture.count_copies().await, 2);
-    fixture.store.get(&fixture.name).await.unwrap();
-    assert_eq!(fixture.count_calls(CallKind::GetBlob), 1);
-    assert_eq!(fixture.store.repair("").await.unwrap().copied_count, 1);
-    assert_eq!(fixture.count_copies().await, 3);
-}
-
-fn create_backends(count: usize) -> Vec<MemoryBackend> {
-    Vec::from_iter((0..count).map(|index| MemoryBackend::new(format!("store-{index}"))))
-}
-
-fn open_store<'a>(
-    backends: impl Iterator<Item = &'a MemoryBackend>,
-    faults: &FaultInjector,
-) -> BlobStore {
-    let wrapped = backends.map(|backend| faults.wrap_backend(Arc::new(backend.clone())));
-    BlobStore::from_backends(wrapped.collect()).unwrap()
-}
-
-#[tokio::test(start_paused = true)]
-async fn transient_blobs_spread_two_copies_over_any_count_of_backends() {
-    const BLOB_COUNT: usize = 400;
-    for backend_count in [3, 4, 9] {
-        let (backends, faults) = (create_backends(backend_count), FaultInjector::new());
-        let store = open_store(backends.iter(), &faults);
-        let mut names = Vec::new();
-        for index in 0..BLOB_COUNT {
-            let content = Bytes::from(index.to_string());
-            names.push(store.put_transient("checkpoints", content).await.unwrap());
-        }
-        assert_eq!(faults.take_calls().len(), 2 * BLOB_COUNT);
-        for backend in &backends {
-            let copy_count = backend.list("checkpoints").await.unwrap().len();
-            assert!(
-                copy_count * backend_count < 2 * BLOB_COUNT * 5 / 4,
-                "{copy_count}"
-            );
-        }
-
-        // A reader with another order, and with one backend replaced, needs at most two reads.
-        let replacement = MemoryBackend::new("replacement");
-        let store = open_store(backends[1..].iter().rev().chain([&replacement]), &faults);
-        for name in &names {
-            store.get(name).await.unwrap();
-            assert!(faults.take_calls().len() <= 2);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn get_finds_a_copy_on_any_backend() {
-    let name = compute_name("checkpoints", &CONTENT);
-    for index in 0..5 {
-        let backends = create_backends(5);
-        backends[index].put(&name, CONTENT).await.unwrap();
-        let store = open_store(backends.iter(), &FaultInjector::new());
-        assert_eq!(store.get(&name).await, Ok(CONTENT));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn transient_put_stops_hedging_when_every_backend_is_slow() {
-    let fixture = Fixture::new();
-    let count_writes = async |duration| {
-        let earlier_count = fixture.count_calls(CallKind::PutBlob);
-        let faults = fixture.faults.iter();
-        let delays = faults.map(|faults| faults.inject_always(Fault::BlockBefore, |_| true));
-        let delays: Vec<_> = delays.collect();
-        let release = async {
-            sleep(duration).await;
-            for delay in delays {
-                delay.release().await;
-            }
-        };
-        let (name, ()) = tokio::join!(fixture.store.put_transient("results", CONTENT), release);
-        name.unwrap();
-        sleep(duration).await;
-        fixture.count_calls(CallKind::PutBlob) - earlier_count
-    };
-    let mut write_counts = Vec::new();
-    for duration_ms in [400, 400, 400, 400, 1_100] {
-        write_counts.push(count_writes(Duration::from_millis(duration_ms)).await);
-    }
-    assert_eq!(write_counts, [3, 3, 2, 2, 3]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -262,8 +163,7 @@ async fn slow_write_does_not_recreate_a_deleted_blob() {
 async fn read_heals_the_corrupt_copies_that_it_meets() {
     // The only intact copy is on the backend that a read tries last.
     let fixture = Fixture::with_copies([Some("corrupt"); 3]).await;
-    let last_index = (usize::from(fixture.name.digest[0]) + 2) % 3;
-    fixture.backends[last_index]
+    fixture.backends[2]
         .put(&fixture.name, CONTENT)
         .await
         .unwrap();
@@ -306,7 +206,11 @@ async fn a_listing_waits_for_a_full_backend_that_answers_last() {
     let fixture = Fixture::with_copies([Some("content"), None, None]).await;
     let faults = &fixture.faults[0];
     faults.inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
-    assert!(fixture.store.check_backends().await[0].error.is_some());
+    assert!(
+        fixture.store.stores().check_backends(|_| true).await[0]
+            .error
+            .is_some()
+    );
 
     let delay = faults.inject_once(Fault::BlockBefore, |call| call.kind == CallKind::ListBlobs);
     let answer_late = async {
@@ -405,4 +309,17 @@ async fn scrub_rewrites_a_copy_that_cannot_be_read() {
     fixture.faults[1].inject_once(Fault::FailBefore, |call| call.kind == CallKind::GetBlob);
     assert!(fixture.store.scrub("").await.unwrap().is_complete());
     assert_eq!(fixture.count_copies().await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_one_blob_start_at_different_backends() {
+    let fixture = Fixture::with_copies([Some("content"); 3]).await;
+    for reader_index in 0..6 {
+        let store = fixture.store.clone().with_reader_index(reader_index);
+        store.get(&fixture.name).await.unwrap();
+    }
+    assert_eq!(
+        fixture.faults.map(|faults| faults.take_calls().len()),
+        [2; 3]
+    );
 }

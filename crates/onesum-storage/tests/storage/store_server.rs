@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use onesum_storage::{
-    BackendConfig, BackendError, BlobError, BlobStore, MAX_BLOB_SIZE, StoreConfig, run_store,
+    BackendConfig, BackendError, BlobError, BlobStore, CheckpointStore, MAX_BLOB_SIZE, StoreConfig,
+    StoreSet, run_store,
 };
 use onesum_testing::wait_until_async;
 use onesum_transport::ServerConfig;
@@ -125,7 +126,7 @@ async fn small_blobs_do_not_wait_for_large_transfers() {
 
     let url = server.url.clone();
     let store = BlobStore::open(&[BackendConfig::Store { url }], None).unwrap();
-    assert_eq!(store.check_backends().await[0].error, None);
+    assert_eq!(store.stores().check_backends(|_| true).await[0].error, None);
     let name = store.put("watermarks", CONTENT).await.unwrap();
     assert_eq!(store.get(&name).await, Ok(CONTENT));
     let staged_count = count_files(&root.path().join("checkpoints"));
@@ -196,7 +197,7 @@ async fn put_and_get_continue_after_a_server_stops() {
             url: server.url.clone(),
         })
         .collect();
-    let store = BlobStore::open(&configs, None).unwrap();
+    let store = CheckpointStore::new(StoreSet::open(&configs, None, None).unwrap());
     let mut blobs = Vec::new();
     for seed in 0..12 {
         if seed == 6 {
@@ -204,15 +205,12 @@ async fn put_and_get_continue_after_a_server_stops() {
         }
         let content = generate_content(seed, 2_000_000);
         blobs.push((
-            store
-                .put_transient("checkpoints", content.clone())
-                .await
-                .unwrap(),
+            store.put("checkpoints", content.clone()).await.unwrap(),
             content,
         ));
     }
-    for (name, content) in blobs {
-        assert!(store.get(&name).await == Ok(content));
+    for (written, content) in blobs {
+        assert!(store.get(&written.location).await == Ok(content));
     }
 }
 

@@ -5,6 +5,7 @@ mod download;
 mod remote;
 mod s3;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -31,6 +32,13 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns the copy of `name` as stored, or [`BackendError::Missing`].
     async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError>;
+
+    /// Like [`Self::get`], for the bytes in `range`. It returns fewer, or fails, if the copy is shorter.
+    async fn get_range(&self, name: &BlobName, range: Range<usize>) -> Result<Bytes, BackendError> {
+        let content = self.get(name).await?;
+        let is_present = content.get(range.clone()).is_some();
+        (is_present.then(|| content.slice(range))).ok_or(BackendError::Corrupt)
+    }
 
     /// Returns the names in `directory` and below it, in any order. `""` is the root.
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError>;

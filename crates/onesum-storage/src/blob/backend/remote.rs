@@ -1,5 +1,7 @@
 //! The client of an `onesum store` server.
 
+use std::ops::Range;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_transport::{ClientTls, build_client, format_error_chain};
@@ -8,7 +10,7 @@ use url::Url;
 
 use super::Backend;
 use super::download::{read_body, wait_for_progress};
-use crate::blob::server::{BLOBS_PATH, LIST_PATH, MISSING_HEADER};
+use crate::blob::server::{BLOBS_PATH, LIST_PATH, MISSING_HEADER, RANGES_PATH};
 use crate::blob::{BackendError, BlobError, BlobName};
 
 /// The characters of an error response that a message quotes.
@@ -54,6 +56,12 @@ impl Backend for RemoteBackend {
 
     async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
         download_body(self.client.get(self.get_blob_url(name))).await
+    }
+
+    async fn get_range(&self, name: &BlobName, range: Range<usize>) -> Result<Bytes, BackendError> {
+        let (base_url, Range { start, end }) = (&self.base_url, range);
+        let url = format!("{base_url}{RANGES_PATH}/{name}?start={start}&end={end}");
+        download_body(self.client.get(url)).await
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {

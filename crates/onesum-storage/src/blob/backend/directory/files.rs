@@ -5,7 +5,8 @@
 //! crash. No file descriptor outlives a call, so the root may be wiped or replaced at any time.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -14,6 +15,7 @@ use onesum_fs::{create_durable_directory, sync_directory};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+use crate::blob::buffer::BLOCK_SIZE;
 use crate::blob::name::validate_directory;
 use crate::blob::{BackendError, BlobName, MAX_BLOB_SIZE};
 
@@ -64,6 +66,22 @@ impl BlobFiles {
             ignore_not_found(File::open(self.get_path(name)))?.ok_or(BackendError::Missing)?;
         let size = check_blob_size(&file.metadata()?)?;
         Ok((file, size))
+    }
+
+    /// Returns the file of `name`, positioned at the start of the block in which `range` starts, and
+    /// the bytes from there to the end of `range`. A file that lacks part of `range` is corrupt.
+    pub fn open_range(
+        &self,
+        name: &BlobName,
+        range: Range<usize>,
+    ) -> Result<(File, usize), BackendError> {
+        let (mut file, size) = self.open_blob(name)?;
+        if range.start > range.end || range.end > size {
+            return Err(BackendError::Corrupt);
+        }
+        let position = range.start - range.start % BLOCK_SIZE;
+        file.seek(SeekFrom::Start(position as u64))?;
+        Ok((file, range.end - position))
     }
 
     /// Returns the size of `name` without opening its file.

@@ -4,6 +4,7 @@ mod direct_io;
 mod files;
 mod streaming;
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::direct_io::{read_content, write_content};
 use self::files::BlobFiles;
 use super::Backend;
+use crate::blob::buffer::BLOCK_SIZE;
 use crate::blob::{BackendError, BlobName};
 
 /// Bounds the threads, and the content, that a hung disk can retain.
@@ -86,6 +88,15 @@ impl Backend for DirectoryBackend {
         self.run_call(move |files| {
             let (file, size) = files.open_blob(&name)?;
             Ok(read_content(&file, size)?)
+        })
+        .await
+    }
+
+    async fn get_range(&self, name: &BlobName, range: Range<usize>) -> Result<Bytes, BackendError> {
+        let name = name.clone();
+        self.run_call(move |files| {
+            let (file, size) = files.open_range(&name, range.clone())?;
+            Ok(read_content(&file, size)?.slice(range.start % BLOCK_SIZE..))
         })
         .await
     }

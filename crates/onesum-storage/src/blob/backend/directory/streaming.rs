@@ -2,8 +2,9 @@
 //!
 //! A thread hashes and writes, or reads, one chunk while the connection's task moves the next.
 
-use std::io;
+use std::ops::Range;
 use std::pin::pin;
+use std::{io, iter};
 
 use bytes::Bytes;
 use futures::Stream;
@@ -14,7 +15,8 @@ use tokio::task::spawn_blocking;
 
 use super::DirectoryBackend;
 use super::direct_io::{read_content, write_content};
-use crate::blob::buffer::{BlobBuffer, HUGE_PAGE_SIZE};
+use super::files::BlobFiles;
+use crate::blob::buffer::{BLOCK_SIZE, BlobBuffer, HUGE_PAGE_SIZE};
 use crate::blob::{BackendError, BlobName};
 
 const CHUNK_SIZE: usize = HUGE_PAGE_SIZE;
@@ -68,26 +70,35 @@ impl DirectoryBackend {
         unwrap_joined(writer.await).await
     }
 
-    /// Returns the size of the copy of `name`, and its content as stored.
+    /// Returns the size of the copy of `name`, and its content as stored; or those of its `range`.
     pub async fn get_stream(
         &self,
         name: BlobName,
+        range: Option<Range<usize>>,
     ) -> Result<(usize, impl Stream<Item = io::Result<Bytes>> + use<>), BackendError> {
         let read_size = |name: BlobName| self.run_call(move |files| files.read_blob_size(&name));
         // A request that waits for a permit holds no descriptor. A repair may replace the file
         // meanwhile, so the response has the size of the file that is opened.
         let size = read_size(name.clone()).await?;
         let permit = self.acquire_stream_permit(size).await;
-        let (file, size) = self.run_call(move |files| files.open_blob(&name)).await?;
+        let skipped_size = range.as_ref().map_or(0, |range| range.start % BLOCK_SIZE);
+        let open_file = move |files: &BlobFiles| match range {
+            Some(range) => files.open_range(&name, range),
+            None => files.open_blob(&name),
+        };
+        let (file, size) = self.run_call(open_file).await?;
         let (sender, mut receiver) = mpsc::channel(1);
         spawn_blocking(move || {
             let _permit = permit;
+            let starts = iter::once(skipped_size).chain(iter::repeat(0));
             // The response ends at the first error, which closes the channel.
-            get_chunk_lengths(size)
-                .all(|length| sender.blocking_send(read_content(&file, length)).is_ok())
+            get_chunk_lengths(size).zip(starts).all(|(length, start)| {
+                let chunk = read_content(&file, length).map(|chunk| chunk.slice(start..));
+                sender.blocking_send(chunk).is_ok()
+            })
         });
         Ok((
-            size,
+            size - skipped_size,
             futures::stream::poll_fn(move |context| receiver.poll_recv(context)),
         ))
     }

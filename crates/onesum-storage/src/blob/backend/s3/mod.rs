@@ -5,6 +5,7 @@
 
 mod listing;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Once;
 use std::time::Duration;
@@ -15,7 +16,9 @@ use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    Certificate, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use onesum_transport::format_error_chain;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use url::Url;
@@ -84,6 +87,20 @@ impl S3Backend {
             versioning_warning: Once::new(),
         })
     }
+
+    async fn download_object(
+        &self,
+        name: &BlobName,
+        options: GetOptions,
+    ) -> Result<Bytes, BackendError> {
+        match wait_for_progress(self.bucket.get_opts(&name.to_string().into(), options)).await? {
+            Ok(object) => {
+                read_body(object.range.end - object.range.start, object.into_stream()).await
+            }
+            Err(error) if is_missing_key(&error) => Err(BackendError::Missing),
+            Err(error) => Err(BackendError::from_cause(error)),
+        }
+    }
 }
 
 #[async_trait]
@@ -112,11 +129,12 @@ impl Backend for S3Backend {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
-        match wait_for_progress(self.bucket.get(&name.to_string().into())).await? {
-            Ok(object) => read_body(object.meta.size, object.into_stream()).await,
-            Err(error) if is_missing_key(&error) => Err(BackendError::Missing),
-            Err(error) => Err(BackendError::from_cause(error)),
-        }
+        self.download_object(name, GetOptions::new()).await
+    }
+
+    async fn get_range(&self, name: &BlobName, range: Range<usize>) -> Result<Bytes, BackendError> {
+        let range = range.start as u64..range.end as u64;
+        (self.download_object(name, GetOptions::new().with_range(Some(range)))).await
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {

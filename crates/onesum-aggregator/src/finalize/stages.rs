@@ -1,5 +1,15 @@
 //! Computes a closed round's outcome, and stores its sum and member list.
 //!
+//! | Stage | Follows | Does |
+//! |---|---|---|
+//! | `seal` | the close | Stores the final watermark at a quorum. |
+//! | `add` | the close | Adds the checkpoints. |
+//! | `store members` | `seal` | Encodes and stores the member list. |
+//! | `check` | `seal`, `add` | Compares the masked sum with the commitments, and computes its digest. |
+//! | `release` | `check` | Has the replicas certify that digest and release the key. |
+//! | `unmask` | `release` | Removes the mask. |
+//! | `verify`, `store sum` | `unmask` | Checks the result as a device will, while it is stored. |
+//!
 //! The outcome is a function of the round's log and checkpoints, so every node computes the same one.
 
 use std::pin::pin;
@@ -16,9 +26,10 @@ use onesum_protocol::{
 use onesum_quorum::{Quorum, QuorumError, SharedMembers};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobStore, Ledger};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
+use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
@@ -30,9 +41,16 @@ const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);
 
 const STORAGE_LOST: Verdict = build_abort(AbortReason::StorageLost);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Computation {
+    First,
+    Final,
+}
+
 pub(crate) struct OutcomeBuilder {
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
+    pub adder: CheckpointAdder,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
     pub announcements: Arc<Announcements>,
@@ -51,10 +69,13 @@ impl OutcomeBuilder {
         let announced = self.announcements.load_announcement(head, number).await?;
         let round = announced.round.clone().with_model(head.get_model(number));
         let sealing = async {
-            Result::<_>::Ok(!head.lost_rounds.contains(&number) && self.seal_members(&log).await?)
+            Result::<_>::Ok(
+                !head.lost_rounds.contains(&number)
+                    && run_stage("seal", self.seal_members(&log)).await?,
+            )
         };
         // Only the release must follow the final watermark, so the checkpoints are read meanwhile.
-        let addition = add_checkpoints(&self.blobs, &round, &log).boxed();
+        let addition = run_stage("add", self.adder.add_by_ranges(&round, &log)).boxed();
         let (is_sealed, addition) = match select(pin!(sealing), addition).await {
             Either::Left((is_sealed, addition)) => (is_sealed, addition),
             Either::Right((sum, sealing)) => (sealing.await, ready(sum).boxed()),
@@ -75,7 +96,10 @@ impl OutcomeBuilder {
         };
         let (verdict, list_digest, ()) = tokio::try_join!(
             verdict,
-            self.store_members(number, Arc::clone(&members)),
+            run_stage(
+                "store members",
+                self.store_members(number, Arc::clone(&members))
+            ),
             store_refusals(&self.blobs, &log),
         )?;
         let members = members.read().to_set();
@@ -109,7 +133,7 @@ impl OutcomeBuilder {
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
                 let is_lost = has_abort_request(&*self.ledger, log.round()).await?
-                    || (has_superseded_checkpoint(&self.blobs, log).await).unwrap_or(false);
+                    || (has_superseded_checkpoint(&self.adder.store, log).await).unwrap_or(false);
                 is_lost.then_some(STORAGE_LOST).ok_or(error)
             }
             result => result,
@@ -128,37 +152,56 @@ impl OutcomeBuilder {
         }
     }
 
-    /// Returns the verdict that publishes the result of `addition`. If that contradicts the
-    /// commitments, a second computation from the stores rules out a transient fault of this machine.
+    /// Returns the verdict that publishes the result of `addition`.
+    ///
+    /// If that sum is unreadable or wrong, it is computed once more from whole checkpoints, which have
+    /// digests. That rules out a corrupt range and a transient fault of any machine, so the second
+    /// sum is final.
     async fn publish_sum(
         &self,
         round: &Round,
         log: &RoundLog,
         addition: impl Future<Output = Result<RunningSum>>,
     ) -> Result<Verdict> {
+        match self
+            .open_sum(round, log, addition, Computation::First)
+            .await
+        {
+            Ok(Some(verdict)) => return Ok(verdict),
+            Ok(None) => {
+                tracing::warn!(round = %log.round(), "the sum contradicts the commitments; computing it again")
+            }
+            Err(AggregatorError::CheckpointUnreadable { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let addition = run_stage("add", add_checkpoints(&self.adder.store, round, log));
+        let verdict = self
+            .open_sum(round, log, addition, Computation::Final)
+            .await?;
+        Ok(verdict.unwrap_or(build_abort(AbortReason::CommitmentMismatch)))
+    }
+
+    /// Runs the stages after `addition`. Returns `None` if the sum contradicts the commitments.
+    async fn open_sum(
+        &self,
+        round: &Round,
+        log: &RoundLog,
+        addition: impl Future<Output = Result<RunningSum>>,
+        computation: Computation,
+    ) -> Result<Option<Verdict>> {
         let commitment_sum = self.quorum.fetch_commitment_sum(round, log.members());
         let (sum, commitment_sum) = tokio::join!(addition, commitment_sum);
-        let (sum, commitment_sum) = (sum?, commitment_sum?);
-        let sum = close_sum(sum, log, &commitment_sum)?;
-        // The release fixes the sum for good, so the first computation is checked before it.
-        let (is_valid, digest, sum) = run_blocking(move || {
-            let (is_valid, digest) =
-                rayon::join(|| sum.matches_commitments(), || sum.compute_digest());
-            (is_valid, digest, sum)
-        })
-        .await;
-        if !is_valid {
-            drop(sum);
-        } else if let Some(verdict) = self.release_and_unmask(round, log, sum, digest).await? {
-            return Ok(verdict);
+        let sum = close_sum(sum?, log, &commitment_sum?)?;
+        let check = run_blocking(move || {
+            let checks = rayon::join(|| sum.matches_commitments(), || sum.compute_digest());
+            (checks, sum)
+        });
+        let ((is_valid, digest), sum) = run_stage("check", check).await;
+        // The release fixes the sum for good. An abort for a mismatch needs one as its evidence.
+        if !is_valid && computation == Computation::First {
+            return Ok(None);
         }
-
-        tracing::warn!(round = %log.round(), "the sum contradicts the commitments; computing it again");
-        let sum = add_checkpoints(&self.blobs, round, log).await?;
-        let sum = close_sum(sum, log, &commitment_sum)?;
-        let (digest, sum) = run_blocking(|| (sum.compute_digest(), sum)).await;
-        let verdict = self.release_and_unmask(round, log, sum, digest).await?;
-        Ok(verdict.unwrap_or(build_abort(AbortReason::CommitmentMismatch)))
+        self.release_and_unmask(round, log, sum, digest).await
     }
 
     /// Returns `None` if the unmasked sum does not verify. The release names the `digest` of
@@ -170,15 +213,17 @@ impl OutcomeBuilder {
         masked_sum: MaskedSum,
         digest: Digest,
     ) -> Result<Option<Verdict>> {
-        let (release, key) = (self.quorum.release_key(round, log.members(), digest)).await?;
-        let verdict = match run_blocking(move || masked_sum.remove_mask(&release, &key)).await {
+        let release = self.quorum.release_key(round, log.members(), digest);
+        let (release, key) = run_stage("release", release).await?;
+        let unmasking = run_blocking(move || masked_sum.remove_mask(&release, &key));
+        let verdict = match run_stage("unmask", unmasking).await {
             Ok(sum) => {
                 let sum = Arc::new(sum);
                 let verified_sum = Arc::clone(&sum);
                 // No outcome names a file that fails, so it is never served, and expires with its round.
                 let (verification, verdict) = tokio::try_join!(
-                    run_blocking(move || verified_sum.verify()).map(Ok),
-                    self.store_sum(log.round(), sum),
+                    run_stage("verify", run_blocking(move || verified_sum.verify())).map(Ok),
+                    run_stage("store sum", self.store_sum(log.round(), sum)),
                 )?;
                 verification.map(|()| verdict)
             }
@@ -196,6 +241,15 @@ impl OutcomeBuilder {
         self.archive.store_result_file(round, result.into()).await?;
         Ok(verdict)
     }
+}
+
+/// Runs `work`, and logs its duration at the debug level.
+pub(super) async fn run_stage<T>(stage: &str, work: impl Future<Output = T>) -> T {
+    let started_at = Instant::now();
+    let output = work.await;
+    let duration_ms = started_at.elapsed().as_millis();
+    tracing::debug!(stage, duration_ms, "finalization stage ended");
+    output
 }
 
 /// The quorum's client adds the released set, if the replicas hold one.

@@ -1,0 +1,25 @@
+//! The record of the stores that an operator has added and removed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::Document;
+use onesum_storage::{Ledger, StoreChanges};
+
+use super::keys;
+use super::versioned::Versioned;
+use crate::error::Result;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoreRecord(pub StoreChanges);
+
+impl Document for StoreRecord {
+    const NAME: &'static str = "store record";
+    const MAGIC: [u8; 4] = *b"1SLT";
+}
+
+/// Reads how the stores differ from those in the configuration.
+pub(crate) async fn read_store_changes(ledger: &dyn Ledger) -> Result<StoreChanges> {
+    match ledger.get(keys::STORES).await? {
+        Some(record) => Ok(Versioned::<StoreRecord>::decode(&record)?.value.0),
+        None => Ok(StoreChanges::default()),
+    }
+}

@@ -1,0 +1,105 @@
+//! The addition of many checkpoints by ranges, and the copies that finalization needs.
+
+use onesum_protocol::{RoundNumber, api};
+use onesum_storage::Backend;
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+
+use super::harness::{Cluster, Phone, TestNode, crash, is_outcome_write};
+use crate::blobs::locate_checkpoint;
+
+/// Returns a leader without a checkpoint, five nodes with one each, and the members.
+async fn fill_round_at_five_nodes(cluster: &Cluster) -> (TestNode, Vec<TestNode>, Vec<Phone>) {
+    let leader = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&leader).await, 1_000);
+    let mut nodes = Vec::new();
+    for phones in phones.chunks(200) {
+        let node = cluster.start_node().await;
+        cluster.upload_all(&node, phones).await;
+        nodes.push(node);
+    }
+    (leader, nodes, phones)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_finalizer_needs_only_the_range_sums_of_other_nodes() {
+    let cluster = Cluster::new(2);
+    let (leader, nodes, phones) = fill_round_at_five_nodes(&cluster).await;
+    // Only the last two nodes, which add the ranges, can read a checkpoint.
+    for node in nodes[..3].iter().chain([&leader]) {
+        node.faults.inject_always(Fault::BlockBefore, |call| {
+            call.matches(CallKind::GetBlob, "checkpoints/")
+                && !call.matches(CallKind::GetBlob, "/range-")
+        });
+    }
+    cluster.pass_deadline().await;
+    cluster.assert_published(&leader, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_finalizer_adds_the_ranges_of_lost_nodes_and_survives_corrupt_ones() {
+    let cluster = Cluster::new(2);
+    let (leader, nodes, phones) = fill_round_at_five_nodes(&cluster).await;
+    for node in nodes {
+        crash(node).await;
+    }
+    let store = &cluster.stores[0];
+    for name in store.list("checkpoints").await.unwrap() {
+        let Ok(content) = store.get(&name).await else {
+            continue;
+        };
+        // Each range then has a wrong residue that is still canonical.
+        let mut content = content.to_vec();
+        let length = content.len();
+        content[length / 4..length / 4 + 64].fill(0);
+        content[length - 64..].fill(0);
+        store.put(&name, content.into()).await.unwrap();
+    }
+    cluster.close_round().await;
+    cluster.assert_published(&leader, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_checkpoint_of_a_lost_node_survives_the_loss_of_each_store_in_turn() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let log = node
+        .state
+        .upgrade()
+        .unwrap()
+        .view
+        .get_log(RoundNumber::FIRST);
+    let checkpoint = log.unwrap().list_checkpoints()[0];
+    let directory = locate_checkpoint(RoundNumber::FIRST, checkpoint)
+        .name
+        .directory;
+    crash(node).await;
+    let node = cluster.start_node().await;
+    for store in &cluster.stores {
+        store.clear();
+        wait_for_value(async || (cluster.count_blobs(&directory).await >= 2).then_some(())).await;
+    }
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_proves_inclusion_without_reading_the_member_list() {
+    let cluster = Cluster::new(2);
+    let leader = cluster.start_node().await;
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&leader, 3).await;
+    (node.faults).inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::GetBlob, "results/")
+    });
+    // The outcome waits until the node has seen the close.
+    let outcome_write = (leader.faults).inject_once(Fault::BlockBefore, is_outcome_write);
+    cluster.pass_deadline().await;
+    outcome_write.wait_until_triggered().await;
+    cluster.fetch_open_round(&node).await;
+    outcome_write.release().await;
+    cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
+    let path = api::build_proof_path(RoundNumber::FIRST, phones[0].device.id());
+    node.get(&path).await.unwrap();
+}

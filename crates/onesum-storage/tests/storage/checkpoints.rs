@@ -1,0 +1,254 @@
+//! The placement of checkpoints, and changes of the stores, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use onesum_storage::CopyCheck::{Digest, Presence};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::{
+    Backend, BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, Holders,
+    StoreChanges, StoreId, StoreSet,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::support::compute_name;
+
+const CONTENT: Bytes = Bytes::from_static(b"content");
+const BACKEND_COUNT: usize = 10;
+
+/// Backends whose URL is their index. The first three are the archive.
+struct Fixture {
+    stores: StoreSet,
+    checkpoints: CheckpointStore,
+    backends: [MemoryBackend; BACKEND_COUNT],
+    faults: [FaultInjector; BACKEND_COUNT],
+}
+
+impl Fixture {
+    fn new(configured_count: usize) -> Self {
+        let backends = std::array::from_fn(|index| MemoryBackend::new(index.to_string()));
+        let faults = std::array::from_fn(|_| FaultInjector::new());
+        let wrapped: Vec<_> = (faults.iter().zip(backends.clone()))
+            .map(|(faults, backend)| faults.wrap_backend(Arc::new(backend)))
+            .collect();
+        let configured = wrapped[..configured_count].to_vec();
+        let open_url = move |url: &str| Ok(wrapped[url.parse::<usize>().unwrap()].clone());
+        let stores = StoreSet::from_backends(configured, 3, open_url).unwrap();
+        Self {
+            checkpoints: CheckpointStore::new(stores.clone()),
+            stores,
+            backends,
+            faults,
+        }
+    }
+
+    async fn put_checkpoint(&self) -> CheckpointLocation {
+        let written = self.checkpoints.put("checkpoints", CONTENT).await;
+        written.unwrap().location
+    }
+
+    /// Lets background calls finish, and lists the backends with an intact copy of `name`.
+    async fn list_holders(&self, name: &BlobName) -> Vec<usize> {
+        sleep(Duration::from_millis(1)).await;
+        let reads = join_all(self.backends.iter().map(|backend| backend.get(name))).await;
+        Vec::from_iter((0..BACKEND_COUNT).filter(|&index| reads[index] == Ok(CONTENT)))
+    }
+
+    fn count_calls(&self) -> usize {
+        let calls = self.faults.iter().flat_map(FaultInjector::take_calls);
+        calls.count()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_are_spread_over_any_count_of_stores() {
+    const BLOB_COUNT: usize = 400;
+    for store_count in [3, 4, 9] {
+        let fixture = Fixture::new(store_count);
+        for index in 0..BLOB_COUNT {
+            let content = Bytes::from(index.to_string());
+            fixture.checkpoints.put("a", content).await.unwrap();
+        }
+        assert_eq!(fixture.count_calls(), 2 * BLOB_COUNT);
+        for backend in &fixture.backends {
+            let copy_count = backend.list("a").await.unwrap().len();
+            assert!(copy_count * store_count < 2 * BLOB_COUNT * 5 / 4);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_after_a_put_reach_only_its_holders() {
+    let fixture = Fixture::new(9);
+    let store = &fixture.checkpoints;
+    let written = store.put("checkpoints", CONTENT).await.unwrap();
+    let location = &written.location;
+    assert_eq!(fixture.count_calls(), 2);
+    assert_eq!(store.get(location).await, Ok(CONTENT));
+    assert_eq!(store.get_range(location, 1..4, 1).await, Ok("ont".into()));
+    assert_eq!(store.has_copy(location).await, Ok(true));
+    assert_eq!(fixture.count_calls(), 3);
+    assert_eq!(store.restore_copies(location, Presence).await, Ok(0));
+    store.delete(&written).await;
+    assert_eq!(fixture.count_calls(), 4);
+    assert_eq!(store.has_copy(location).await, Ok(false));
+    let expected = BlobError::NotFound(location.name.clone());
+    assert_eq!(store.get(location).await, Err(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_without_recorded_holders_is_found_on_any_store() {
+    let location = CheckpointLocation {
+        name: compute_name("checkpoints", &CONTENT),
+        holders: Holders::default(),
+    };
+    for index in 0..5 {
+        let fixture = Fixture::new(5);
+        let backend = &fixture.backends[index];
+        backend.put(&location.name, CONTENT).await.unwrap();
+        assert_eq!(fixture.checkpoints.get(&location).await, Ok(CONTENT));
+        assert_eq!(
+            fixture
+                .checkpoints
+                .restore_copies(&location, Presence)
+                .await,
+            Ok(1)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_replaces_a_failed_or_hung_store_and_a_delete_reaches_all_three() {
+    for fault in [Fault::FailAfter, Fault::BlockBefore] {
+        let fixture = Fixture::new(4);
+        let name = fixture.put_checkpoint().await.name;
+        let faults = &fixture.faults[fixture.list_holders(&name).await[0]];
+        let outage = faults.inject_once(fault, |_| true);
+        let start_time = Instant::now();
+        let written = fixture.checkpoints.put("checkpoints", CONTENT).await;
+        assert!(start_time.elapsed() <= Duration::from_millis(250));
+        outage.release().await;
+        assert_eq!(fixture.list_holders(&name).await.len(), 3);
+        fixture.checkpoints.delete(&written.unwrap()).await;
+        assert!(fixture.list_holders(&name).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_fails_with_one_working_store() {
+    let fixture = Fixture::new(4);
+    for faults in &fixture.faults[1..] {
+        faults.inject_always(Fault::FailBefore, |_| true);
+    }
+    assert!(fixture.checkpoints.put("a", CONTENT).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_stops_hedging_when_every_store_is_slow() {
+    let fixture = Fixture::new(3);
+    let mut write_counts = Vec::new();
+    for duration in [400, 400, 400, 400, 1_100].map(Duration::from_millis) {
+        let faults = fixture.faults.iter();
+        let delays = faults.map(|faults| faults.inject_always(Fault::BlockBefore, |_| true));
+        let delays: Vec<_> = delays.collect();
+        let release = async {
+            sleep(duration).await;
+            join_all(delays.iter().map(|delay| delay.release())).await;
+        };
+        tokio::join!(fixture.put_checkpoint(), release);
+        sleep(duration).await;
+        write_counts.push(fixture.count_calls());
+    }
+    assert_eq!(write_counts, [3, 3, 2, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_copy_survives_the_loss_of_both_holders_in_turn() {
+    for fault in [None, Some(Fault::FailBefore), Some(Fault::BlockBefore)] {
+        let fixture = Fixture::new(6);
+        let location = fixture.put_checkpoint().await;
+        for index in fixture.list_holders(&location.name).await {
+            fixture.backends[index].clear();
+            if let Some(fault) = fault {
+                fixture.faults[index].inject_always(fault, |_| true);
+            }
+            assert_eq!(
+                fixture
+                    .checkpoints
+                    .restore_copies(&location, Presence)
+                    .await,
+                Ok(1)
+            );
+            assert_eq!(
+                fixture
+                    .checkpoints
+                    .restore_copies(&location, Presence)
+                    .await,
+                Ok(0)
+            );
+            assert_eq!(fixture.list_holders(&location.name).await.len(), 2);
+        }
+        assert_eq!(fixture.checkpoints.get(&location).await, Ok(CONTENT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_of_digests_rewrites_a_corrupt_copy() {
+    let fixture = Fixture::new(6);
+    let location = fixture.put_checkpoint().await;
+    let holders = fixture.list_holders(&location.name).await;
+    let backend = &fixture.backends[holders[1]];
+    backend.put(&location.name, "corrupt".into()).await.unwrap();
+    assert_eq!(
+        fixture.checkpoints.restore_copies(&location, Digest).await,
+        Ok(1)
+    );
+    assert_eq!(fixture.list_holders(&location.name).await, holders);
+}
+
+#[tokio::test(start_paused = true)]
+async fn obsolete_blobs_are_deleted_beside_a_hung_store() {
+    let fixture = Fixture::new(4);
+    let name = fixture.put_checkpoint().await.name;
+    let holders = fixture.list_holders(&name).await;
+    fixture.faults[holders[0]].inject_always(Fault::BlockBefore, |_| true);
+    for (is_obsolete, expected_count) in [(false, 2), (true, 1)] {
+        let deletion = fixture.checkpoints.delete_where("", |_| is_obsolete);
+        deletion.await.unwrap();
+        assert_eq!(fixture.list_holders(&name).await.len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_store_can_be_replaced_by_an_added_one() {
+    let fixture = Fixture::new(3);
+    let archive = BlobStore::new(fixture.stores.clone());
+    let result = archive.put("results", CONTENT).await.unwrap();
+    let location = fixture.put_checkpoint().await;
+    let mut changes = StoreChanges::default();
+    for index in 0..3 {
+        changes.draining = Some(StoreId(index));
+        assert!(fixture.stores.apply_changes(&changes).is_err());
+        (changes.added).insert(StoreId(index + 3), (index + 3).to_string());
+        fixture.stores.apply_changes(&changes).unwrap();
+        assert_eq!(fixture.stores.list_ids().1, 4);
+        let faults = &fixture.faults[usize::from(index)];
+        faults.inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
+        assert!(archive.repair("results").await.unwrap().is_complete());
+        fixture
+            .checkpoints
+            .restore_copies(&location, Presence)
+            .await
+            .unwrap();
+
+        changes.removed.extend(changes.draining.take());
+        fixture.stores.apply_changes(&changes).unwrap();
+        fixture.backends[usize::from(index)].clear();
+        assert_eq!(fixture.list_holders(&result).await.len(), 3);
+        assert_eq!(fixture.list_holders(&location.name).await.len(), 2);
+    }
+    assert_eq!(archive.get(&result).await, Ok(CONTENT));
+    assert_eq!(fixture.checkpoints.get(&location).await, Ok(CONTENT));
+}
