@@ -9,7 +9,7 @@ use std::time::Duration;
 use onesum_crypto::{Layout, Validator};
 use onesum_protocol::{DeviceId, Entry, RoundNumber};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
@@ -27,12 +27,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The minimum rate sends a whole body in this many rounds.
 const MAX_UPLOAD_ROUND_COUNT: u32 = 2;
 
-/// While other uploads are refused, one that is this far behind the minimum rate loses its slot.
+/// While slots are contended, an upload that is this far behind the minimum rate loses its slot.
 const MAX_CONTENDED_LAG: Duration = Duration::from_secs(5);
 
-/// The share of a round for which the device of such an upload is suspended. It would otherwise
-/// take its slot back at once.
-const SUSPENSION_ROUND_SHARE: f64 = 0.25;
+/// Slots are contended after a refusal, and once fewer than one in this many are free. That is room
+/// for the uploads that arrive until the next sweep, so none is refused for one that has stalled.
+const CONTENDED_FREE_DIVISOR: usize = 8;
+
+/// A suspended device gets a slot only if one in this many stays free.
+const SPARE_FREE_DIVISOR: usize = 4;
 
 type UploadKey = (RoundNumber, DeviceId);
 
@@ -45,7 +48,9 @@ pub(crate) struct Staging {
 
 enum DeviceState {
     Uploading(Arc<OpenUpload>),
-    Suspended { until: Instant },
+    /// Its upload was too slow. It would otherwise take its slot back at once, and again after any
+    /// timeout, so this lasts until the round closes. See `journal/slow-uploads.md`.
+    Suspended,
 }
 
 impl Staging {
@@ -135,13 +140,13 @@ impl Staging {
 
     /// Removes the uploads that are finished, idle, too slow, or of a round before `open_round`.
     pub fn sweep(&self, open_round: RoundNumber) {
-        let is_contended = self.has_refused_since_sweep.swap(false, Relaxed);
-        let now = Instant::now();
+        let is_contended = self.has_refused_since_sweep.swap(false, Relaxed)
+            || self.count_free_slots() < self.slot_count() / CONTENDED_FREE_DIVISOR;
         self.devices.lock().retain(|&(round, _), state| {
             let upload = match state {
                 DeviceState::Uploading(upload) if upload.is_finished() => return false,
                 DeviceState::Uploading(upload) => upload,
-                DeviceState::Suspended { until } => return *until > now,
+                DeviceState::Suspended => return round >= open_round,
             };
             let cause = (round < open_round).then_some(EvictionCause::RoundClosed);
             let Some(cause) = cause.or_else(|| check_progress(upload, is_contended)) else {
@@ -150,8 +155,7 @@ impl Staging {
             upload.evict(cause);
             let is_suspended = matches!(cause, EvictionCause::TooSlow(_));
             if is_suspended {
-                let until = now + self.round_duration.mul_f64(SUSPENSION_ROUND_SHARE);
-                *state = DeviceState::Suspended { until };
+                *state = DeviceState::Suspended;
             }
             is_suspended
         });
@@ -181,7 +185,9 @@ impl Staging {
             Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
                 upload.replace_entry(*entry)
             }
-            Some(DeviceState::Suspended { .. }) if !self.has_spare_slot() => {
+            Some(DeviceState::Suspended)
+                if self.count_free_slots() <= self.slot_count().div_ceil(SPARE_FREE_DIVISOR) =>
+            {
                 return Err(StagingError::Overloaded);
             }
             _ => OpenUpload::new(*entry, self.acquire_slot()?, self.start_pace()),
@@ -191,9 +197,8 @@ impl Staging {
         upload.start_request(offset)
     }
 
-    /// Whether one more upload would leave half of the slots free.
-    fn has_spare_slot(&self) -> bool {
-        self.measure_usage().slot_count < self.slot_count() / 2
+    fn count_free_slots(&self) -> usize {
+        self.slot_count() - self.measure_usage().slot_count
     }
 
     fn acquire_slot(&self) -> Result<Slot, StagingError> {
