@@ -21,8 +21,8 @@ pub enum QuorumError {
     RoundFinished { next_round: RoundNumber },
     #[error("the enclave's release decision for the round differs from the requested one")]
     OtherRelease,
-    #[error("the validation query waited {0:?} behind others; the enclave replicas are too slow")]
-    QueryQueueTimeout(Duration),
+    #[error("the validation query had no reply within {0:?}; the enclave replicas are too slow")]
+    QueryTimeout(Duration),
     #[error("the enclave URL {0} is not an https:// URL")]
     InvalidUrl(url::Url),
     #[error(transparent)]

@@ -115,6 +115,7 @@ impl Quorum {
 
     /// Once sent, the request runs to its end even if this future is dropped. So the slowest
     /// replica still receives each decision, and its connection is reused instead of closed.
+    /// Only a validation query ends with this future, since nobody else needs its work.
     async fn send_request(
         &self,
         replica_index: u8,
@@ -122,9 +123,11 @@ impl Quorum {
     ) -> Result<Reply, ReplicaError> {
         let connection = &self.0.connections[usize::from(replica_index)];
         let timeout_error = |_| LinkError(format!("no reply within {CALL_TIMEOUT:?}"));
-        let slots = match request {
-            Request::ValidateUpload(_) => &connection.query_slots,
-            _ => &connection.call_slots,
+        let is_query = matches!(request, Request::ValidateUpload(_));
+        let slots = if is_query {
+            &connection.query_slots
+        } else {
+            &connection.call_slots
         };
         let slot = timeout(CALL_TIMEOUT, Arc::clone(slots).acquire_owned());
         let slot = slot.await.map_err(timeout_error)?;
@@ -132,11 +135,15 @@ impl Quorum {
             Arc::clone(&connection.link),
             request.encode_call(self.task()).into(),
         );
-        let call = tokio::spawn(async move {
+        let call = async move {
             let _slot = slot;
             timeout(CALL_TIMEOUT, link.send_request(frame)).await
-        });
-        let reply = call.await.map_err(|error| LinkError(error.to_string()))?;
+        };
+        let reply = if is_query {
+            call.await
+        } else {
+            (tokio::spawn(call).await).map_err(|error| LinkError(error.to_string()))?
+        };
         let reply = reply.map_err(timeout_error)??;
         if reply.peak_memory_bytes.is_some() {
             *connection.peak_memory_bytes.lock() = reply.peak_memory_bytes;

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join, join_all};
-use futures::{StreamExt, stream};
+use onesum_enclave::message::Request;
 use onesum_protocol::AbortReason::StorageLost;
 use onesum_protocol::{Round, RoundChallenge, ValidationQuery};
 use onesum_quorum::testing::{TestReplicas, build_query};
 use onesum_quorum::{LinkError, LinkReply, Quorum, QuorumError, ReplicaLink};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::*;
 
@@ -39,6 +40,19 @@ async fn hung_replica_delays_one_query_and_is_then_avoided() {
     enclave.replicas[2].set_paused(true);
     assert_eq!(count_replies(&quorum, &query).await[2], 0);
     assert_eq!(start.elapsed(), Duration::from_millis(250));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_query_at_a_hung_replica_is_hedged_without_waiting_for_a_budget() {
+    let (enclave, _, round) = start_round().await;
+    let links = enclave.to_links().map(|link| delay_link(link, [1; 3]));
+    let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
+    let (query, start) = (build_first_query(&enclave, &round), Instant::now());
+    enclave.replicas[2].set_paused(true);
+    let replies = join_all((0..32).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
+    assert!(replies.iter().all(Result::is_ok));
+    // Its eight queries hedge one after another, and a call takes under 16 ms.
+    assert!(start.elapsed() < Duration::from_millis(250 + 8 * 16));
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,56 +113,94 @@ async fn queued_queries_time_out_while_every_replica_hangs() {
         replica.set_paused(true);
     }
     let results = join_all((0..1_000).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
-    assert!(matches!(
-        results[999],
-        Err(QuorumError::QueryQueueTimeout(_))
-    ));
+    assert!(matches!(results[999], Err(QuorumError::QueryTimeout(_))));
     assert!(start.elapsed() < Duration::from_secs(41));
 }
 
 #[tokio::test(start_paused = true)]
-async fn hedging_leaves_overloaded_replicas_most_of_their_throughput() {
-    let (_, slowdown) = overload_replicas(1, 1_000).await;
-    assert!(slowdown < 1.2, "{slowdown}");
+async fn hedges_to_overloaded_replicas_have_one_budget_at_any_node_count() {
+    for aggregator_count in [1, 48, 128] {
+        let (enclave, _, round) = start_round().await;
+        let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
+        let links = counts.wrap_links(&enclave, &query).await;
+        let connect = |_| Quorum::with_links(enclave.fixture.trust.clone(), links.clone());
+        let quorums = Vec::from_iter((0..aggregator_count).map(connect));
+        let send_queries = async |query_count| {
+            let quorums = quorums.iter().cycle().take(query_count);
+            let replies =
+                join_all(quorums.map(|quorum| quorum.fetch_validation_reply(&query, &[])));
+            assert!(replies.await.iter().all(Result::is_ok));
+        };
+        // A long period of light load, in which no aggregator may save up hedges.
+        for quorum in quorums.iter().cycle().take(300 * aggregator_count) {
+            quorum.fetch_validation_reply(&query, &[]).await.unwrap();
+        }
+        counts.sent.store(0, Ordering::Relaxed);
+        counts.served.store(0, Ordering::Relaxed);
+        let query_count = 2_560;
+        send_queries(query_count).await;
+        sleep(Duration::from_secs(10)).await;
+        let [sent, served] =
+            [counts.sent, counts.served].map(|count| count.load(Ordering::Relaxed));
+        assert!(
+            sent <= query_count + query_count / 10 + aggregator_count,
+            "{sent}"
+        );
+        assert!(served <= query_count + query_count / 50, "{served}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn hedging_does_not_grow_with_the_number_of_aggregators() {
-    let (call_count, _) = overload_replicas(50, 1).await;
-    // The credits allow 150 hedges. The rest go to replicas whose last reply was fast.
-    assert!(call_count < 1_300, "{call_count}");
+async fn abandoned_queries_are_withdrawn_from_the_replicas() {
+    let (enclave, _, round) = start_round().await;
+    let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
+    let links = counts.wrap_links(&enclave, &query).await;
+    let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
+    let queries = join_all((0..32).map(|_| quorum.fetch_validation_reply(&query, &[])));
+    assert!(timeout(SERVICE_TIME / 2, queries).await.is_err());
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(counts.served.load(Ordering::Relaxed), 4);
 }
 
-/// Sends 1,000 queries to replicas that take one at a time, with `concurrency` at each aggregator.
-/// Returns the replicas' call count, and the duration relative to that of an even spread.
-async fn overload_replicas(aggregator_count: usize, concurrency: usize) -> (usize, f64) {
-    const SERVICE_TIME: Duration = Duration::from_millis(50);
-    struct SerialLink(Mutex<Arc<dyn ReplicaLink>>, Arc<AtomicUsize>);
+const SERVICE_TIME: Duration = Duration::from_millis(4);
 
-    #[async_trait]
-    impl ReplicaLink for SerialLink {
-        async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-            self.1.fetch_add(1, Ordering::Relaxed);
-            let link = self.0.lock().await;
-            sleep(SERVICE_TIME).await;
-            link.send_request(request).await
+/// The queries that reached any replica, and those that one has started to answer.
+#[derive(Clone, Default)]
+struct CallCounts {
+    sent: Arc<AtomicUsize>,
+    served: Arc<AtomicUsize>,
+}
+
+impl CallCounts {
+    /// Returns links to replicas that answer `query`, one call at a time.
+    async fn wrap_links(
+        &self,
+        enclave: &TestReplicas,
+        query: &ValidationQuery,
+    ) -> [Arc<dyn ReplicaLink>; 4] {
+        struct SerialLink(Arc<Mutex<LinkReply>>, CallCounts);
+
+        #[async_trait]
+        impl ReplicaLink for SerialLink {
+            async fn send_request(&self, _request: Bytes) -> Result<LinkReply, LinkError> {
+                self.1.sent.fetch_add(1, Ordering::Relaxed);
+                let reply = Arc::clone(&self.0).lock_owned().await;
+                self.1.served.fetch_add(1, Ordering::Relaxed);
+                // As in an enclave, an answer that has started cannot be cancelled.
+                let answer = tokio::spawn(sleep(SERVICE_TIME).map(move |()| reply.clone()));
+                Ok(answer.await.unwrap())
+            }
         }
-    }
 
-    let (enclave, _, round) = start_round().await;
-    let call_count = Arc::new(AtomicUsize::new(0));
-    let links =
-        (enclave.to_links()).map(|link| Arc::new(SerialLink(link.into(), call_count.clone())) as _);
-    let (query, start) = (build_first_query(&enclave, &round), Instant::now());
-    let run_aggregator = async |_| {
-        let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links.clone());
-        let send_query = async |_| drop(quorum.fetch_validation_reply(&query, &[]).await.unwrap());
-        let indexes = stream::iter(0..1_000 / aggregator_count);
-        indexes.for_each_concurrent(concurrency, send_query).await;
-    };
-    join_all((0..aggregator_count).map(run_aggregator)).await;
-    let slowdown = start.elapsed().div_duration_f64(SERVICE_TIME * 1_000 / 4);
-    (call_count.load(Ordering::Relaxed), slowdown)
+        let call = Request::ValidateUpload(query.clone()).encode_call(&enclave.fixture.trust.task);
+        let reply = enclave.to_links()[0]
+            .send_request(call.into())
+            .await
+            .unwrap();
+        std::array::from_fn(|_| {
+            Arc::new(SerialLink(Arc::new(reply.clone().into()), self.clone())) as _
+        })
+    }
 }
 
 fn build_first_query(enclave: &TestReplicas, round: &Round) -> ValidationQuery {
