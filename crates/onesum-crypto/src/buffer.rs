@@ -3,27 +3,40 @@
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Pod;
 
-#[derive(Clone)]
+const CACHE_LINE_SIZE: usize = 64;
+
+/// It aligns itself inside an ordinary allocation. glibc cannot reuse a freed aligned block for an
+/// equal request, which fragments the enclave's small locked heap.
 pub(crate) struct Buffer<T> {
-    lines: Vec<CacheLine>,
+    /// Padding to the next cache line, and then the elements.
+    bytes: Vec<u8>,
+    padding_size: usize,
     element: PhantomData<T>,
 }
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct CacheLine([u8; 64]);
 
 impl<T: Pod> Buffer<T> {
     /// Allocates `length` zeros, which must fill whole cache lines.
     pub fn new(length: usize) -> Self {
         let size = length * size_of::<T>();
-        assert!(size.is_multiple_of(size_of::<CacheLine>()));
+        assert!(size.is_multiple_of(CACHE_LINE_SIZE));
+        let mut bytes = vec![0; size + CACHE_LINE_SIZE];
+        let padding_size = bytes.as_ptr().addr().wrapping_neg() % CACHE_LINE_SIZE;
+        bytes.truncate(padding_size + size);
         Self {
-            lines: vec![CacheLine::zeroed(); size / size_of::<CacheLine>()],
+            bytes,
+            padding_size,
             element: PhantomData,
         }
+    }
+}
+
+impl<T: Pod> Clone for Buffer<T> {
+    fn clone(&self) -> Self {
+        let mut copy = Self::new(self.len());
+        copy.copy_from_slice(self);
+        copy
     }
 }
 
@@ -32,20 +45,20 @@ impl<T: Pod> Deref for Buffer<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        bytemuck::cast_slice(&self.lines)
+        bytemuck::cast_slice(&self.bytes[self.padding_size..])
     }
 }
 
 impl<T: Pod> DerefMut for Buffer<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
-        bytemuck::cast_slice_mut(&mut self.lines)
+        bytemuck::cast_slice_mut(&mut self.bytes[self.padding_size..])
     }
 }
 
 impl<T> Drop for Buffer<T> {
     fn drop(&mut self) {
-        self.lines.fill(CacheLine::zeroed());
-        zeroize::optimization_barrier(self.lines.as_slice());
+        self.bytes.fill(0);
+        zeroize::optimization_barrier(self.bytes.as_slice());
     }
 }

@@ -41,6 +41,13 @@ impl KeySum {
         }
     }
 
+    /// Adds the keys of another set of devices.
+    pub fn add_sum(&mut self, other: &Self) {
+        for (sum, coefficient) in self.0.iter_mut().zip(other.0.iter()) {
+            *sum = sum.wrapping_add(*coefficient);
+        }
+    }
+
     /// Returns the digest that votes and certificates contain instead of the sum.
     pub fn compute_digest(&self) -> [u8; 32] {
         derive_digest("onesum v2 key digest", &[self.as_bytes()])

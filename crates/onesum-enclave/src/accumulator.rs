@@ -5,10 +5,16 @@
 
 use std::collections::BTreeSet;
 
-use onesum_protocol::{Entry, MemberAccumulator, MemberSet, ModelDigest, Round, RoundSecretKey};
+use onesum_protocol::{
+    Entry, InvalidEntry, MemberAccumulator, MemberSet, ModelDigest, Round, RoundSecretKey,
+};
 
 use crate::device_set::DeviceSet;
 use crate::message::{MAX_APPEND_COUNT, Refusal};
+use crate::{WORKER_COUNT, Workers};
+
+/// The entries of one thread's job. Shorter signature batches cost more for each entry.
+const JOB_ENTRY_COUNT: usize = MAX_APPEND_COUNT.div_ceil(WORKER_COUNT + 1);
 
 /// The sums over at most `max_clients` distinct devices that signed one model.
 #[derive(Clone)]
@@ -39,16 +45,30 @@ impl Accumulator {
         &mut self,
         model_digest: ModelDigest,
         entries: &[Entry],
+        workers: &Workers,
     ) -> Result<(), Refusal> {
         let pinned_digest = self.sums.round().model_digest();
         if model_digest != pinned_digest {
             return Err(Refusal::OtherModel(pinned_digest));
         }
         self.check_new_devices(entries)?;
-        (self.sums.add_entries(entries)).map_err(|invalid| Refusal::InvalidEntry {
-            index: invalid.index as u32,
-            reason: invalid.source.to_string(),
-        })?;
+        let build_job = |entries: &[Entry]| {
+            let (round, round_key) = (self.sums.round().clone(), self.sums.round_key().clone());
+            let entries = entries.to_vec();
+            move || round_key.sum_entries(&round, &entries)
+        };
+        let results = workers.run_jobs(entries.chunks(JOB_ENTRY_COUNT).map(build_job).collect());
+        let mut job_sums = Vec::new();
+        for result in results {
+            let sums = result.map_err(|InvalidEntry { index, source }| Refusal::InvalidEntry {
+                index: (job_sums.len() * JOB_ENTRY_COUNT + index) as u32,
+                reason: source.to_string(),
+            })?;
+            job_sums.push(sums);
+        }
+        for sums in &job_sums {
+            self.sums.add_sums(sums);
+        }
         for entry in entries {
             self.device_ids.insert(entry.device_id());
         }

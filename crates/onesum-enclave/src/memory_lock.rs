@@ -6,8 +6,8 @@ use std::{fs, io, ptr};
 use memmap2::MmapMut;
 use rustix::mm::{MlockAllFlags, mlockall, munlock, munlockall};
 
-/// More than the heap and stack grow by while the enclave serves requests, in any task.
-const WORKING_SET_BYTES: usize = 6 << 20;
+/// More than the heap and the threads' stacks grow by while the enclave serves requests, in any task.
+const WORKING_SET_BYTES: usize = 7 << 20;
 
 /// Memory for secrets could not be locked on a host that has swap.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,22 @@ pub struct MemoryLockError(io::Error);
 /// Returns whether `lock_result` is a success. A failure is an error only if the host has swap.
 pub fn check_memory_lock(lock_result: io::Result<()>) -> Result<bool, MemoryLockError> {
     require_lock_or_no_swap(lock_result, rustix::system::sysinfo().totalswap > 0)
+}
+
+/// Makes all threads share one heap, which keeps the buffers of a query for the next one. Call it
+/// before any other thread starts.
+#[allow(unsafe_code, reason = "the allocator has no safe interface for this")]
+pub(crate) fn configure_heap() {
+    // SAFETY: `mallopt` only sets a parameter, and no other thread exists that could read it.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        // Each further arena would reserve 64 MiB, which exceeds the cap.
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        // Only a cached challenge is larger, and a mapping of its own leaves no hole in the heap.
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 512 << 10);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 0);
+    }
 }
 
 /// Locks every writable mapping of the process, and every future one.

@@ -1,9 +1,10 @@
 //! Confines the process before it receives any secret.
 //!
 //! Afterwards it can use its standard streams, allocate memory that is not executable, draw random
-//! bytes and exit. It cannot open a file or socket, start a thread or program, or raise a limit.
+//! bytes and exit. It cannot open a file or socket, start another thread or a program, or raise a limit.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use landlock::{ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetError, RulesetStatus};
@@ -13,7 +14,8 @@ use seccompiler::{
     SeccompFilter, SeccompRule,
 };
 
-use crate::memory_lock::{MemoryLockError, check_memory_lock, lock_process_memory};
+use crate::Workers;
+use crate::memory_lock::{MemoryLockError, check_memory_lock, configure_heap, lock_process_memory};
 
 const ZERO_LIMIT: Rlimit = Rlimit {
     current: Some(0),
@@ -50,16 +52,20 @@ pub struct SandboxReport {
     pub is_landlock_enforced: bool,
 }
 
-/// Confines the calling process, which must have one thread. It cannot be undone.
-pub fn enter_sandbox() -> Result<SandboxReport, SandboxError> {
+/// Confines the calling process, which must have one thread, and starts its workers. It cannot be undone.
+pub fn enter_sandbox() -> Result<(SandboxReport, Workers), SandboxError> {
     process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     process::setrlimit(Resource::Core, ZERO_LIMIT)?;
+    configure_heap();
     let report = SandboxReport {
         is_memory_locked: check_memory_lock(lock_process_memory())?,
         is_landlock_enforced: deny_file_access()?,
     };
-    seccompiler::apply_filter(&build_syscall_filter().map_err(seccompiler::Error::Backend)?)?;
-    Ok(report)
+    // A thread inherits the Landlock domain, and the filter then covers all threads at once.
+    let workers = Workers::spawn_threads().map_err(SandboxError::Thread)?;
+    let filter = build_syscall_filter().map_err(seccompiler::Error::Backend)?;
+    seccompiler::apply_filter_all_threads(&filter)?;
+    Ok((report, workers))
 }
 
 /// Why the process could not be confined.
@@ -72,6 +78,8 @@ pub enum SandboxError {
     MemoryLock(#[from] MemoryLockError),
     #[error("cannot apply the Landlock ruleset: {0}")]
     Landlock(#[from] RulesetError),
+    #[error("cannot start a worker thread: {0}")]
+    Thread(io::Error),
     #[error("cannot install the seccomp filter; the kernel needs CONFIG_SECCOMP_FILTER: {0}")]
     Seccomp(#[from] seccompiler::Error),
 }

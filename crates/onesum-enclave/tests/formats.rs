@@ -41,7 +41,7 @@ fn longest_messages_fit_their_bounds() {
     assert!((64 << 10..=MAX_REPLY_BYTES).contains(&key.to_bytes().len()));
     write_frame(
         &mut Vec::new(),
-        &EnclaveFrame::Reply(vec![0; MAX_REPLY_BYTES]),
+        &EnclaveFrame::Reply(0, vec![0; MAX_REPLY_BYTES]),
     )
     .unwrap();
     let error = read_frame::<HostFrame>(&mut [0xff; 4].as_slice())
@@ -67,8 +67,7 @@ fn decoders_accept_only_canonical_encodings() {
     fuzz_decoder(&[
         HostFrame::Provision(provision),
         HostFrame::Identity(identity),
-        HostFrame::Stored,
-        HostFrame::Request(vec![1; 9]),
+        HostFrame::Request(7, vec![1; 9]),
     ]);
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,

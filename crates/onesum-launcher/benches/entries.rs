@@ -7,8 +7,8 @@
 #[path = "../tests/common/mod.rs"]
 mod common;
 
-use std::fs;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use common::Cluster;
 use futures::TryFutureExt;
@@ -145,7 +145,12 @@ async fn wait_until_idle(cluster: &Cluster) -> Instant {
 }
 
 fn read_cpu_time(cluster: &Cluster) -> Duration {
-    Duration::from_nanos(read_process_number(cluster, "schedstat", ""))
+    let threads = fs::read_dir(cluster.get_process_directory(0).join("task")).unwrap();
+    let read_thread_time = |thread: io::Result<fs::DirEntry>| {
+        let file_name = format!("task/{}/schedstat", thread.unwrap().file_name().display());
+        Duration::from_nanos(read_process_number(cluster, &file_name, ""))
+    };
+    threads.map(read_thread_time).sum()
 }
 
 fn read_address_space_bytes(cluster: &Cluster) -> f64 {

@@ -3,27 +3,20 @@
 //! Invariant: a held reply leaves only once the state that the enclave had when it made the reply,
 //! or a later one, is durable. Replies that wait at the same time share one store.
 
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::{io, thread};
 
 use onesum_enclave::message::{Refusal, Reply};
 use onesum_protocol::Document;
-use tokio::sync::oneshot;
 
-/// States and replies that may wait for the disk. Past that, the enclave waits too.
-const MAX_QUEUED_COUNT: usize = 512;
+use crate::calls::Caller;
 
-pub(crate) struct CallReply {
-    pub reply: Vec<u8>,
-    pub peak_memory_bytes: Option<u64>,
-}
-
-/// The writer's thread ends once this is dropped and the queue is empty.
-pub(crate) struct StateWriter(SyncSender<QueuedItem>);
+/// The writer's thread ends once this is dropped and the queue is empty. The callers' slots bound the queue.
+pub(crate) struct StateWriter(Sender<QueuedItem>);
 
 enum QueuedItem {
     State(Vec<u8>),
-    Reply(oneshot::Sender<CallReply>, CallReply),
+    Reply(Caller, Vec<u8>),
 }
 
 impl StateWriter {
@@ -32,7 +25,7 @@ impl StateWriter {
         scope: &'scope thread::Scope<'scope, '_>,
         store_state: impl FnMut(&[u8]) -> io::Result<()> + Send + 'scope,
     ) -> io::Result<Self> {
-        let (sender, receiver) = sync_channel(MAX_QUEUED_COUNT);
+        let (sender, receiver) = channel();
         let builder = thread::Builder::new().name("state-writer".into());
         builder.spawn_scoped(scope, move || run_writer(&receiver, store_state))?;
         Ok(Self(sender))
@@ -43,12 +36,8 @@ impl StateWriter {
     }
 
     /// Sends `reply` once the last queued state is durable, or a refusal if its store fails.
-    pub fn hold_reply(
-        &self,
-        sender: oneshot::Sender<CallReply>,
-        reply: CallReply,
-    ) -> io::Result<()> {
-        self.queue_item(QueuedItem::Reply(sender, reply))
+    pub fn hold_reply(&self, caller: Caller, reply: Vec<u8>) -> io::Result<()> {
+        self.queue_item(QueuedItem::Reply(caller, reply))
     }
 
     fn queue_item(&self, item: QueuedItem) -> io::Result<()> {
@@ -61,28 +50,28 @@ fn run_writer(queue: &Receiver<QueuedItem>, mut store_state: impl FnMut(&[u8]) -
     let mut unstored_state = None;
     while let Ok(first_item) = queue.recv() {
         let mut replies = Vec::new();
-        for item in std::iter::once(first_item).chain(queue.try_iter().take(MAX_QUEUED_COUNT)) {
+        for item in std::iter::once(first_item).chain(queue.try_iter()) {
             match item {
                 QueuedItem::State(sealed_state) => unstored_state = Some(sealed_state),
-                QueuedItem::Reply(sender, reply) => replies.push((sender, reply)),
+                QueuedItem::Reply(caller, reply) => replies.push((caller, reply)),
             }
         }
         let error = (unstored_state.as_deref()).and_then(|state| store_state(state).err());
         unstored_state.take_if(|_| error.is_none());
-        for (sender, mut call_reply) in replies {
-            if let Some(error) = &error {
-                let refusal = Refusal::StorageFailed(error.to_string());
-                call_reply.reply = Reply::Refused(refusal).to_bytes();
-            }
-            // The caller may have disconnected meanwhile; every request can be repeated.
-            let _ = sender.send(call_reply);
+        for (caller, reply) in replies {
+            caller.send_reply(match &error {
+                Some(error) => Reply::Refused(Refusal::StorageFailed(error.to_string())).to_bytes(),
+                None => reply,
+            });
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc::{Sender, channel};
+    use std::sync::Arc;
+
+    use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
 
@@ -102,13 +91,14 @@ mod tests {
         });
     }
 
-    fn hold_reply(writer: &StateWriter) -> oneshot::Receiver<CallReply> {
-        let (sender, receiver) = oneshot::channel();
-        let reply = CallReply {
-            reply: b"reply".into(),
-            peak_memory_bytes: None,
+    fn hold_reply(writer: &StateWriter) -> oneshot::Receiver<Vec<u8>> {
+        let (reply_sender, receiver) = oneshot::channel();
+        let caller = Caller {
+            is_query: false,
+            reply_sender,
+            _slot: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };
-        writer.hold_reply(sender, reply).unwrap();
+        writer.hold_reply(caller, b"reply".into()).unwrap();
         receiver
     }
 
@@ -126,7 +116,7 @@ mod tests {
             assert!(replies.iter_mut().all(|reply| reply.try_recv().is_err()));
             results.send(Ok(())).unwrap();
             for reply in replies.into_iter().chain([hold_reply(writer)]) {
-                assert_eq!(reply.blocking_recv().unwrap().reply, b"reply");
+                assert_eq!(reply.blocking_recv().unwrap(), b"reply");
             }
             assert!(states.try_recv().is_err());
         });
@@ -142,9 +132,9 @@ mod tests {
                 results.send(Err(io::Error::other("full"))).unwrap();
             }
             let refusal = Reply::Refused(Refusal::StorageFailed("full".into()));
-            assert_eq!(reply.blocking_recv().unwrap().reply, refusal.to_bytes());
+            assert_eq!(reply.blocking_recv().unwrap(), refusal.to_bytes());
             results.send(Ok(())).unwrap();
-            assert_eq!(hold_reply(writer).blocking_recv().unwrap().reply, b"reply");
+            assert_eq!(hold_reply(writer).blocking_recv().unwrap(), b"reply");
             assert_eq!(states.try_iter().collect::<Vec<_>>(), [[1], [1]]);
         });
     }

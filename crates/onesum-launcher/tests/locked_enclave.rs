@@ -3,7 +3,9 @@
 mod common;
 
 use common::Cluster;
+use futures::future::join_all;
 use onesum_crypto::{MAX_CLIENTS, MAX_DIMENSION};
+use onesum_enclave::WORKER_COUNT;
 use onesum_protocol::{Digest, Hashable, RoundChallenge, ValidationReply};
 use onesum_quorum::testing::{build_entries, build_outcome, build_query, share_members};
 use procfs::process::Process;
@@ -35,11 +37,14 @@ async fn largest_task_runs_locked_under_the_default_limit() {
     });
     let mut previous_digest = Digest::default();
     for (round, members) in rounds {
-        // More challenges than replica 0 caches.
-        for seed_byte in 0..3 {
+        // Every worker is busy, with more challenges than replica 0 caches.
+        let queries = [0, 1, 2].map(|seed_byte| {
             let challenge = RoundChallenge::new(&round, &[seed_byte; 32]);
-            let query = build_query(&cluster.fixture, &round, &challenge, 0);
-            let result = quorum.fetch_validation_reply(&query, &[1, 2, 3]).await;
+            build_query(&cluster.fixture, &round, &challenge, 0)
+        });
+        let fetch_reply = |query| quorum.fetch_validation_reply(query, &[1, 2, 3]);
+        let burst = queries.iter().flat_map(|query| [query; 2 * WORKER_COUNT]);
+        for result in join_all(burst.map(fetch_reply)).await {
             assert_ne!(result.unwrap().1, ValidationReply::InvalidTag);
         }
         let (release, _) = quorum

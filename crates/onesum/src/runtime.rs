@@ -37,8 +37,8 @@ fn run_to_completion<T>(
     result
 }
 
-/// Runs `future` on the calling thread. A client command has one request in flight, and a worker
-/// per core would only slow its start.
+/// Runs `future` on the calling thread. A client command has one request in flight, for example,
+/// and a worker per core would only slow its start.
 pub fn block_on_current_thread<T>(
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {

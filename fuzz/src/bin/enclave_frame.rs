@@ -27,8 +27,8 @@ fn list_seeds() -> Vec<Vec<u8>> {
             exchange.reply.to_bytes(),
         );
         seeds.extend([
-            encode_frame(&HostFrame::Request(request.clone())),
-            encode_frame(&EnclaveFrame::Reply(reply.clone())),
+            encode_frame(&HostFrame::Request(7, request.clone())),
+            encode_frame(&EnclaveFrame::Reply(7, reply.clone())),
             request,
             reply,
         ]);

@@ -31,10 +31,10 @@ impl Replica {
             let (derived_round, round_key) = state.ratchet.derive_round(self.boot.task(), round);
             let mut accumulator =
                 Accumulator::new(derived_round.with_model(model_digest), round_key);
-            accumulator.append_entries(model_digest, entries)?;
+            accumulator.append_entries(model_digest, entries, &self.workers)?;
             self.accumulators.insert(round, Arc::new(accumulator));
         } else if let Some(accumulator) = self.accumulators.get_mut(&round) {
-            Arc::make_mut(accumulator).append_entries(model_digest, entries)?;
+            Arc::make_mut(accumulator).append_entries(model_digest, entries, &self.workers)?;
         }
         Ok(Reply::Progress(self.get_progress(round)))
     }

@@ -53,7 +53,10 @@ pub static PUBLISHED: LazyLock<FinishedRound> = LazyLock::new(|| {
     let masked_sum = FIXTURE.sum_submissions(&ROUND, &submissions).unwrap();
     let mut accumulator =
         MemberAccumulator::new(ROUND.clone(), FIXTURE.derive_round_key(ROUND.number()));
-    accumulator.add_entries(members.entries()).unwrap();
+    for entries in members.entries().chunks(300) {
+        let sums = accumulator.round_key().sum_entries(&ROUND, entries);
+        accumulator.add_sums(&sums.unwrap());
+    }
     let release = accumulator.to_release(masked_sum.compute_digest());
     let OpenedSum { result, verdict } = masked_sum
         .open_sum(&release, &accumulator.export_key())

@@ -161,8 +161,8 @@ fn a_simulated_dropout_gets_a_share() {
 }
 
 #[test]
-fn an_entry_for_another_model_leaves_the_accumulator_unchanged() {
-    let mut accumulator =
+fn an_entry_for_another_model_is_not_summed() {
+    let accumulator =
         MemberAccumulator::new(ROUND.clone(), FIXTURE.derive_round_key(ROUND.number()));
     let empty = accumulator.to_release(Digest::default());
     let other = prepare(
@@ -171,13 +171,14 @@ fn an_entry_for_another_model_leaves_the_accumulator_unchanged() {
     )
     .entry;
     assert_eq!(
-        accumulator.add_entries(&[PUBLISHED.members.entries()[1], other]),
-        Err(InvalidEntry {
+        (accumulator.round_key())
+            .sum_entries(&ROUND, &[PUBLISHED.members.entries()[1], other])
+            .err(),
+        Some(InvalidEntry {
             index: 1,
             source: EntryError::InvalidSignature
         })
     );
-    assert_eq!(accumulator.to_release(Digest::default()), empty);
     assert!(accumulator.export_key().matches_release(&empty));
     assert!(
         !accumulator

@@ -61,9 +61,9 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut config: LauncherConfig = arguments.load_config()?;
     fit_open_file_limit(&mut config.server);
-    // The launcher only relays frames, so its threads seldom contend for the heap.
+    // The launcher only relays frames. More threads would spend more on waking each other.
     heap::use_single_arena();
-    runtime::block_on(serve_node(config, onesum_launcher::run_launcher))
+    runtime::block_on_current_thread(serve_node(config, onesum_launcher::run_launcher))
 }
 
 pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
