@@ -25,7 +25,7 @@ use anyhow::Context;
 use clap::Parser;
 use futures::future::try_join_all;
 use onesum_client::Client;
-use onesum_cluster::{Cluster, Enroller, InitOptions};
+use onesum_cluster::{Cluster, Enroller, InitOptions, Role};
 use onesum_crypto::Layout;
 use onesum_protocol::{api, prepare_submission};
 use program::get_program;
@@ -88,26 +88,29 @@ async fn compare_servers(arguments: &Arguments, layout: &Layout) -> anyhow::Resu
         try_join_all(measurements).await
     };
     run_pass().await?;
-    let cpu_ms = run_pass().await?;
-    let (bare_ms, aggregator_ms) = (cpu_ms[0], &cpu_ms[1..]);
+    let cpu_times = run_pass().await?;
+    let (bare_ms, aggregator_times) = (cpu_times[0].server_ms, &cpu_times[1..]);
     let send_ms = traffic
         .measure_downloads(&bare_server.target, upload_size)
-        .await?;
+        .await?
+        .server_ms;
 
     println!("{traffic:?}, {upload_size} bytes; server CPU in ms");
     println!("{send_ms:6.2}         bare TLS send");
     println!("{bare_ms:6.2}  1.00x  bare TLS receive, hash, validate and add");
-    for (binary, cpu_ms) in binaries.iter().zip(aggregator_ms) {
+    for (binary, time) in binaries.iter().zip(aggregator_times) {
         println!(
-            "{cpu_ms:6.2}  {:.2}x  {}",
-            cpu_ms / bare_ms,
-            binary.display()
+            "{:6.2}  {:.2}x  {} ({:.2} with the replicas and their launchers)",
+            time.server_ms,
+            time.server_ms / bare_ms,
+            binary.display(),
+            time.total_ms
         );
     }
     Ok(())
 }
 
-/// A cluster with one aggregator. All of its processes count towards the CPU time.
+/// A cluster with one aggregator. Its process also runs the ledger and the stores.
 struct Aggregator {
     target: Target,
     _cluster: Cluster,
@@ -142,7 +145,9 @@ impl Aggregator {
             );
             Ok((head, submission.body.into()))
         };
-        let names = cluster.get_nodes().iter().map(|node| node.name.as_str());
+        let mut nodes = Vec::from_iter(cluster.get_nodes());
+        nodes.sort_by_key(|node| node.role != Role::Aggregator);
+        let names = nodes.iter().map(|node| node.name.as_str());
         let mut pids: Vec<_> = names
             .flat_map(|name| [cluster.get_pid(name), cluster.get_child_pid(name)])
             .flatten()

@@ -39,9 +39,19 @@ pub struct Traffic {
 /// The head and the body of an upload.
 type RequestResult = anyhow::Result<(String, Bytes)>;
 
+/// CPU time in milliseconds.
+#[derive(Clone, Copy)]
+pub struct CpuTime {
+    /// Of the process that receives the uploads.
+    pub server_ms: f64,
+    /// Of all processes of its service.
+    pub total_ms: f64,
+}
+
 pub struct Target {
     port: u16,
     connector: TlsConnector,
+    /// The process that receives the uploads, and then the others of its service.
     pids: Vec<u32>,
     build_request: Box<dyn Fn() -> RequestResult + Sync>,
 }
@@ -79,13 +89,17 @@ impl Target {
         }
     }
 
-    fn read_cpu_ms(&self) -> anyhow::Result<f64> {
-        let mut tick_count = 0;
+    fn read_cpu_time(&self) -> anyhow::Result<CpuTime> {
+        let mut times_ms = Vec::new();
         for &pid in &self.pids {
             let stat = procfs::process::Process::new(pid.cast_signed())?.stat()?;
-            tick_count += stat.utime + stat.stime;
+            let tick_count = stat.utime + stat.stime;
+            times_ms.push(tick_count as f64 * 1e3 / procfs::ticks_per_second() as f64);
         }
-        Ok(tick_count as f64 * 1e3 / procfs::ticks_per_second() as f64)
+        Ok(CpuTime {
+            server_ms: times_ms[0],
+            total_ms: times_ms.iter().sum(),
+        })
     }
 }
 
@@ -98,12 +112,12 @@ impl Traffic {
             .collect()
     }
 
-    /// Returns the server's CPU milliseconds for each of the prepared `uploads`.
+    /// Returns the server's CPU time for each of the prepared `uploads`.
     pub async fn measure_uploads(
         self,
         target: &Target,
         uploads: Vec<(String, Bytes)>,
-    ) -> anyhow::Result<f64> {
+    ) -> anyhow::Result<CpuTime> {
         let upload = |index: usize| {
             let (connection, (head, body)) = (target.connect(), uploads[index].clone());
             async move {
@@ -129,8 +143,8 @@ impl Traffic {
         self.measure_pass(target, &upload).await
     }
 
-    /// Returns the bare server's CPU milliseconds per download.
-    pub async fn measure_downloads(self, target: &Target, size: usize) -> anyhow::Result<f64> {
+    /// Returns the bare server's CPU time per download.
+    pub async fn measure_downloads(self, target: &Target, size: usize) -> anyhow::Result<CpuTime> {
         let download = |_| {
             let connection = target.connect();
             async move {
@@ -155,11 +169,11 @@ impl Traffic {
         self,
         target: &Target,
         start_transfer: impl Fn(usize) -> F,
-    ) -> anyhow::Result<f64>
+    ) -> anyhow::Result<CpuTime>
     where
         F: Future<Output = anyhow::Result<()>> + Send + 'static,
     {
-        let (started_at, start_cpu_ms) = (Instant::now(), target.read_cpu_ms()?);
+        let (started_at, start) = (Instant::now(), target.read_cpu_time()?);
         let mut transfers = JoinSet::new();
         for index in 0..self.count {
             sleep_until(started_at + Duration::from_secs_f64(f64::from(index) / self.rate)).await;
@@ -170,7 +184,11 @@ impl Traffic {
             .await
             .into_iter()
             .collect::<anyhow::Result<()>>()?;
-        Ok((target.read_cpu_ms()? - start_cpu_ms) / f64::from(self.count))
+        let (end, count) = (target.read_cpu_time()?, f64::from(self.count));
+        Ok(CpuTime {
+            server_ms: (end.server_ms - start.server_ms) / count,
+            total_ms: (end.total_ms - start.total_ms) / count,
+        })
     }
 
     fn compute_link_time(self, byte_count: usize) -> Duration {
