@@ -19,14 +19,14 @@ use tokio::time::{Instant, Sleep, sleep};
 const MAX_HEAD_READ_BYTES: usize = 4 << 10;
 
 /// The most that the kernel collects before it wakes the reader.
-const BURST_BYTES: usize = 1 << 20;
+const BURST_BYTES: usize = 2 << 20;
 
 /// The receive window holds this many bursts. With one, the sender would stop at the end of each
 /// burst, for a round trip.
 const WINDOW_BURST_COUNT: usize = 2;
 
 /// The longest that bytes wait in the kernel for the rest of their burst.
-const BURST_TIMEOUT: Duration = Duration::from_secs(1);
+const BURST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The most plaintext that TLS withholds from the reader until its record is complete.
 const MAX_RECORD_BYTES: u64 = 16 << 10;
@@ -36,7 +36,7 @@ const MAX_RECORD_BYTES: u64 = 16 << 10;
 pub struct ExpectedBytes(Arc<AtomicU64>);
 
 impl ExpectedBytes {
-    /// Sets the count. One that is too high delays the last bytes by up to a second.
+    /// Sets the count. One that is too high delays the last bytes by up to two seconds.
     pub fn set(&self, byte_count: u64) {
         self.0.store(byte_count, Ordering::Relaxed);
     }

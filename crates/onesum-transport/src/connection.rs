@@ -33,7 +33,7 @@ use crate::shared_stream::SharedStream;
 use crate::tls::TlsAcceptor;
 
 /// The memory to allow for one connection: 64 KiB of TLS records that its peer has not yet taken,
-/// a record of input in each of rustls and hyper, and its task. A long poll uses about a quarter.
+/// a record of input in each of the TLS session and hyper, and its task. A long poll uses about a quarter.
 pub const CONNECTION_MEMORY_BYTES: u64 = 112 << 10;
 
 /// Bounds the wait for a request's headers, including the idle time since the last response.
@@ -212,6 +212,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for T {}
 #[cfg(test)]
 mod tests {
     use axum::Extension;
+    use axum::extract::DefaultBodyLimit;
     use axum::routing::{get, put};
     use bytes::Bytes;
     use futures::FutureExt;
@@ -254,7 +255,8 @@ mod tests {
                 router: Router::new()
                     .route("/upload", put(async |_body: Bytes| ()))
                     .route("/poll", get(wait_for_event))
-                    .route("/download", get(async || vec![0u8; 1 << 20])),
+                    .route("/download", get(async || vec![0u8; 1 << 20]))
+                    .layer(DefaultBodyLimit::disable()),
                 acceptor: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),
@@ -392,7 +394,7 @@ mod tests {
     async fn a_burst_never_waits_for_more_than_the_rest_of_the_body() {
         let expected_bytes = ExpectedBytes::default();
         let (mut client, _serving) = TestServer::new().connect(expected_bytes.clone());
-        let body = vec![0; 1_500_000];
+        let body = vec![0; 2_490_000];
         let head = format!(
             "PUT /upload HTTP/1.1\r\ncontent-length: {}\r\n\r\n",
             body.len()
@@ -406,8 +408,8 @@ mod tests {
             burst_sizes.push(expected_bytes.compute_burst_size());
             assert!(expected_bytes.compute_burst_size() <= unsent_bytes.max(1));
         }
-        assert_eq!(burst_sizes[0], 1 << 20);
-        assert_eq!(burst_sizes[13..], [114_000 - (16 << 10), 1, 1]);
+        assert_eq!(burst_sizes[0], 2 << 20);
+        assert_eq!(burst_sizes[23..], [114_000 - (16 << 10), 1, 1]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -77,13 +77,20 @@ impl TlsSession {
         unsent: &mut BytesMut,
         deliver: impl FnMut(&[u8]),
     ) {
-        self.incomplete_input = match self.process_records(input, unsent, deliver) {
+        self.incomplete_input.clear();
+        match self.process_records(input, unsent, deliver) {
             // Bytes after `close_notify` are ignored.
-            Ok(_) if self.has_peer_closed => Vec::new(),
-            Ok(rest) if rest.len() <= MAX_INCOMPLETE_BYTES => rest.to_vec(),
+            Ok(_) if self.has_peer_closed => {}
+            Ok(rest) if rest.len() <= MAX_INCOMPLETE_BYTES => {
+                self.incomplete_input.reserve_exact(rest.len());
+                self.incomplete_input.extend_from_slice(rest);
+            }
             Ok(_) => self.record_failure(rustls::Error::PeerSentOversizedRecord, unsent),
             Err(error) => self.record_failure(error, unsent),
-        };
+        }
+        if self.incomplete_input.is_empty() {
+            self.incomplete_input = Vec::new();
+        }
     }
 
     /// Encrypts a prefix of `plaintext` into `output`. Returns the sizes of the prefix and of its
@@ -156,8 +163,8 @@ impl TlsSession {
         }
     }
 
-    /// Appends the alert that rustls has queued for `error`, and returns an empty input.
-    fn record_failure(&mut self, error: rustls::Error, unsent: &mut BytesMut) -> Vec<u8> {
+    /// Appends the alert that rustls has queued for `error`.
+    fn record_failure(&mut self, error: rustls::Error, unsent: &mut BytesMut) {
         self.failure = Some(error);
         // rustls returns a queued message before it looks at any input.
         while self.connection.wants_write()
@@ -166,7 +173,6 @@ impl TlsSession {
         {
             append_message(message, unsent);
         }
-        Vec::new()
     }
 
     fn write_traffic<T>(

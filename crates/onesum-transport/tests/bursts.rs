@@ -23,7 +23,7 @@ use support::{TestIdentity, build_body};
 const HANG_TIMEOUT: Duration = Duration::from_secs(180);
 
 const RECORD_BYTES: usize = 16 << 10;
-const BURST_BYTES: usize = 1 << 20;
+const BURST_BYTES: usize = 2 << 20;
 
 /// Each is next to a size at which the low-water mark or the count of bursts changes.
 const BODY_SIZES: [usize; 8] = [
