@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{
-    DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
+    DeviceId, Digest, Hashable, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
 use tokio::time::Instant;
 
@@ -102,7 +102,9 @@ impl Receipts {
         let members = self.archive.load_members(head, &outcome).await?;
         Ok(members
             .find_entry(device_id)
-            .map_or(Membership::Closed, |entry| self.sign_receipt(round, entry)))
+            .map_or(Membership::Closed, |entry| {
+                self.sign_receipt(round, device_id, entry.digest())
+            }))
     }
 
     /// Returns `None` if the round got its outcome meanwhile.
@@ -112,10 +114,10 @@ impl Receipts {
         }
         let was_complete = log.is_complete();
         let (member, member_count) = {
-            let members = log.members().read();
+            let members = log.index().read();
             let index = members.find_index(device_id);
             (
-                index.zip(members.find_entry(device_id).copied()),
+                index.zip(members.find_entry_digest(device_id)),
                 members.count(),
             )
         };
@@ -132,7 +134,7 @@ impl Receipts {
         let coverage = self.watermarks.wait_for_extent(log, extent).await;
         match (coverage, member) {
             (Coverage::Durable, Some((_, entry))) => {
-                Ok(Some(self.sign_receipt(log.round(), &entry)))
+                Ok(Some(self.sign_receipt(log.round(), device_id, entry)))
             }
             (Coverage::Durable, None) if was_complete => Ok(Some(Membership::Closed)),
             (Coverage::Durable, None) => Ok(Some(Membership::Full)),
@@ -141,8 +143,18 @@ impl Receipts {
         }
     }
 
-    fn sign_receipt(&self, round: RoundNumber, entry: &Entry) -> Membership {
-        let statement = ReceiptStatement::new(&self.task, round, entry);
+    fn sign_receipt(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+        entry_digest: Digest,
+    ) -> Membership {
+        let statement = ReceiptStatement {
+            task_digest: self.task.for_round(round).digest(),
+            round,
+            device_id,
+            entry_digest,
+        };
         Membership::Member(Box::new(Signed::sign(statement, &self.receipt_key)))
     }
 }

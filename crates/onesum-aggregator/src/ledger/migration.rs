@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Digest, Document, Entry, RoundNumber};
+use onesum_protocol::{Digest, Document, Entry, Hashable, RoundNumber};
 
 use super::records::{Batch, Checkpoint, Clock, NewMembers, NodeRecord, ProcessId, Schedule};
 
@@ -132,7 +132,11 @@ impl From<BatchV1> for Batch {
             process: old.process,
             members: Some(NewMembers {
                 checkpoint,
-                entries: old.entries,
+                entries: (old
+                    .entries
+                    .iter()
+                    .map(|entry| (entry.device_id(), entry.digest())))
+                .collect(),
             }),
             refusals: Vec::new(),
         }

@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use onesum_protocol::RoundNumber;
-use onesum_quorum::{SharedMembers, Watermark};
-
-use crate::ledger::matches_watermark;
+use onesum_quorum::Watermark;
 
 /// How far a ledger has got, or must get.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +22,7 @@ pub(super) struct Progress {
 /// the result equals `ledger`.
 pub(super) fn plan_recovery(
     ledger: &Progress,
-    get_members: impl Fn(RoundNumber) -> SharedMembers,
+    matches_watermark: impl Fn(&Watermark) -> bool,
     certified_round: Option<RoundNumber>,
     watermarks: &[Watermark],
 ) -> Progress {
@@ -38,7 +36,7 @@ pub(super) fn plan_recovery(
         if round < plan.pending_round {
             continue;
         }
-        let is_lost = !matches_watermark(&get_members(round).read(), watermark);
+        let is_lost = !matches_watermark(watermark);
         if is_lost {
             plan.lost_rounds.insert(round);
         }
