@@ -35,14 +35,13 @@ impl Appender<'_> {
         &self,
         log: &RoundLog,
         batch: &Batch,
-        entries: Vec<onesum_protocol::Entry>,
         repair_checkpoint: impl Fn() -> F,
     ) -> Result<AppendResult> {
         let Some(head) = (self.view.head()).filter(|head| head.open_round() == log.round()) else {
             return Ok(AppendResult::Closed);
         };
         let batch_index = log.count_batches(self.process);
-        let transaction = log.build_append(head.require_open_round_and_model(), batch, entries);
+        let transaction = log.build_append(head.require_open_round_and_model(), batch);
         loop {
             let attempt = repair_checkpoint()
                 .and_then(|()| self.try_append(log, batch_index, transaction.clone()));

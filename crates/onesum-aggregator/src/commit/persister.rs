@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{DeviceId, Digest, Hashable};
+use onesum_protocol::Entry;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
 
@@ -57,16 +57,12 @@ impl Persister<'_> {
     async fn persist_batch(&mut self, batch: &mut CheckedBatch) -> Result<Option<AppendedBatch>> {
         let _timer = self.appender.progress.start_timer(Stage::Persist);
         let entries: Vec<_> = (batch.accepted.iter().map(|upload| upload.pending.entry)).collect();
-        let pointers: Vec<_> = entries
-            .iter()
-            .map(|entry| (entry.device_id(), entry.digest()))
-            .collect();
-        let sum = self.store_sum(batch, &pointers).await?;
+        let sum = self.store_sum(batch, &entries).await?;
         let record = Batch {
             process: self.appender.process,
             members: sum.as_ref().map(|sum| NewMembers {
                 checkpoint: sum.checkpoint,
-                entries: pointers,
+                entries,
             }),
             refusals: batch.refused.iter().map(|upload| upload.content).collect(),
         };
@@ -81,7 +77,7 @@ impl Persister<'_> {
         };
         let result = (self
             .appender
-            .append_batch(&batch.log, &record, entries, repair_checkpoint))
+            .append_batch(&batch.log, &record, repair_checkpoint))
         .await?;
         for upload in batch.refused.drain(..) {
             let reason = <&str>::from(upload.content.reason);
@@ -105,7 +101,7 @@ impl Persister<'_> {
     async fn store_sum(
         &mut self,
         batch: &mut CheckedBatch,
-        entries: &[(DeviceId, Digest)],
+        entries: &[Entry],
     ) -> Result<Option<StoredSum>> {
         if entries.is_empty() {
             return Ok(None);

@@ -92,7 +92,7 @@ impl CoveragePublisher {
             return Ok(());
         }
         let head = self.view.wait_for(|_| true).await;
-        let members = log.index().read().to_prefix_set(extent.member_count);
+        let members = log.members().read().to_prefix_set(extent.member_count);
         if let Some(members) = members.filter(|_| needs_coverage(&head, log, extent)) {
             let is_final = extent.is_final;
             let write = head.build_coverage(log.round(), CoveredPrefix { members, is_final });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{
-    DeviceId, Digest, Hashable, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
+    DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
 use tokio::time::Instant;
 
@@ -102,9 +102,7 @@ impl Receipts {
         let members = self.archive.load_members(head, &outcome).await?;
         Ok(members
             .find_entry(device_id)
-            .map_or(Membership::Closed, |entry| {
-                self.sign_receipt(round, device_id, entry.digest())
-            }))
+            .map_or(Membership::Closed, |entry| self.sign_receipt(round, entry)))
     }
 
     /// Returns `None` if the round got its outcome meanwhile.
@@ -114,10 +112,10 @@ impl Receipts {
         }
         let was_complete = log.is_complete();
         let (member, member_count) = {
-            let members = log.index().read();
+            let members = log.members().read();
             let index = members.find_index(device_id);
             (
-                index.zip(members.find_entry_digest(device_id)),
+                index.zip(members.find_entry(device_id).copied()),
                 members.count(),
             )
         };
@@ -134,7 +132,7 @@ impl Receipts {
         let coverage = self.watermarks.wait_for_extent(log, extent).await;
         match (coverage, member) {
             (Coverage::Durable, Some((_, entry))) => {
-                Ok(Some(self.sign_receipt(log.round(), device_id, entry)))
+                Ok(Some(self.sign_receipt(log.round(), &entry)))
             }
             (Coverage::Durable, None) if was_complete => Ok(Some(Membership::Closed)),
             (Coverage::Durable, None) => Ok(Some(Membership::Full)),
@@ -143,18 +141,8 @@ impl Receipts {
         }
     }
 
-    fn sign_receipt(
-        &self,
-        round: RoundNumber,
-        device_id: DeviceId,
-        entry_digest: Digest,
-    ) -> Membership {
-        let statement = ReceiptStatement {
-            task_digest: self.task.for_round(round).digest(),
-            round,
-            device_id,
-            entry_digest,
-        };
+    fn sign_receipt(&self, round: RoundNumber, entry: &Entry) -> Membership {
+        let statement = ReceiptStatement::new(&self.task, round, entry);
         Membership::Member(Box::new(Signed::sign(statement, &self.receipt_key)))
     }
 }

@@ -66,7 +66,6 @@ impl OutcomeBuilder {
         if !log.is_complete() {
             return Err(AggregatorError::RoundNotLoaded(number));
         }
-        log.load_members(&*self.ledger).await?;
         let announced = self.announcements.load_announcement(head, number).await?;
         let round = announced.round.clone().with_model(head.get_model(number));
         let sealing = async {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
-use onesum_protocol::{Digest, Document, Entry, Hashable, RoundNumber};
+use onesum_protocol::{Digest, Document, Entry, RoundNumber};
 
 use super::records::{Batch, Checkpoint, Clock, NewMembers, NodeRecord, ProcessId, Schedule};
 
@@ -132,11 +132,7 @@ impl From<BatchV1> for Batch {
             process: old.process,
             members: Some(NewMembers {
                 checkpoint,
-                entries: (old
-                    .entries
-                    .iter()
-                    .map(|entry| (entry.device_id(), entry.digest())))
-                .collect(),
+                entries: old.entries,
             }),
             refusals: Vec::new(),
         }

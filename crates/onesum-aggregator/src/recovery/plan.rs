@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use onesum_protocol::RoundNumber;
-use onesum_quorum::Watermark;
+use onesum_quorum::{SharedMembers, Watermark};
+
+use crate::ledger::matches_watermark;
 
 /// How far a ledger has got, or must get.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,7 +24,7 @@ pub(super) struct Progress {
 /// the result equals `ledger`.
 pub(super) fn plan_recovery(
     ledger: &Progress,
-    matches_watermark: impl Fn(&Watermark) -> bool,
+    get_members: impl Fn(RoundNumber) -> SharedMembers,
     certified_round: Option<RoundNumber>,
     watermarks: &[Watermark],
 ) -> Progress {
@@ -36,7 +38,7 @@ pub(super) fn plan_recovery(
         if round < plan.pending_round {
             continue;
         }
-        let is_lost = !matches_watermark(watermark);
+        let is_lost = !matches_watermark(&get_members(round).read(), watermark);
         if is_lost {
             plan.lost_rounds.insert(round);
         }

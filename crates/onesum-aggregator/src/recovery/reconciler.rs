@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
-use onesum_quorum::{Quorum, ReplicaState, Watermark};
+use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -178,9 +178,9 @@ impl Reconciler {
             open_round: head.open_round(),
             lost_rounds: head.lost_rounds.clone(),
         };
-        let matches_watermark = |watermark: &Watermark| match self.view.get_log(watermark.round) {
-            Ok(log) => log.matches_watermark(watermark),
-            Err(_) => watermark.members.count == 0,
+        let get_members = |round| match self.view.get_log(round) {
+            Ok(log) => Arc::clone(log.members()),
+            Err(_) => SharedMembers::default(),
         };
         let certified_round = evidence
             .last_outcome
@@ -188,7 +188,7 @@ impl Reconciler {
             .map(|last| last.statement.round());
         let plan = plan_recovery(
             &progress,
-            matches_watermark,
+            get_members,
             certified_round,
             &evidence.watermarks,
         );

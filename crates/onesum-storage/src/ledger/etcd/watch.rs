@@ -16,7 +16,7 @@ use super::messages::{
     EVENT_DELETE, Event, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
 };
 use crate::ledger::history::collect_commits;
-use crate::ledger::{Change, Commit, CommitId, LedgerError, Position, Version};
+use crate::ledger::{Change, Commit, CommitId, LedgerError, Position, Version, get_prefix_end};
 
 pub struct Watch<'a> {
     cluster: &'a Cluster,
@@ -138,8 +138,7 @@ async fn create_watch(
 ) -> Result<Streaming<WatchResponse>, Status> {
     let create = WatchCreateRequest {
         key: key_prefix.into(),
-        // Keys that begin with `~` are not delivered.
-        range_end: format!("{key_prefix}~").into(),
+        range_end: get_prefix_end(key_prefix),
         start_revision: version.0,
         allows_fragments: true,
     };
