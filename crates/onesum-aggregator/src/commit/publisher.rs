@@ -12,7 +12,7 @@ use onesum_storage::Ledger;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::watermarks::{Coverage, Watermarks};
-use crate::error::Result;
+use crate::error::{AggregatorError, Result};
 use crate::jitter::Jitter;
 use crate::ledger::{CoveredPrefix, Extent, Head, LedgerView, ProcessId, RoundLog};
 use crate::retry::FailureLog;
@@ -88,8 +88,10 @@ impl CoveragePublisher {
     }
 
     async fn cover_log(&self, log: &RoundLog, extent: Extent) -> Result<()> {
-        if self.watermarks.persist_extent(log, extent).await != Coverage::Durable {
-            return Ok(());
+        match self.watermarks.persist_extent(log, extent).await {
+            Coverage::Durable => {}
+            Coverage::LedgerBehind => return Err(AggregatorError::RoundRecovering(log.round())),
+            Coverage::RoundFinished => return Ok(()),
         }
         let head = self.view.wait_for(|_| true).await;
         let members = log.members().read().to_prefix_set(extent.member_count);
