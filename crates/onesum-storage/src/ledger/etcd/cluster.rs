@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
 use super::member::Member;
-use super::messages::Request;
+use super::messages::{RangeRequest, RangeResponse, Request};
 
 /// A selection older than this is probed again before a request uses it.
 const SELECTION_LIFETIME: Duration = Duration::from_secs(1);
@@ -65,6 +65,27 @@ impl Cluster {
     pub async fn send_with_retries<R: Request>(&self, request: R) -> Result<R::Response, Status> {
         let call = |member_index: usize| self.members[member_index].send_request(request.clone());
         self.call_with_retries(call).await
+    }
+
+    /// Reads `probe_key` like [`Self::send_with_retries`]. The response also serves as a probe, so a
+    /// client that does this regularly sends no other.
+    pub async fn read_probe_key(&self) -> Result<RangeResponse, Status> {
+        let read = |member_index: usize| async move {
+            let request = RangeRequest::for_key(&*self.probe_key);
+            let response = self.members[member_index].send_request(request).await?;
+            self.selection.send_if_modified(|selection| {
+                if let Some(selection) = selection
+                    && selection.member_index == member_index
+                {
+                    selection.raft_term = response.header.raft_term;
+                    selection.probe_time = Instant::now();
+                }
+                // Receivers wait only for another member.
+                false
+            });
+            Ok(response)
+        };
+        self.call_with_retries(read).await
     }
 
     /// Runs `call` with the selected member's index until it gives a definite answer, without a timeout.
