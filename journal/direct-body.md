@@ -14,7 +14,7 @@ Figures are ms per update on Zen 3, by [that page's method](ingest-roofline.md#m
 |---|---:|---|
 | rustls's unbuffered interface under hyper | 5 | HTTP threads, user mode: 20.5 |
 | **And the handler reads the stream itself** | 3 | 17.9 |
-| **And cipher suites that leave the plaintext in place** | 2 | 1.1 less. With [non-temporal stores](ingest-roofline.md#changes), the two remaining copies' user-mode part fell from 2.7 to 1.2 |
+| **And cipher suites that leave the plaintext in place** | 2 | About 1 less, by subtraction. With [non-temporal stores](ingest-roofline.md#changes), the two remaining copies' user-mode part fell from 2.7 to 1.2 |
 | Frames of `Bytes` from the stream, so that handlers do not change | 4 | Not built: rustls only lends its plaintext |
 | A record layer of our own, which decrypts into staging | 1 | Not built. It would save the 0.7 ms of the last copy at most, and own key updates and alerts |
 | Staging the ciphertext, so that an abandoned upload is never decrypted | 2 | Not built. An estimated 1 ms, but a prefix would hold its TLS session until it is resumed |

@@ -71,6 +71,6 @@ and 0.87 and 1.32 after, with AVX-512; 1.04 and 1.10 against 0.87 and 0.93 with 
 
 ## Wrong guesses
 
-- [Non-temporal stores lost](ingest.md#hashing-at-completion) on Zen 5 behind hyper, and I expected the fence to cancel their gain here too. Without an allocation for each record it does not.
+- [Non-temporal stores lost](ingest.md#hashing-at-completion) on Zen 5 behind hyper, and I expected the fence to cancel their gain here too. It moved only 0.4 of the 1 ms to other symbols.
 - I expected most of the pool's cost to be spinning. The addition itself also got faster on fewer threads, from 1.80 to 1.41, since 32 of them wait for the same memory.
 - I expected the sizes of the thread pools to be worth 2 ms. Wake-ups come one at a time, so their number barely depends on the pool.

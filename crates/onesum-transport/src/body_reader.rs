@@ -149,7 +149,7 @@ impl<'a, E, S: Stream<Item = Result<Bytes, E>> + Send + 'a> From<S> for BodyRead
 impl<S: Sync> FromRequest<S> for BodyReader<'static> {
     type Rejection = Infallible;
 
-    /// A request has no [`BodySource`] if the router is called without a server.
+    /// A request has no connection if the router is called without a server.
     async fn from_request(mut request: Request, _state: &S) -> Result<Self, Infallible> {
         let source = request.extensions_mut().remove();
         let mut reader = Self::from(request.into_body().into_data_stream());
