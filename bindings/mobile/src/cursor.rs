@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use onesum_client::{ClientError, RequestError};
-use onesum_protocol::{Digest, RoundNumber};
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{Digest, ModelDigest, RoundNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::OnesumError;
@@ -23,11 +24,22 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// An aggregator that may hold part of an upload is left only after this many failures.
 const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
 
+/// A transfer turns to the aggregators after this many failures for each cache.
+const FAILURES_PER_CACHE: u32 = 4;
+
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Operation {
     FindRound,
+    CheckIn {
+        training_time: Duration,
+        uplink_bytes_per_second: u64,
+    },
+    Model {
+        round: RoundNumber,
+        digest: ModelDigest,
+    },
     Upload {
         round: RoundNumber,
         is_lookup: bool,
@@ -39,6 +51,17 @@ pub(crate) enum Operation {
     },
 }
 
+impl Operation {
+    /// Whether the request is the same for every device.
+    fn is_cacheable(self) -> bool {
+        match self {
+            Self::CheckIn { .. } | Self::Model { .. } => true,
+            Self::Download { file, .. } => file != ResultFile::Proof,
+            Self::FindRound | Self::Upload { .. } => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Cursor {
@@ -47,6 +70,12 @@ pub(crate) struct Cursor {
     pub(crate) operation: Operation,
     /// Reduced modulo the number of URLs at each use, since a later process may have fewer.
     url_index: u32,
+    /// Like `url_index`, for the download URLs.
+    #[serde(default)]
+    cache_index: u32,
+    /// The failures of caches. An aggregator's error that a cache passed on is not one.
+    #[serde(default)]
+    cache_failure_count: u32,
     /// Failures since the last progress.
     failure_count: u32,
     /// Invalid replies in a row.
@@ -79,6 +108,7 @@ pub(crate) struct Cursor {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RetryLimits {
     pub(crate) url_count: u32,
+    pub(crate) cache_count: u32,
     pub(crate) max_failure_count: u32,
 }
 
@@ -89,6 +119,8 @@ impl Cursor {
             task_digest,
             operation,
             url_index,
+            cache_index: url_index,
+            cache_failure_count: 0,
             failure_count: 0,
             invalid_reply_count: 0,
             transferred_bytes: 0,
@@ -117,8 +149,22 @@ impl Cursor {
         serde_json::to_string(self).expect("every field has a JSON representation")
     }
 
-    pub(crate) fn select_url<'a, T>(&self, urls: &'a [T]) -> &'a T {
-        &urls[self.url_index as usize % urls.len()]
+    pub(crate) fn select_url<'a, T>(
+        &self,
+        urls: &'a [T],
+        cache_urls: &'a [T],
+        limits: RetryLimits,
+    ) -> &'a T {
+        match self.is_at_cache(limits) {
+            true => &cache_urls[self.cache_index as usize % cache_urls.len()],
+            false => &urls[self.url_index as usize % urls.len()],
+        }
+    }
+
+    fn is_at_cache(&self, limits: RetryLimits) -> bool {
+        self.operation.is_cacheable()
+            && self.extra_request.is_none()
+            && self.cache_failure_count / FAILURES_PER_CACHE < limits.cache_count
     }
 
     pub(crate) fn has_delivered_witness(&self, limits: RetryLimits) -> bool {
@@ -131,7 +177,11 @@ impl Cursor {
 
     /// Forgets the failures, and stays at the current URL.
     pub(crate) fn record_success(&mut self) {
-        *self = Self::new(self.task_digest, self.operation, self.url_index);
+        *self = Self {
+            cache_index: self.cache_index,
+            cache_failure_count: self.cache_failure_count,
+            ..Self::new(self.task_digest, self.operation, self.url_index)
+        };
     }
 
     /// Forgets the failures if the prefix has grown, so that a slow link is never given up on.
@@ -152,7 +202,10 @@ impl Cursor {
             ClientError::Reply(error) => error,
             refusal => return Err(refusal.into()),
         };
-        if !error.is_retryable() {
+        if self.is_at_cache(limits) && matches!(error.code(), None | Some(ErrorCode::NotFound)) {
+            self.cache_index = self.cache_index % limits.cache_count + 1;
+            self.cache_failure_count = self.cache_failure_count.saturating_add(1);
+        } else if !error.is_retryable() {
             self.invalid_reply_count = self.invalid_reply_count.saturating_add(1);
             if self.invalid_reply_count >= limits.url_count {
                 return Err(self.explain_failure(ClientError::Reply(error).into()));

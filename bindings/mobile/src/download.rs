@@ -20,15 +20,13 @@ use serde::{Deserialize, Serialize};
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_file_size};
-use crate::{HttpReply, OnesumError, Participant, Step};
+use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 /// How long an aggregator holds a request for a pending outcome.
 const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 
 /// Bounds the request rate if an aggregator answers a long poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-const PARTIAL_KIND_PREFIX: &str = "partial-";
 
 /// An empty file: an aggregator has no certificate for the round, which is in a verified gap.
 const GAP_KIND: &str = "gap";
@@ -118,8 +116,7 @@ impl Participant {
         }
         match checked {
             Ok(body) => {
-                self.store.write(round, file.get_kind(), &body)?;
-                self.store.delete(round, PARTIAL_KIND_PREFIX)?;
+                self.store_download(round, file.get_kind(), &body)?;
                 cursor.record_success();
             }
             Err(RequestError::RoundInGap(_)) => self.store.write(round, GAP_KIND, &[])?,
@@ -128,23 +125,70 @@ impl Participant {
                 cursor.rotate_url(self.limits);
                 cursor.set_delay(MIN_POLL_INTERVAL, None);
             }
-            Err(error) if error.is_retryable() => {
-                let partial_path = self.store.build_path(round, &build_partial_kind(file));
-                cursor.record_prefix(get_file_size(&partial_path));
-                cursor.record_error(error, retry_after, self.limits)?;
-            }
             // A refusal is unsigned. Only the certified list can prove an omission.
-            Err(_) if file == ResultFile::Proof => needs_members = true,
+            Err(error) if file == ResultFile::Proof && !error.is_retryable() => {
+                needs_members = true
+            }
             Err(error) => {
-                self.store.delete(round, PARTIAL_KIND_PREFIX)?;
-                match cursor.is_resumed_download {
-                    // The prefix may be at fault, or may have been the whole file.
-                    true => cursor.record_failure(&error.to_string(), None, self.limits)?,
-                    false => cursor.record_error(error, retry_after, self.limits)?,
-                }
+                self.record_download_error(
+                    &mut cursor,
+                    round,
+                    file.get_kind(),
+                    error,
+                    retry_after,
+                )?;
             }
         }
         self.request_missing_file(cursor, round, needs_members)
+    }
+
+    /// Stores a checked file, and deletes its prefix.
+    pub(crate) fn store_download(&self, round: RoundNumber, kind: &str, body: &[u8]) -> Result<()> {
+        self.store.write(round, kind, body)?;
+        Ok(self.store.delete(round, &build_partial_kind(kind))?)
+    }
+
+    /// Counts `error`, and keeps the file's prefix only if a retry can continue it.
+    pub(crate) fn record_download_error(
+        &self,
+        cursor: &mut Cursor,
+        round: RoundNumber,
+        kind: &str,
+        error: RequestError,
+        retry_after: Option<Duration>,
+    ) -> Result<()> {
+        let partial_kind = build_partial_kind(kind);
+        if error.is_retryable() {
+            cursor.record_prefix(get_file_size(&self.store.build_path(round, &partial_kind)));
+            return cursor.record_error(error, retry_after, self.limits);
+        }
+        self.store.delete(round, &partial_kind)?;
+        match cursor.is_resumed_download {
+            // The prefix may be at fault, or may have been the whole file.
+            true => cursor.record_failure(&error.to_string(), None, self.limits),
+            false => cursor.record_error(error, retry_after, self.limits),
+        }
+    }
+
+    /// Builds the request for a large file, or for the rest of it.
+    pub(crate) fn build_download_request(
+        &self,
+        cursor: &mut Cursor,
+        path: &str,
+        round: RoundNumber,
+        kind: &str,
+        max_bytes: usize,
+    ) -> HttpRequest {
+        let partial_path = self.store.build_path(round, &build_partial_kind(kind));
+        let offset = get_file_size(&partial_path);
+        cursor.is_resumed_download = offset > 0;
+        let range = (offset > 0).then(|| ("range".into(), format!("bytes={offset}-")));
+        HttpRequest {
+            headers: range.into_iter().collect(),
+            download_path: Some(partial_path.to_string_lossy().into_owned()),
+            max_reply_bytes: max_bytes as u64,
+            ..self.build_request(cursor, path)
+        }
     }
 
     pub(crate) fn read_result_file(
@@ -170,9 +214,7 @@ impl Participant {
         let Some((file, expectation)) = self.find_missing_file(round, needs_members)? else {
             return Ok(Step::Downloaded { round: round.0 });
         };
-        let partial_path = self.store.build_path(round, &build_partial_kind(file));
-        let offset = get_file_size(&partial_path);
-        cursor.is_resumed_download = offset > 0;
+        cursor.is_resumed_download = false;
         cursor.operation = Operation::Download {
             round,
             file,
@@ -188,12 +230,8 @@ impl Participant {
                 self.build_request(&cursor, &path)
             }
             Expectation::Blob { path, .. } => {
-                let mut request = self.build_request(&cursor, &path);
-                let range = (offset > 0).then(|| ("range".into(), format!("bytes={offset}-")));
-                request.headers.extend(range);
-                request.download_path = Some(partial_path.to_string_lossy().into_owned());
-                request.max_reply_bytes = self.get_size_limit(file) as u64;
-                request
+                let (kind, max_bytes) = (file.get_kind(), self.get_size_limit(file));
+                self.build_download_request(&mut cursor, &path, round, kind, max_bytes)
             }
         };
         Ok(Step::Send { request })
@@ -292,6 +330,6 @@ impl Participant {
     }
 }
 
-fn build_partial_kind(file: ResultFile) -> String {
-    format!("{PARTIAL_KIND_PREFIX}{}", file.get_kind())
+fn build_partial_kind(kind: &str) -> String {
+    format!("partial-{kind}")
 }

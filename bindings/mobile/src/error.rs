@@ -99,6 +99,8 @@ impl From<ClientError> for OnesumError {
             ClientError::ModelPending(_) => Self::ModelPending,
             ClientError::MissingFile(_)
             | ClientError::ModelRequired
+            | ClientError::TrainingTooLong { .. }
+            | ClientError::UplinkTooSlow { .. }
             | ClientError::InconsistentModel { .. } => Self::InvalidArgument,
             ClientError::Device(DeviceError::NotEnrolled(_)) => Self::NotEnrolled,
             ClientError::ForeignCredential | ClientError::Device(DeviceError::KeyMismatch(_)) => {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use onesum_client::{RequestError, read_file};
 
-use crate::OpenRound;
 use crate::error::Result;
+use crate::{OpenRound, Selection};
 
-/// Bounds every reply but a sum and a member list.
+/// Bounds every reply but a model, a sum and a member list.
 pub(crate) const MAX_SMALL_REPLY_BYTES: usize = 64 << 10;
 
 /// What the app does next.
@@ -25,6 +25,12 @@ pub enum Step {
     Saved { round: u64, receipt: Vec<u8> },
     /// The round's files are stored. Call `verifyResult`.
     Downloaded { round: u64 },
+    /// A round selects the device. Call `downloadModel`, train, and upload at the selection's time.
+    Selected { selection: Selection },
+    /// No round is ready for the device. Check in again after this time.
+    NotSelected { return_in: Duration },
+    /// The round's verified model is stored. Call `openModel`.
+    ModelDownloaded { round: u64 },
 }
 
 /// A request for the platform's HTTP stack. Sending it more than once is safe.

@@ -6,12 +6,14 @@
 //! at any time, and a reply may be handled by a later process than the one that sent the request.
 
 mod buffer;
+mod check_in;
 mod cursor;
 mod download;
 mod epochs;
 mod error;
 mod http;
 mod model;
+mod model_file;
 mod participant;
 mod privacy;
 mod record;
@@ -21,9 +23,11 @@ mod store;
 mod tensors;
 mod upload;
 
+pub use check_in::Selection;
 pub use error::OnesumError;
 pub use http::{HttpReply, HttpRequest, ReplyBody, Step};
 pub use model::{ModelHasher, hash_model};
+pub use model_file::{ModelFile, TensorInfo};
 pub use participant::{Participant, ParticipantConfig, TaskInfo};
 pub use result::{AbortReason, MemberSet, RoundResult};
 pub use round::OpenRound;

@@ -1,5 +1,5 @@
 //! A device in one task: its configuration, its identity, and the entry point for replies.
-//! `round.rs`, `upload.rs`, `download.rs`, `result.rs` and `tensors.rs` hold its other methods.
+//! The module of each transfer holds its other methods.
 
 use std::collections::HashMap;
 use std::fmt::Display;
@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, RequestError, WitnessFile, check_urls, join_url,
-    lock_file,
+    CheckInOptions, ClientError, DeviceFile, DeviceStore, RequestError, WitnessFile, check_urls,
+    join_url, lock_file,
 };
 use onesum_protocol::{Credential, Digest, Document, RoundNumber, Trust};
 use onesum_tensors::Schema;
@@ -40,6 +40,9 @@ pub struct ParticipantConfig {
     /// lasts 3 to 8 minutes.
     #[uniffi(default = 36)]
     pub max_failure_count: u32,
+    /// The base URLs of caches for check-ins, models and results. If none works, `urls` serve those too.
+    #[uniffi(default = [])]
+    pub download_urls: Vec<String>,
 }
 
 /// What the trust file says about the task.
@@ -59,6 +62,9 @@ pub struct TaskInfo {
     pub min_member_count: u32,
     /// The Euclidean norm to which an update is clipped, if any.
     pub norm_bound: Option<u64>,
+    /// The hosts that only `downloadUrls` name. For them, the HTTP stack trusts the platform's roots
+    /// beside `tlsAuthority`, since a CDN has a public certificate.
+    pub download_hosts: Vec<String>,
 }
 
 /// A device in one task. Any number of threads and processes may share its directory.
@@ -72,6 +78,7 @@ pub struct Participant {
     pub(crate) limits: RetryLimits,
     pub(crate) schema: Option<Arc<Schema>>,
     urls: Vec<Url>,
+    download_urls: Vec<Url>,
     device_path: PathBuf,
     /// Saves parsing the history once more in each call. The history itself is never cached.
     device: Mutex<Option<Arc<DeviceFile>>>,
@@ -88,10 +95,11 @@ impl Participant {
         if let Some(schema) = &schema {
             schema.check_task(&trust.task).map_err(reject_config)?;
         }
-        let parse_url = |text: &String| text.parse().or(Err(ClientError::InvalidUrl(text.clone())));
-        let urls = config.urls.iter().map(parse_url);
-        let urls = urls.collect::<Result<Vec<Url>, _>>()?;
-        check_urls(&urls)?;
+        let urls = parse_urls(&config.urls)?;
+        let download_urls = match config.download_urls.as_slice() {
+            [] => Vec::new(),
+            texts => parse_urls(texts)?,
+        };
         let directory = PathBuf::from(config.directory);
         if !directory.is_absolute() {
             return Err(reject_config(format!(
@@ -102,6 +110,7 @@ impl Participant {
             store: RoundStore::create(directory.join(get_task_id(&trust).to_string()))?,
             limits: RetryLimits {
                 url_count: urls.len() as u32,
+                cache_count: download_urls.len() as u32,
                 max_failure_count: config.max_failure_count,
             },
             witnesses: WitnessFile(directory.join(DEVICE_FILE)),
@@ -110,6 +119,7 @@ impl Participant {
             trust,
             schema: schema.map(Arc::new),
             urls,
+            download_urls,
         };
         let _lock = participant.lock_directory()?;
         if !participant.device_path.exists() {
@@ -131,6 +141,10 @@ impl Participant {
             tls_authority: self.trust.tls_authority.clone(),
             min_member_count: parameters.min_member_count,
             norm_bound: parameters.norm_bound,
+            download_hosts: (self.download_urls.iter().filter_map(Url::host_str))
+                .filter(|&host| self.urls.iter().all(|url| url.host_str() != Some(host)))
+                .map(str::to_owned)
+                .collect(),
         }
     }
 
@@ -178,7 +192,7 @@ impl Participant {
         Ok(rounds.into_iter().map(|round| round.0).collect())
     }
 
-    /// Deletes the round's upload, receipt and result. Its update stays tied to the round.
+    /// Deletes the round's model, upload, receipt and result. Its update stays tied to the round.
     pub fn delete_round(&self, round: u64) -> Result<(), OnesumError> {
         let _lock = self.lock_directory()?;
         // The record goes first, so that it never names a deleted body.
@@ -218,7 +232,10 @@ impl Participant {
             id: cursor.to_request_id(),
             delay: cursor.delay,
             method: "GET".into(),
-            url: join_url(cursor.select_url(&self.urls), &path),
+            url: join_url(
+                cursor.select_url(&self.urls, &self.download_urls, self.limits),
+                &path,
+            ),
             headers: HashMap::new(),
             body_path: None,
             download_path: None,
@@ -230,6 +247,8 @@ impl Participant {
     pub(crate) fn resume_transfer(&self, cursor: Cursor) -> Result<Step> {
         match cursor.operation {
             Operation::FindRound => Ok(self.request_round(&cursor)),
+            Operation::CheckIn { .. } => Ok(self.request_schedule(&cursor)),
+            Operation::Model { round, digest } => self.request_model(cursor, round, digest),
             Operation::Upload { round, .. } => self.continue_upload(cursor, round),
             Operation::Download {
                 round,
@@ -251,6 +270,19 @@ impl Participant {
         }
         match cursor.operation {
             Operation::FindRound => self.advance_round_search(cursor, reply),
+            Operation::CheckIn {
+                training_time,
+                uplink_bytes_per_second,
+            } => {
+                let options = CheckInOptions {
+                    training_time,
+                    uplink_bytes_per_second,
+                };
+                self.advance_check_in(cursor, &options, reply)
+            }
+            Operation::Model { round, digest } => {
+                self.advance_model_download(cursor, round, digest, reply)
+            }
             Operation::Upload { round, is_lookup } => {
                 self.advance_upload(cursor, round, is_lookup, reply)
             }
@@ -266,6 +298,13 @@ impl Participant {
 /// Names the task in its directory and in request ids. Unlike its digest, a migration preserves it.
 pub(crate) fn get_task_id(trust: &Trust) -> Digest {
     trust.task.for_round(RoundNumber::FIRST).digest()
+}
+
+fn parse_urls(texts: &[String]) -> Result<Vec<Url>, ClientError> {
+    let parse_url = |text: &String| text.parse().or(Err(ClientError::InvalidUrl(text.clone())));
+    let urls = texts.iter().map(parse_url).collect::<Result<Vec<_>, _>>()?;
+    check_urls(&urls)?;
+    Ok(urls)
 }
 
 fn reject_config(reason: impl Display) -> OnesumError {

@@ -106,9 +106,11 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
             return completionHandler(.performDefaultHandling, nil)
         }
         let base64 = pem.split(whereSeparator: \.isNewline).filter { !$0.hasPrefix("-----") }.joined()
+        let isDownloadHost = participant.getTask().downloadHosts.contains(challenge.protectionSpace.host)
         guard let der = Data(base64Encoded: base64),
             let authority = SecCertificateCreateWithData(nil, der as CFData),
             SecTrustSetAnchorCertificates(trust, [authority] as CFArray) == errSecSuccess,
+            SecTrustSetAnchorCertificatesOnly(trust, !isDownloadHost) == errSecSuccess,
             SecTrustEvaluateWithError(trust, nil)
         else {
             return completionHandler(.cancelAuthenticationChallenge, nil)

@@ -110,6 +110,7 @@ fn open_participant(directory: &TempDir, trust: &Trust) -> Participant {
         urls: vec!["https://aggregator.invalid".to_owned()],
         schema_json: None,
         max_failure_count: 1,
+        download_urls: Vec::new(),
     })
     .unwrap()
 }

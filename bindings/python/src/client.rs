@@ -5,15 +5,15 @@ use std::path::{self, PathBuf};
 use std::sync::Arc;
 
 use onesum_client::{
-    Bundle, ClientError, ClientOptions, DeviceFile, Gap, SubmitOptions, Wait, prepare_upload,
-    read_key_file,
+    Bundle, CheckInOptions, ClientError, ClientOptions, DeviceFile, Gap, SubmitOptions, Wait,
+    prepare_upload, read_key_file,
 };
 use onesum_cluster::layout;
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_protocol::{ModelDigest, RoundNumber, SigningKey};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyDict};
+use pyo3::types::{IntoPyDict, PyDict, PyString};
 use url::Url;
 
 use crate::arrays::{Encoding, OwnedUpdate, copy_values};
@@ -26,6 +26,7 @@ use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
 };
 use crate::schema::EncodedUpdate;
+use crate::training::{CheckIn, ModelFile, Schedule};
 use crate::trust::Trust;
 use crate::upload::{OpenRound, PreparedUpload, Receipt};
 
@@ -37,7 +38,7 @@ pub(crate) struct Client {
     pub trust: Arc<onesum_protocol::Trust>,
     urls: Vec<Url>,
     options: ClientOptions,
-    /// Only `assign_model` reads the file.
+    /// Only `assign_model` and `publish_model` read the file.
     trainer_key_path: Option<PathBuf>,
     inner: Mutex<ProcessLocal<onesum_client::Client>>,
 }
@@ -45,15 +46,22 @@ pub(crate) struct Client {
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (trust, urls, *, trainer_key = None, retry_timeout = None, outage_timeout = None))]
+    #[pyo3(signature = (trust, urls, *, download_urls = None, trainer_key = None, retry_timeout = None, outage_timeout = None))]
     fn new(
         trust: &Bound<'_, PyAny>,
         urls: &Bound<'_, PyAny>,
+        download_urls: Option<&Bound<'_, PyAny>>,
         trainer_key: Option<PathBuf>,
         retry_timeout: Option<f64>,
         outage_timeout: Option<f64>,
     ) -> PyResult<Self> {
-        let mut options = ClientOptions::default();
+        let mut options = ClientOptions {
+            download_urls: download_urls
+                .map(parse_urls)
+                .transpose()?
+                .unwrap_or_default(),
+            ..ClientOptions::default()
+        };
         if let Some(seconds) = retry_timeout {
             options.retry_timeout = convert_seconds("retry_timeout", seconds)?;
         }
@@ -91,6 +99,90 @@ impl Client {
         block_on(py, client.fetch_open_round()).map(OpenRound)
     }
 
+    /// Fetches the coming rounds and their models from an aggregator, past any cache.
+    fn fetch_schedule(&self, py: Python<'_>) -> PyResult<Schedule> {
+        block_on(py, self.get_inner(py)?.fetch_schedule()).map(Schedule)
+    }
+
+    /// Finds the next round that selects `device` and leaves it `training_seconds` (300) and two uploads
+    /// at `uplink_bytes_per_second` (1,250,000), or else the time to check in again.
+    #[pyo3(signature = (device, *, training_seconds = None, uplink_bytes_per_second = None))]
+    fn check_in(
+        &self,
+        py: Python<'_>,
+        device: &Device,
+        training_seconds: Option<f64>,
+        uplink_bytes_per_second: Option<u64>,
+    ) -> PyResult<CheckIn> {
+        let mut options = CheckInOptions::default();
+        if let Some(seconds) = training_seconds {
+            options.training_time = convert_seconds("training_seconds", seconds)?;
+        }
+        if let Some(speed) = uplink_bytes_per_second {
+            options.uplink_bytes_per_second = speed;
+        }
+        block_on(py, self.get_inner(py)?.check_in(device.0.clone(), &options)).map(CheckIn)
+    }
+
+    /// Downloads and verifies a published model: that of a check-in, or that of a round number and a
+    /// `digest` from its outcome or the schedule.
+    #[pyo3(signature = (round, digest = None, *, timeout = None))]
+    fn fetch_model(
+        &self,
+        round: &Bound<'_, PyAny>,
+        digest: Option<&Bound<'_, PyString>>,
+        timeout: Option<f64>,
+    ) -> PyResult<ModelFile> {
+        let py = round.py();
+        let (round, digest) = match round.cast::<CheckIn>() {
+            Ok(check_in) => {
+                let selection = check_in.get().require_selection()?;
+                (selection.round, selection.announced_model)
+            }
+            Err(_) => (
+                convert_round_number(round.extract()?)?,
+                resolve_model(digest.map(Bound::as_any))?,
+            ),
+        };
+        if digest == ModelDigest::NONE {
+            let message = "fetch_model needs a check-in of a task with models, or a round number and a digest";
+            return Err(PyValueError::new_err(message));
+        }
+        let client = self.get_inner(py)?;
+        block_on_with_timeout(py, timeout, client.fetch_model(round, digest)).map(ModelFile)
+    }
+
+    /// Sleeps until the upload time of `check_in`, however long training took. Then call `submit` with
+    /// its `round_number`.
+    #[pyo3(signature = (check_in, *, timeout = None))]
+    fn wait_for_upload_time(
+        &self,
+        py: Python<'_>,
+        check_in: &CheckIn,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let (client, selection) = (self.get_inner(py)?, check_in.require_selection()?);
+        block_on_with_timeout(py, timeout, client.wait_for_upload_time(selection))
+    }
+
+    /// Like `assign_model`, and first stores `model` durably for the devices to download.
+    #[pyo3(signature = (round_number, model, *, timeout = None))]
+    fn publish_model(
+        &self,
+        py: Python<'_>,
+        round_number: i64,
+        model: &ModelFile,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let trainer_key = self.read_trainer_key(py)?;
+        let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
+        block_on_with_timeout(
+            py,
+            timeout,
+            client.publish_model(round, &model.0, &trainer_key),
+        )
+    }
+
     /// Makes a round admit only updates that were trained on `model`, and returns its digest. The
     /// round is the open one or one of the next 64. Its clock runs only from then on. It is safe to repeat.
     #[pyo3(signature = (round_number, model, *, timeout = None))]
@@ -101,12 +193,7 @@ impl Client {
         model: Option<&Bound<'_, PyAny>>,
         timeout: Option<f64>,
     ) -> PyResult<Option<String>> {
-        let key_path = self.trainer_key_path.as_ref().ok_or_else(|| {
-            CredentialError::new_err(format!(
-                "assigning a model to a round needs the deployment's authority/trainer.key; set {TRAINER_KEY_VARIABLE} to its path, or pass trainer_key to onesum.Client"
-            ))
-        })?;
-        let trainer_key = py.detach(|| read_key_file(key_path)).into_py_result()?;
+        let trainer_key = self.read_trainer_key(py)?;
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         let digest = resolve_model(model)?;
         block_on_with_timeout(
@@ -323,6 +410,8 @@ impl Client {
             ("outage_timeout", self.options.outage_timeout.as_secs_f64()),
         ];
         let keywords = keywords.into_py_dict(py)?;
+        let download_urls = self.options.download_urls.iter().map(Url::as_str);
+        keywords.set_item("download_urls", download_urls.collect::<Vec<_>>())?;
         keywords.set_item("trainer_key", &self.trainer_key_path)?;
         Ok(((self.get_trust(), self.urls()), keywords))
     }
@@ -371,6 +460,15 @@ impl Client {
             Some(device) => client.with_device(device.clone()),
             None => client,
         })
+    }
+
+    fn read_trainer_key(&self, py: Python<'_>) -> PyResult<SigningKey> {
+        let key_path = self.trainer_key_path.as_ref().ok_or_else(|| {
+            CredentialError::new_err(format!(
+                "assigning a model to a round needs the deployment's authority/trainer.key; set {TRAINER_KEY_VARIABLE} to its path, or pass trainer_key to onesum.Client"
+            ))
+        })?;
+        py.detach(|| read_key_file(key_path)).into_py_result()
     }
 
     fn export_result<'py>(

@@ -70,6 +70,9 @@ impl IntoPyErr for ClientError {
         match self {
             Self::NoUrls
             | Self::InvalidUrl(_)
+            | Self::ModelTooLarge { .. }
+            | Self::TrainingTooLong { .. }
+            | Self::UplinkTooSlow { .. }
             | Self::Assignment(AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest) => {
                 PyValueError::new_err(message)
             }

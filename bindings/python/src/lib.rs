@@ -14,6 +14,7 @@ mod privacy;
 mod results;
 mod runtime;
 mod schema;
+mod training;
 mod trust;
 mod upload;
 
@@ -29,6 +30,7 @@ mod _native {
         privacy::Guarantee,
         results::{MemberSet, Outcome, RoundResult, verify_bundle},
         schema::{EncodedUpdate, Schema, WeightedMean},
+        training::{CheckIn, ModelFile, Schedule},
         trust::Trust,
         upload::{OpenRound, PreparedUpload, Receipt},
     };

@@ -9,6 +9,7 @@ use pyo3::types::PyMapping;
 
 use crate::arrays::{borrow_element_bytes, convert_tensor, list_items};
 use crate::errors::IntoPyResult;
+use crate::training::{ModelFile, reject_model};
 
 /// Returns the digest of named tensors with the training `settings`, or of a model file's contents.
 #[pyfunction]
@@ -41,15 +42,21 @@ fn compute_digest(model: &Bound<'_, PyAny>, settings: &[u8]) -> PyResult<ModelDi
     if let Ok(tensors) = model.cast::<PyMapping>() {
         return hash_tensors(tensors, settings);
     }
-    match model.extract::<&[u8]>() {
-        Ok(contents) if settings.is_empty() => {
-            Ok(model.py().detach(|| ModelDigest::hash_model(contents)))
+    let file = model.cast::<ModelFile>().ok().map(|file| &file.get().0);
+    match (
+        file,
+        file.map_or_else(|| model.extract::<&[u8]>(), |file| Ok(file.as_bytes())),
+    ) {
+        (Some(file), _) if settings.is_empty() => Ok(file.digest()),
+        (_, Ok(contents)) if settings.is_empty() => {
+            let hash_file = || onesum_tensors::ModelFile::hash_bytes(contents);
+            model.py().detach(hash_file).map_err(reject_model)
         }
-        Ok(_) => Err(PyValueError::new_err(
+        (_, Ok(_)) => Err(PyValueError::new_err(
             "settings needs a model of named tensors; a model file must contain its settings",
         )),
-        Err(_) => Err(PyTypeError::new_err(format!(
-            "model has type {}; expected a mapping of names to arrays, or the bytes of a model file",
+        _ => Err(PyTypeError::new_err(format!(
+            "model has type {}; expected a mapping of names to arrays, a ModelFile, or the bytes of a model file",
             model.get_type().name()?
         ))),
     }

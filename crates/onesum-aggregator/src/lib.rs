@@ -13,7 +13,8 @@
 //! | `status` | The status and the metrics. |
 //! | `memory` | Divides the memory budget. |
 //! | `submission` | A device's calls: the open round, its upload and its receipt. |
-//! | `models` | The trainer's call. |
+//! | `check_in` | The coming rounds, for devices that have none yet. |
+//! | `models`, `model_files` | The trainer's calls, and the files that it publishes. |
 //! | `round` | The leader, the intake time and the deadline. |
 //! | `readiness` | Whether an upload can expect a receipt. |
 //! | `finalize` | From a closed round to its certified outcome. |
@@ -30,6 +31,7 @@
 mod admin;
 mod announcements;
 mod blobs;
+mod check_in;
 mod commit;
 mod config;
 mod error;
@@ -46,6 +48,7 @@ mod maintenance;
 mod memory;
 mod metrics;
 mod migration;
+mod model_files;
 mod models;
 mod parts;
 mod probes;

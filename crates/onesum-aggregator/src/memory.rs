@@ -4,6 +4,7 @@
 //! bounds is reserved at its greatest size. The rest limits the connections and the staged bodies.
 
 use onesum_crypto::RunningSum;
+use onesum_protocol::api::compute_max_model_size;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
@@ -11,6 +12,7 @@ use crate::commit::{BATCH_SUM_COUNT, SPARE_SUM_COUNT};
 use crate::config::{MemoryLimit, Settings};
 use crate::error::AggregatorError;
 use crate::finalize::CONCURRENT_READ_COUNT;
+use crate::model_files::MAX_LOADED_MODEL_COUNT;
 use crate::results::{MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_PINNED_ROUND_COUNT};
 
 const MIB: u64 = 1 << 20;
@@ -33,7 +35,7 @@ pub struct MemoryBudget {
     /// The whole budget. It exceeds the shares below by a sixteenth of the last two, for the read
     /// buffers of uploads and for the allocator.
     pub total_bytes: u64,
-    /// The process, revocations, running sums, member lists, finalization and cached results.
+    /// The process, revocations, running sums, member lists, finalization, cached results and models.
     pub reserved_bytes: u64,
     /// The most open connections.
     pub max_connections: usize,
@@ -46,11 +48,14 @@ impl MemoryBudget {
     /// bounds on their shares. Fails if the limit is too small for `task`.
     pub fn plan(
         task: &Task,
+        has_models: bool,
         limit: MemoryLimit,
         max_connections: usize,
         max_staging_bytes: Option<u64>,
     ) -> Result<Self, AggregatorError> {
-        let reserved_bytes = compute_reserved_bytes(task);
+        let model_count = u64::from(has_models) * MAX_LOADED_MODEL_COUNT;
+        let reserved_bytes =
+            compute_reserved_bytes(task) + model_count * compute_max_model_size(task) as u64;
         let min_traffic_bytes = MIN_TRAFFIC_BYTES + 2 * task.layout().upload_size() as u64;
         let (MemoryLimit::Budget(limit_bytes) | MemoryLimit::HostShare(limit_bytes)) = limit;
         let min_bytes = (reserved_bytes + add_overhead(min_traffic_bytes)).next_multiple_of(MIB);
@@ -94,6 +99,7 @@ impl MemoryBudget {
         } = settings;
         Self::plan(
             &trust.task,
+            trust.has_models == Some(true),
             *memory_limit,
             *max_connections,
             staging.memory_bytes,

@@ -1,7 +1,8 @@
-//! The trainer's call, which sets the model of a round.
+//! The trainer's calls, which set the model of a round.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 use onesum_storage::Ledger;
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 use crate::error::Result;
 use crate::ledger::{Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
+use crate::model_files::ModelFiles;
 use crate::readiness::Readiness;
 use crate::recovery::LedgerMarks;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
@@ -24,43 +26,63 @@ pub(crate) struct Models {
     pub ledger_checks: Arc<LedgerChecks>,
     pub marks: Arc<LedgerMarks>,
     pub readiness: Arc<Readiness>,
+    pub files: ModelFiles,
 }
 
 impl Models {
     /// Returns once the ledger and three replicas hold the assignment. It can be repeated.
     pub async fn assign_model(&self, signed: &Signed<ModelAssignment>) -> RequestResult<()> {
+        self.check_assignment(signed).await?;
+        self.commit_assignment(&signed.statement).await
+    }
+
+    /// Like [`Self::assign_model`], and first stores the model's `file`. So a check-in never names a
+    /// published model that cannot be downloaded. A refused assignment leaves `file` unread.
+    pub async fn publish_model(
+        &self,
+        signed: &Signed<ModelAssignment>,
+        file: impl Future<Output = RequestResult<Bytes>>,
+    ) -> RequestResult<()> {
+        let head = self.check_assignment(signed).await?;
+        let (round, model) = (signed.statement.round, signed.statement.model_digest);
+        let is_open = round >= head.open_round();
+        check_stored_model(
+            round,
+            model,
+            head.find_model(round).or(is_open.then_some(model)),
+        )?;
+        self.files.store_file(round, model, file).await?;
+        self.commit_assignment(&signed.statement).await
+    }
+
+    /// Returns a current head.
+    async fn check_assignment(&self, signed: &Signed<ModelAssignment>) -> RequestResult<Arc<Head>> {
         let assignment = signed
             .verify_assignment(&self.trust)
             .map_err(Problem::from)?;
-        let (round, model) = (assignment.round, assignment.model_digest);
+        let round = assignment.round;
         self.readiness.check_started()?;
         // A restored ledger can lack the round's outcome, or its model.
         let check = (self.ledger_checks).wait_for_check(Absence::Record, Instant::now());
         self.readiness.apply_timeout(check).await?;
-        let open_round = (apply_storage_timeout(self.view.refresh()).await??).open_round();
+        let head = apply_storage_timeout(self.view.refresh()).await??;
+        let open_round = head.open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(
                 "round {round} is over {MAX_LEAD_ROUND_COUNT} rounds after the open round, {open_round}"
             );
             return Err(RequestError::new(ErrorCode::RoundNotOpen, detail));
         }
-        match apply_storage_timeout(self.get_or_set_model(round, model)).await?? {
-            Some(stored) if stored == model => {
-                // The view never goes back, so its head has the model or the round's outcome.
-                let head = self.view.wait_for(|_| true).await;
-                Ok((self.readiness.apply_timeout(self.marks.persist_head(&head))).await??)
-            }
-            Some(stored) => Err(RequestError::new(
-                ErrorCode::ModelConflict,
-                format!(
-                    "round {round} already has model {stored}; assign this one to a later round"
-                ),
-            )),
-            None => Err(RequestError::new(
-                ErrorCode::RoundClosed,
-                format!("round {round} has closed"),
-            )),
-        }
+        Ok(head)
+    }
+
+    async fn commit_assignment(&self, assignment: &ModelAssignment) -> RequestResult<()> {
+        let (round, model) = (assignment.round, assignment.model_digest);
+        let stored = apply_storage_timeout(self.get_or_set_model(round, model)).await??;
+        check_stored_model(round, model, stored)?;
+        // The view never goes back, so its head has the model or the round's outcome.
+        let head = self.view.wait_for(|_| true).await;
+        Ok((self.readiness.apply_timeout(self.marks.persist_head(&head))).await??)
     }
 
     /// Returns the model of `round`, which becomes `model` if it has none. Returns `None` if the
@@ -84,5 +106,24 @@ impl Models {
             head = self.view.refresh().await?;
         }
         Ok(head.find_model(round))
+    }
+}
+
+/// `stored` is the model of `round`, or `None` if the round closed without one.
+fn check_stored_model(
+    round: RoundNumber,
+    model: ModelDigest,
+    stored: Option<ModelDigest>,
+) -> RequestResult<()> {
+    match stored {
+        Some(stored) if stored == model => Ok(()),
+        Some(stored) => Err(RequestError::new(
+            ErrorCode::ModelConflict,
+            format!("round {round} already has model {stored}; assign this one to a later round"),
+        )),
+        None => Err(RequestError::new(
+            ErrorCode::RoundClosed,
+            format!("round {round} has closed"),
+        )),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::api::EPOCHS_PATH;
+use onesum_protocol::api::{EPOCHS_PATH, ErrorCode};
 use onesum_protocol::{Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
 use url::Url;
@@ -131,8 +131,8 @@ impl Client {
 
     /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail.
     ///
-    /// An aggregator's error that a cache passed on is returned. Otherwise every outage of the service
-    /// would send the whole fleet past the caches.
+    /// An aggregator's error that a cache passed on is returned, unless it shows a wrong route.
+    /// Otherwise every outage of the service would send the whole fleet past the caches.
     pub(crate) async fn fetch_cacheable<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         aggregators: Aggregators,
@@ -140,7 +140,8 @@ impl Client {
     ) -> Result<T, ClientError> {
         if let Some(caches) = &self.caches {
             match fetch(aggregators.redirect_to(caches)).await {
-                Err(error @ ClientError::RequestsFailed(_)) if error.code().is_none() => {}
+                Err(error @ ClientError::RequestsFailed(_))
+                    if matches!(error.code(), None | Some(ErrorCode::NotFound)) => {}
                 result => return result,
             }
         }

@@ -58,6 +58,22 @@ pub enum ClientError {
         "the trainer has not yet assigned a model to round {0}; nothing was sent, so retry later with the same update"
     )]
     ModelPending(RoundNumber),
+    #[error("the model file has {size} bytes, but this task's limit is {max_size}")]
+    ModelTooLarge { size: usize, max_size: usize },
+    #[error(
+        "the training time is {training_time:?}, but rounds are announced at most {max_time:?} before they open; state a shorter one, or use longer rounds"
+    )]
+    TrainingTooLong {
+        training_time: Duration,
+        max_time: Duration,
+    },
+    #[error(
+        "an upload takes {upload_time:?} at the stated uplink speed, but a round lasts {round_duration:?}"
+    )]
+    UplinkTooSlow {
+        upload_time: Duration,
+        round_duration: Duration,
+    },
     /// The update was encoded for, or first submitted under, the model `bound`.
     #[error(
         "this update was encoded or first submitted with {}, so it cannot be submitted with {}",
@@ -194,9 +210,11 @@ pub enum RequestError {
     Announcement(#[from] AnnouncementError),
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
+    #[error("the reply is for another task or epoch than the trust file's")]
+    UnknownTask,
     #[error("the receipt is for another round or device")]
     MisaddressedReceipt,
-    #[error("the download does not have the certified digest")]
+    #[error("the download does not have the expected digest")]
     DigestMismatch,
     #[error(transparent)]
     Verification(#[from] VerificationError),
@@ -241,14 +259,15 @@ impl RequestError {
                 | Self::Verification(VerificationError::Certificate(WrongTask))
                 | Self::Receipt(ReceiptError::WrongTask)
                 | Self::UnprovenGap(_)
+                | Self::UnknownTask
         )
     }
 
     /// Whether this is a fact about the round or the device, not about one URL.
     pub(crate) fn is_final_refusal(&self) -> bool {
         use ErrorCode::{
-            InvalidUpload, ModelConflict, ResultExpired, Revoked, RoundClosed, RoundFull,
-            WrongModel,
+            InvalidUpload, ModelConflict, ModelNotPublished, ResultExpired, Revoked, RoundClosed,
+            RoundFull, WrongModel,
         };
         match self {
             Self::Problem(problem) => matches!(
@@ -260,6 +279,7 @@ impl RequestError {
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict
+                    | ModelNotPublished
             ),
             Self::RoundInGap(_) => true,
             _ => false,

@@ -72,11 +72,11 @@ pub fn read_key_file(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
     SigningKey::from_file_bytes(&bytes).map_err(|error| FileError::from_contents(path, error))
 }
 
-/// Computes the digest of a model file of any format and size.
+/// Computes the [digest](crate::ModelFile::digest) of a model file of any format and size.
 pub fn hash_model_file(path: impl AsRef<Path>) -> Result<ModelDigest, FileError> {
     let path = path.as_ref();
     File::open(path)
-        .and_then(ModelDigest::hash_reader)
+        .and_then(onesum_tensors::ModelFile::hash_reader)
         .map_err(|cause| FileError::new("read", path, cause))
 }
 

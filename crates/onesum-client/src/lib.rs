@@ -4,8 +4,8 @@
 //!
 //! - **State.** A [`DeviceStore`] holds a device's key, the history that ties each update to one
 //!   round, and the witnesses by which it detects a rollback. [`DeviceFile`] keeps them in one file.
-//! - **Steps** without network I/O, for a platform's own HTTP stack: [`OpenRound::verify_reply`],
-//!   [`prepare_upload`], [`UploadTicket::interpret_reply`] and [`ResultFiles::verify`].
+//! - **Steps** without network I/O, for a platform's own HTTP stack: [`Schedule::parse_reply`],
+//!   [`OpenRound::verify_reply`], [`prepare_upload`], [`UploadTicket::interpret_reply`] and [`ResultFiles::verify`].
 //! - **[`Client`]**, which runs those steps over a [`Transport`], with retries and failover.
 //!
 //! ```no_run
@@ -30,6 +30,7 @@ pub mod npy;
 mod open_round;
 mod reply;
 mod result;
+mod schedule;
 mod ticket;
 mod update;
 mod urls;
@@ -48,16 +49,20 @@ pub use files::{
     read_text_file, read_trust_file, write_file_atomically,
 };
 pub use onesum_protocol::{ModelDigest, Update};
+pub use onesum_tensors::{ModelFile, ModelFileError};
 pub use open_round::{BoundRound, OpenRound, UploadRound};
 pub use reply::check_status;
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
     requires_inclusion_proof, verify_outcome, verify_proof,
 };
+pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
 pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
 pub use urls::{check_urls, join_url};
 pub use witness::{RollbackError, load_latest_trust, record_progress};
 
+#[cfg(feature = "network")]
+mod check_in;
 #[cfg(feature = "network")]
 mod client;
 #[cfg(feature = "network")]

@@ -1,13 +1,36 @@
-//! The trainer's one request: it assigns a model to a round.
+//! The trainer's requests: it publishes a round's model, or assigns only its digest.
 
-use onesum_protocol::api::{ErrorCode, build_model_path};
+use bytes::Bytes;
+use onesum_protocol::api::{
+    ASSIGNMENT_HEADER, ErrorCode, build_model_file_path, build_model_path, compute_max_model_size,
+    encode_base64,
+};
 use onesum_protocol::{
     Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey, Trust,
 };
+use onesum_tensors::ModelFile;
 
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
 impl Client {
+    /// Like [`Self::assign_model`], and first stores `model` durably for the devices to download.
+    pub async fn publish_model(
+        &self,
+        round: RoundNumber,
+        model: &ModelFile,
+        trainer_key: &SigningKey,
+    ) -> Result<(), ClientError> {
+        let (file, max_size) = (
+            model.as_bytes(),
+            compute_max_model_size(&self.get_latest_trust().task),
+        );
+        if file.len() > max_size {
+            let size = file.len();
+            return Err(ClientError::ModelTooLarge { size, max_size });
+        }
+        (self.assign_in_latest_epoch(round, model.digest(), Some(file), trainer_key)).await
+    }
+
     /// Makes `round` admit only updates that were trained on `model_digest`, and lets its clock run. It
     /// is safe to repeat.
     ///
@@ -20,14 +43,24 @@ impl Client {
         model_digest: ModelDigest,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
+        (self.assign_in_latest_epoch(round, model_digest, None, trainer_key)).await
+    }
+
+    async fn assign_in_latest_epoch(
+        &self,
+        round: RoundNumber,
+        model_digest: ModelDigest,
+        file: Option<&Bytes>,
+        trainer_key: &SigningKey,
+    ) -> Result<(), ClientError> {
         let trust = self.get_latest_trust();
-        let result = (self.send_assignment(&trust, round, model_digest, trainer_key)).await;
+        let result = (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
         // An assignment signs the epoch, so that is how an aggregator refuses one of an earlier epoch.
         if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::InvalidSignature))
             && let Ok(latest) = self.fetch_epochs().await
             && latest.task.digest() != trust.task.digest()
         {
-            return (self.send_assignment(&latest, round, model_digest, trainer_key)).await;
+            return (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
         }
         result
     }
@@ -37,6 +70,7 @@ impl Client {
         trust: &Trust,
         round: RoundNumber,
         model_digest: ModelDigest,
+        file: Option<&Bytes>,
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
         if let Some(gap) = Gap::find(&trust.task, round) {
@@ -65,10 +99,13 @@ impl Client {
             Err(error) => Err(error),
             Ok(_) => Err(RequestError::UnexpectedStatus(status)),
         };
-        let (path, body) = (build_model_path(round), assignment.to_bytes().into());
-        self.begin_operation()
-            .await?
-            .put(&path, body, parse)
-            .await?
+        let aggregators = self.begin_operation().await?;
+        let Some(file) = file else {
+            let (path, body) = (build_model_path(round), assignment.to_bytes().into());
+            return aggregators.put(&path, body, parse).await?;
+        };
+        let path = build_model_file_path(round, model_digest);
+        let header = (ASSIGNMENT_HEADER, encode_base64(&assignment));
+        aggregators.put_file(&path, header, file, parse).await?
     }
 }

@@ -208,7 +208,7 @@ impl Plan {
             url_key: Some(task_keys.url_key),
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
-            has_models: (options.has_models).or(Some(options.schema_digest.is_some())),
+            has_models: Some(resolve_has_models(options)),
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
             receipt_keys: vec![receipt_key.public_key()],
@@ -315,6 +315,10 @@ fn convert_selection_rate(rate: f64) -> Result<u32, ClusterError> {
     Ok((rate * f64::from(SELECT_ALL_PPM)).round() as u32)
 }
 
+fn resolve_has_models(options: &InitOptions) -> bool {
+    (options.has_models).unwrap_or(options.schema_digest.is_some())
+}
+
 fn choose_aggregator_settings(
     directory: &Path,
     options: &InitOptions,
@@ -342,8 +346,14 @@ fn choose_aggregator_settings(
             }),
     };
     if let Some(limit) = options.memory_budget_bytes.map(MemoryLimit::Budget) {
-        MemoryBudget::plan(task, limit, INITIAL_MAX_CONNECTIONS, staging.memory_bytes)
-            .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
+        MemoryBudget::plan(
+            task,
+            resolve_has_models(options),
+            limit,
+            INITIAL_MAX_CONNECTIONS,
+            staging.memory_bytes,
+        )
+        .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
     }
     let budget_bytes = staging
         .spill_bytes

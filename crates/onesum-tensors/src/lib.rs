@@ -36,6 +36,7 @@ mod error;
 mod float;
 mod integer;
 mod model;
+mod model_file;
 mod noise;
 mod precision;
 mod safetensors;
@@ -54,6 +55,7 @@ pub use error::{
 };
 pub use half::{bf16, f16};
 pub use model::{Model, ModelHasher};
+pub use model_file::{ModelFile, ModelFileError};
 pub use safetensors::{RawTensor, format_safetensors, hash_safetensors, parse_safetensors};
 pub use sampler::SAMPLER_DISTANCE;
 pub use schema::{Schema, SchemaParameters, TensorSpec};

@@ -1,6 +1,7 @@
 //! Tensors in the safetensors file format.
 
 use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 
 use bytemuck::Pod;
 use onesum_protocol::ModelDigest;
@@ -100,7 +101,14 @@ pub fn parse_safetensors(file: &[u8]) -> Result<Vec<RawTensor<'_>>, SafetensorsE
 pub fn format_safetensors<'a>(
     tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
 ) -> Result<Vec<u8>, SafetensorsError> {
-    let mut views = std::collections::BTreeMap::new();
+    format_with_metadata(tensors, None)
+}
+
+pub(crate) fn format_with_metadata<'a>(
+    tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
+    metadata: Option<HashMap<String, String>>,
+) -> Result<Vec<u8>, SafetensorsError> {
+    let mut views = BTreeMap::new();
     for tensor in tensors.into_iter().map(Into::into) {
         let entry = TYPE_NAMES.iter().find(|(_, name)| *name == tensor.dtype);
         let &(dtype, _) = entry.ok_or_else(|| tensor.reject_type())?;
@@ -109,7 +117,7 @@ pub fn format_safetensors<'a>(
             return Err(SafetensorsError::Duplicate(tensor.name));
         }
     }
-    Ok(safetensors::serialize(views, None)?)
+    Ok(safetensors::serialize(views, metadata)?)
 }
 
 /// Returns the digest of [`Model::Tensors`](crate::Model::Tensors) for the tensors of a safetensors

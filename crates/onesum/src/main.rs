@@ -74,8 +74,12 @@ enum Command {
     Etcd(commands::node::ConfinedArguments),
     /// Time the client, the verifier and the kernels beside their baselines
     Bench(commands::bench::Arguments),
+    /// Publish a model for devices to download, and assign it to rounds
+    PublishModel(commands::publish_model::Arguments),
     /// Make a round admit only updates that were trained on one model
     SetModel(commands::set_model::Arguments),
+    /// Find a device's next round, and download its model
+    CheckIn(commands::check_in::Arguments),
     /// Upload one update and save its receipt
     Submit(commands::submit::Arguments),
     /// Download a round's result, verify it and write it as a bundle
@@ -130,7 +134,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Store(arguments) => commands::node::run_store(arguments),
         Command::Etcd(arguments) => commands::node::run_etcd(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
+        Command::PublishModel(arguments) => commands::publish_model::run(arguments),
         Command::SetModel(arguments) => commands::set_model::run(arguments),
+        Command::CheckIn(arguments) => commands::check_in::run(arguments),
         Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Result(arguments) => commands::result::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),

@@ -21,6 +21,13 @@ fun interface HttpStack {
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.awaitRound(stack: HttpStack): OpenRound = (runTransfer(stack, findRound()) as Step.RoundFound).round
 
+/** Downloads and verifies the model of a [Step.Selected]. Close the result after use. */
+@Throws(OnesumException::class, InterruptedException::class)
+fun Participant.awaitModel(stack: HttpStack, selection: Selection): ModelFile {
+    runTransfer(stack, downloadModel(selection))
+    return openModel(selection.round)
+}
+
 /** Blocks until the round has an outcome, then downloads and verifies it. Close the result after use. */
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.awaitResult(stack: HttpStack, round: ULong, fullAudit: Boolean = false): RoundResult {

@@ -8,6 +8,7 @@ import java.security.cert.CertificateFactory
 import javax.net.ssl.HttpsURLConnection
 import javax.net.ssl.SSLContext
 import javax.net.ssl.TrustManagerFactory
+import javax.net.ssl.X509TrustManager
 
 private const val CONNECT_TIMEOUT_MS = 10_000
 
@@ -15,13 +16,16 @@ private const val CONNECT_TIMEOUT_MS = 10_000
 private const val READ_TIMEOUT_MS = 30_000
 
 /** An [HttpStack] over [HttpURLConnection], which both Android and the JVM have. It streams bodies from their files. */
-class UrlConnectionStack(task: TaskInfo) : HttpStack {
+class UrlConnectionStack(private val task: TaskInfo) : HttpStack {
     private val socketFactory = buildSslContext(task).socketFactory
+    private val downloadSocketFactory by lazy { buildSslContext(task, trustsPlatform = true).socketFactory }
 
     override fun send(request: HttpRequest): HttpReply {
         val connection = URI(request.url).toURL().openConnection() as HttpURLConnection
         try {
-            if (connection is HttpsURLConnection) connection.sslSocketFactory = socketFactory
+            if (connection is HttpsURLConnection) {
+                connection.sslSocketFactory = if (connection.url.host in task.downloadHosts) downloadSocketFactory else socketFactory
+            }
             connection.requestMethod = request.method
             connection.connectTimeout = CONNECT_TIMEOUT_MS
             connection.readTimeout = READ_TIMEOUT_MS
@@ -48,13 +52,19 @@ class UrlConnectionStack(task: TaskInfo) : HttpStack {
     }
 }
 
-/** Trusts only the task's private authority if it has one, and otherwise the platform's roots. */
-fun buildSslContext(task: TaskInfo): SSLContext {
+/**
+ * Trusts the task's private authority if it has one, and otherwise the platform's roots.
+ * With [trustsPlatform] it trusts both, which is for [TaskInfo.downloadHosts].
+ */
+fun buildSslContext(task: TaskInfo, trustsPlatform: Boolean = false): SSLContext {
     val pem = task.tlsAuthority ?: return SSLContext.getDefault()
+    val roots = CertificateFactory.getInstance("X.509").generateCertificates(pem.byteInputStream()).toMutableList()
+    if (trustsPlatform) buildTrustManagers(null).filterIsInstance<X509TrustManager>().forEach { roots.addAll(it.acceptedIssuers) }
     val keyStore = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
-    CertificateFactory.getInstance("X.509").generateCertificates(pem.byteInputStream()).forEachIndexed { index, certificate ->
-        keyStore.setCertificateEntry("authority-$index", certificate)
-    }
-    val trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm()).apply { init(keyStore) }
-    return SSLContext.getInstance("TLS").apply { init(null, trustManagers.trustManagers, null) }
+    roots.forEachIndexed { index, certificate -> keyStore.setCertificateEntry("authority-$index", certificate) }
+    return SSLContext.getInstance("TLS").apply { init(null, buildTrustManagers(keyStore), null) }
 }
+
+/** Without [roots], they are the platform's. */
+private fun buildTrustManagers(roots: KeyStore?) =
+    TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm()).apply { init(roots) }.trustManagers

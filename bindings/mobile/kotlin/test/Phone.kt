@@ -10,11 +10,16 @@ package onesum.test
 import java.io.File
 import java.io.FilterInputStream
 import java.io.InputStream
+import java.time.Duration
+import onesum.DataType
 import onesum.HttpStack
+import onesum.ModelHasher
 import onesum.OnesumException
 import onesum.Participant
 import onesum.RoundResult
+import onesum.Step
 import onesum.UrlConnectionStack
+import onesum.awaitModel
 import onesum.awaitResult
 import onesum.awaitRound
 import onesum.hashModel
@@ -31,7 +36,6 @@ fun main(arguments: Array<String>) {
 
 private class App(val directory: File, stackName: String, val weight: UInt, val killPoint: String?) {
     val participant = Participant(readConfig(directory))
-    val model = hashModel(readBuffer(directory.resolve("model.bin")))
 
     val platformStack =
         when (stackName) {
@@ -65,8 +69,24 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
         reachKillPoint("enrolled")
     }
 
-    fun prepareUpload() =
-        participant.awaitRound(stack).use { round ->
+    /** Checks in, and returns the digest of the downloaded model. */
+    fun fetchModel(): String {
+        val step = participant.runTransfer(stack, participant.checkIn(Duration.ZERO, uplinkBytesPerSecond = 1_250_000u))
+        val selection = (step as Step.Selected).selection
+        check(selection.opensIn.isZero && selection.uploadIn < selection.deadlineIn)
+        return participant.awaitModel(stack, selection).use { model ->
+            val tensor = model.listTensors().single()
+            val elements = allocateBuffer(tensor.byteCount.toInt()).also { model.copyTensor(tensor.name, it) }
+            val hasher = ModelHasher().apply { addTensor(tensor.name, DataType.FLOAT32, tensor.shape.map { it.toUInt() }, elements) }
+            check(hasher.computeDigest(model.getSettings()!!.toByteArray()) == model.getDigest())
+            check(hashModel(readBuffer(File(model.getPath()))) == model.getDigest())
+            model.getDigest()
+        }
+    }
+
+    fun prepareUpload(): Step {
+        val model = fetchModel()
+        return participant.awaitRound(stack).use { round ->
             check(participant.isSelected(round) && round.acceptsModel(model))
             val trainingToken = participant.beginTraining()
             participant.quantizeFloats(readBuffer(directory.resolve("tensor.bin")), weight, model).use { update ->
@@ -75,10 +95,11 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
                 participant.prepareUpdate(round, update, trainingToken).also { reachKillPoint("prepared") }
             }
         }
+    }
 
     fun saveResult(result: RoundResult) {
         if (result.getAbortReason() == null) {
-            check(result.getModelDigest() == model)
+            check(result.getModelDigest() == participant.openModel(result.getRound()).use { it.getDigest() })
             val sum = allocateBuffer(participant.getTask().dimension.toInt() * Long.SIZE_BYTES)
             assertByteOrderRefused { result.copySum(sum.slice()) }
             result.copySum(sum)

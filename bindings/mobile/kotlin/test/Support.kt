@@ -21,6 +21,7 @@ fun readConfig(directory: File) =
         trustToml = directory.resolve("trust.toml").readText(),
         urls = directory.resolve("urls.txt").readLines(),
         schemaJson = directory.resolve("schema.json").readText(),
+        downloadUrls = directory.resolve("download-urls.txt").takeIf { it.exists() }?.readLines().orEmpty(),
     )
 
 fun allocateBuffer(byteCount: Int): ByteBuffer = ByteBuffer.allocateDirect(byteCount).order(ByteOrder.nativeOrder())

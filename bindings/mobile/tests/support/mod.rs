@@ -67,6 +67,7 @@ pub fn build_config(directory: &Path, trust: &Trust, schema: &Schema) -> Partici
             .into(),
         schema_json: Some(schema.to_json()),
         max_failure_count: 12,
+        download_urls: Vec::new(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 from onesum._native import (
     MIN_MEMBER_COUNT,
+    CheckIn,
     Client,
     Device,
     EncodedUpdate,
@@ -10,11 +11,13 @@ from onesum._native import (
     Guarantee,
     LocalCluster,
     MemberSet,
+    ModelFile,
     OpenRound,
     Outcome,
     PreparedUpload,
     Receipt,
     RoundResult,
+    Schedule,
     Schema,
     Trust,
     WeightedMean,
@@ -54,6 +57,7 @@ from onesum.errors import (
 
 __all__ = [
     "MIN_MEMBER_COUNT",
+    "CheckIn",
     "Client",
     "ClusterError",
     "ConflictingUpdateError",
@@ -69,6 +73,7 @@ __all__ = [
     "LocalCluster",
     "MemberSet",
     "ModelConflictError",
+    "ModelFile",
     "ModelPendingError",
     "NotSelectedError",
     "OnesumError",
@@ -85,6 +90,7 @@ __all__ = [
     "RoundClosedError",
     "RoundInGapError",
     "RoundResult",
+    "Schedule",
     "Schema",
     "SchemaError",
     "SchemaMismatchError",

@@ -12,6 +12,7 @@ from onesum.errors import AbortReason
 
 __all__ = [
     "MIN_MEMBER_COUNT",
+    "CheckIn",
     "Client",
     "Device",
     "EncodedUpdate",
@@ -20,11 +21,13 @@ __all__ = [
     "Guarantee",
     "LocalCluster",
     "MemberSet",
+    "ModelFile",
     "OpenRound",
     "Outcome",
     "PreparedUpload",
     "Receipt",
     "RoundResult",
+    "Schedule",
     "Schema",
     "Trust",
     "WeightedMean",
@@ -34,7 +37,7 @@ __all__ = [
 ]
 
 _PathLike: TypeAlias = str | os.PathLike[str]
-_Model: TypeAlias = Mapping[str, ArrayLike] | bytes | str | None
+_Model: TypeAlias = Mapping[str, ArrayLike] | ModelFile | bytes | str | None
 _Item_co = TypeVar("_Item_co", bound=Outcome, covariant=True)
 
 __version__: Final[str]
@@ -161,12 +164,55 @@ class Follower(Generic[_Item_co]):
     def __next__(self) -> _Item_co: ...
 
 @final
+class ModelFile:
+    def __new__(
+        cls, model: Mapping[str, ArrayLike] | bytes, *, settings: str | None = None
+    ) -> Self: ...
+    @property
+    def digest(self) -> str: ...
+    @property
+    def settings(self) -> str | None: ...
+    def load_tensors(self) -> dict[str, NDArray[Any]]: ...
+    def to_bytes(self) -> bytes: ...
+    def __getnewargs__(self) -> tuple[bytes]: ...
+
+@final
+class CheckIn:
+    @property
+    def is_selected(self) -> bool: ...
+    @property
+    def round_number(self) -> int | None: ...
+    @property
+    def opens_in_seconds(self) -> float | None: ...
+    @property
+    def upload_in_seconds(self) -> float | None: ...
+    @property
+    def deadline_in_seconds(self) -> float | None: ...
+    @property
+    def return_in_seconds(self) -> float: ...
+
+@final
+class Schedule:
+    @property
+    def open_round_number(self) -> int: ...
+    @property
+    def pending_round_number(self) -> int: ...
+    @property
+    def round_seconds(self) -> float: ...
+    @property
+    def model_digests(self) -> dict[int, str]: ...
+    @property
+    def deadlines_in_seconds(self) -> dict[int, float]: ...
+    def is_selected(self, round_number: int, device: Device) -> bool | None: ...
+
+@final
 class Client:
     def __new__(
         cls,
         trust: Trust | _PathLike,
         urls: str | Sequence[str],
         *,
+        download_urls: str | Sequence[str] | None = None,
         trainer_key: _PathLike | None = None,
         retry_timeout: float | None = None,
         outage_timeout: float | None = None,
@@ -177,6 +223,21 @@ class Client:
     def urls(self) -> list[str]: ...
     def __getnewargs_ex__(self) -> tuple[tuple[Trust, list[str]], dict[str, Any]]: ...
     def fetch_open_round(self, device: Device | None = None) -> OpenRound: ...
+    def fetch_schedule(self) -> Schedule: ...
+    def check_in(
+        self,
+        device: Device,
+        *,
+        training_seconds: float | None = None,
+        uplink_bytes_per_second: int | None = None,
+    ) -> CheckIn: ...
+    def fetch_model(
+        self, round: CheckIn | int, digest: str | None = None, *, timeout: float | None = None
+    ) -> ModelFile: ...
+    def wait_for_upload_time(self, check_in: CheckIn, *, timeout: float | None = None) -> None: ...
+    def publish_model(
+        self, round_number: int, model: ModelFile, *, timeout: float | None = None
+    ) -> None: ...
     def assign_model(
         self, round_number: int, model: _Model, *, timeout: float | None = None
     ) -> str | None: ...
@@ -229,7 +290,9 @@ class Client:
         self, first_round_number: int = 1, *, wait: bool = True
     ) -> Follower[Outcome]: ...
 
-def hash_model(model: Mapping[str, ArrayLike] | bytes, *, settings: bytes | None = None) -> str: ...
+def hash_model(
+    model: Mapping[str, ArrayLike] | ModelFile | bytes, *, settings: bytes | None = None
+) -> str: ...
 def verify_bundle(
     directory: _PathLike, trust: Trust | _PathLike, *, receipt: Receipt | None = None
 ) -> RoundResult: ...

@@ -1,6 +1,8 @@
 //! The public HTTP API. `docs/http-api.md` describes each call.
 
+mod check_in;
 mod epochs;
+mod files;
 mod reply;
 mod results;
 mod status;
@@ -12,6 +14,7 @@ use axum::{Router, middleware};
 use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
 
+use crate::check_in::CheckIns;
 use crate::models::Models;
 use crate::recovery::WitnessChecker;
 use crate::results::{Downloads, RefusalReader};
@@ -22,6 +25,7 @@ pub(crate) use reply::ErrorReplies;
 /// The parts that answer requests.
 pub(crate) struct Handlers {
     pub submissions: Submissions,
+    pub check_ins: CheckIns,
     pub models: Models,
     pub refusals: RefusalReader,
     pub downloads: Downloads,
@@ -35,6 +39,7 @@ pub(crate) fn build_router(
     error_replies: ErrorReplies,
 ) -> Router {
     let task_routes = updates::build_routes(handlers.submissions)
+        .merge(check_in::build_routes(handlers.check_ins))
         .merge(training::build_routes(handlers.models, handlers.refusals))
         .merge(results::build_routes(handlers.downloads))
         .merge(epochs::build_routes(handlers.witness_checker))

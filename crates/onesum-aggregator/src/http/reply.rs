@@ -1,12 +1,14 @@
 //! Turns documents and errors into replies, and malformed paths into errors.
 
+use std::str::FromStr;
+
 use axum::Json;
 use axum::extract::{FromRequestParts, Path, RawPathParams, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DeviceId, RoundNumber, UrlKey};
+use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
 use prometheus::IntCounterVec;
 
 use crate::jitter::Jitter;
@@ -100,6 +102,9 @@ pub(super) struct RoundPath(pub RoundNumber);
 /// The `{round}` and `{device_id}` of a path.
 pub(super) struct DevicePath(pub RoundNumber, pub DeviceId);
 
+/// The `{round}` and `{digest}` of a path.
+pub(super) struct ModelPath(pub RoundNumber, pub ModelDigest);
+
 impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
     type Rejection = RequestError;
 
@@ -115,15 +120,35 @@ impl<S: Send + Sync> FromRequestParts<S> for DevicePath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
-        let Path((_, round, device_id)) =
-            Path::<(String, String, String)>::from_request_parts(parts, state)
-                .await
-                .map_err(reject_request)?;
-        let device_id = device_id.parse().map_err(|_| {
-            reject_request("the device id in the path is not 32 hexadecimal digits")
-        })?;
-        Ok(Self(parse_round(&round)?, device_id))
+        let (round, device_id) = parse_round_and_id(parts, state, "device id").await?;
+        Ok(Self(round, device_id))
     }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for ModelPath {
+    type Rejection = RequestError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> RequestResult<Self> {
+        let (round, digest) = parse_round_and_id(parts, state, "model digest").await?;
+        Ok(Self(round, digest))
+    }
+}
+
+async fn parse_round_and_id<T: FromStr>(
+    parts: &mut Parts,
+    state: &(impl Send + Sync),
+    name: &str,
+) -> RequestResult<(RoundNumber, T)> {
+    let Path((_, round, id)) = Path::<(String, String, String)>::from_request_parts(parts, state)
+        .await
+        .map_err(reject_request)?;
+    let id = id.parse().map_err(|_| {
+        let digit_count = 2 * size_of::<T>();
+        reject_request(format!(
+            "the {name} in the path is not {digit_count} hexadecimal digits"
+        ))
+    })?;
+    Ok((parse_round(&round)?, id))
 }
 
 pub(super) fn reject_route() -> RequestError {

@@ -1,28 +1,23 @@
 //! The calls of a verifying device. Every successful reply is immutable, so any cache may keep it.
 
-use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
-use bytes::Bytes;
-use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, Range};
 use onesum_protocol::Document;
 use onesum_protocol::api::MAX_WAIT_MS;
 use onesum_transport::ConnectionHandle;
 use serde::Deserialize;
 
+use super::files::{IMMUTABLE, serve_file};
 use super::reply::{DevicePath, RoundPath, reject_request};
 use crate::request_error::RequestResult;
-use crate::results::{Downloads, ResultFile};
-
-const IMMUTABLE: [(header::HeaderName, &str); 1] =
-    [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
+use crate::results::Downloads;
 
 #[derive(Deserialize)]
 struct OutcomeQuery {
@@ -62,7 +57,8 @@ async fn get_sum(
     headers: HeaderMap,
 ) -> RequestResult<Response> {
     let file = downloads.find_sum(round).await?;
-    serve_file(&downloads, file, connection.as_deref(), &headers).await
+    let load = downloads.load_file(&file, connection.as_deref());
+    serve_file(file.digest, load, &headers).await
 }
 
 async fn get_members(
@@ -72,7 +68,8 @@ async fn get_members(
     headers: HeaderMap,
 ) -> RequestResult<Response> {
     let file = downloads.find_members(round).await?;
-    serve_file(&downloads, file, connection.as_deref(), &headers).await
+    let load = downloads.load_file(&file, connection.as_deref());
+    serve_file(file.digest, load, &headers).await
 }
 
 async fn get_inclusion_proof(
@@ -81,47 +78,4 @@ async fn get_inclusion_proof(
 ) -> RequestResult<impl IntoResponse> {
     let proof = downloads.prove_inclusion(round, device_id).await?;
     Ok((IMMUTABLE, proof.to_bytes()))
-}
-
-/// Serves a whole file, or its first satisfiable range. The bytes are shared, not copied.
-async fn serve_file(
-    downloads: &Downloads,
-    file: ResultFile,
-    connection: Option<&ConnectionHandle>,
-    headers: &HeaderMap,
-) -> RequestResult<Response> {
-    let etag: ETag = format!("\"{}\"", file.digest)
-        .parse()
-        .expect("quoted hexadecimal is an entity tag");
-    let mut reply_headers = HeaderMap::new();
-    reply_headers.typed_insert(etag.clone());
-    reply_headers.typed_insert(headers::AcceptRanges::bytes());
-    if headers
-        .typed_get::<IfNoneMatch>()
-        .is_some_and(|condition| !condition.precondition_passes(&etag))
-    {
-        return Ok((StatusCode::NOT_MODIFIED, reply_headers, IMMUTABLE).into_response());
-    }
-    let bytes = downloads.load_file(&file, connection).await?;
-    let Some((content_range, part)) = headers
-        .typed_get()
-        .and_then(|range| select_range(&range, &bytes))
-    else {
-        return Ok((reply_headers, IMMUTABLE, bytes).into_response());
-    };
-    reply_headers.typed_insert(content_range);
-    Ok((StatusCode::PARTIAL_CONTENT, reply_headers, IMMUTABLE, part).into_response())
-}
-
-fn select_range(range: &Range, bytes: &Bytes) -> Option<(ContentRange, Bytes)> {
-    let size = bytes.len() as u64;
-    let (start, end) = match range.satisfiable_ranges(size).next()? {
-        (Bound::Included(start), Bound::Included(last)) => {
-            (start, last.saturating_add(1).min(size))
-        }
-        (Bound::Included(start), Bound::Unbounded) => (start, size),
-        _ => return None,
-    };
-    let content_range = (start < end).then(|| ContentRange::bytes(start..end, size).ok())??;
-    Some((content_range, bytes.slice(start as usize..end as usize)))
 }

@@ -1,18 +1,24 @@
-//! The calls of a trainer: set a round's model, and list its refused uploads.
+//! The calls about a round's model, and the list of its refused uploads.
 
 use std::sync::Arc;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::State;
-use axum::http::StatusCode;
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use headers::{ContentLength, HeaderMapExt};
+use onesum_protocol::api::{ASSIGNMENT_HEADER, ErrorCode, compute_max_model_size, decode_base64};
 use onesum_protocol::{Document, ModelAssignment, Signed};
+use onesum_transport::ConnectionHandle;
 
-use super::reply::{NO_STORE, RoundPath, reject_request};
+use super::files::serve_file;
+use super::reply::{ModelPath, NO_STORE, RoundPath, reject_request};
 use crate::models::Models;
-use crate::request_error::{RequestResult, apply_storage_timeout};
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::RefusalReader;
 
 /// More than a model assignment has.
@@ -20,10 +26,12 @@ const MAX_BODY_BYTES: usize = 1_024;
 
 pub(super) fn build_routes(models: Models, refusals: RefusalReader) -> Router {
     Router::new()
+        .route("/rounds/{round}/model", put(put_model))
         .route(
-            "/rounds/{round}/model",
-            put(put_model).with_state(Arc::new(models)),
+            "/rounds/{round}/models/{digest}",
+            put(put_model_file).get(get_model_file),
         )
+        .with_state(Arc::new(models))
         .route(
             "/rounds/{round}/refusals",
             get(get_refusals).with_state(Arc::new(refusals)),
@@ -47,6 +55,53 @@ async fn put_model(
     }
     models.assign_model(&signed).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn put_model_file(
+    State(models): State<Arc<Models>>,
+    ModelPath(round, digest): ModelPath,
+    headers: HeaderMap,
+    body: Body,
+) -> RequestResult<StatusCode> {
+    let header = (headers.get(ASSIGNMENT_HEADER))
+        .ok_or_else(|| reject_request("the Onesum-Assignment header is missing"))?;
+    let signed: Signed<ModelAssignment> = decode_base64(header).map_err(reject_request)?;
+    let (signed_round, signed_digest) = (signed.statement.round, signed.statement.model_digest);
+    if (signed_round, signed_digest) != (round, digest) {
+        return Err(reject_request(format!(
+            "the path names model {digest} of round {round}, but the assignment is of model {signed_digest} to round {signed_round}"
+        )));
+    }
+    let max_size = compute_max_model_size(&models.trust.task);
+    let size = (headers.typed_get::<ContentLength>())
+        .and_then(|length| usize::try_from(length.0).ok())
+        .filter(|&size| size <= max_size)
+        .ok_or_else(|| {
+            let detail = format!("a model needs a Content-Length of at most {max_size}");
+            RequestError::new(ErrorCode::WrongLength, detail)
+        })?;
+    models.publish_model(&signed, read_file(body, size)).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Unlike [`to_bytes`], it never holds the body twice.
+async fn read_file(body: Body, size: usize) -> RequestResult<Bytes> {
+    let (mut chunks, mut file) = (body.into_data_stream(), Vec::with_capacity(size));
+    let describe_error = |error| RequestError::new(ErrorCode::IncompleteBody, error);
+    while let Some(chunk) = chunks.try_next().await.map_err(describe_error)? {
+        file.extend_from_slice(&chunk);
+    }
+    Ok(file.into())
+}
+
+async fn get_model_file(
+    State(models): State<Arc<Models>>,
+    ModelPath(round, digest): ModelPath,
+    connection: Option<Extension<ConnectionHandle>>,
+    headers: HeaderMap,
+) -> RequestResult<Response> {
+    let load = (models.files).load_file(round, digest, connection.as_deref());
+    serve_file(digest, load, &headers).await
 }
 
 async fn get_refusals(

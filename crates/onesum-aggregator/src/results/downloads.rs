@@ -158,7 +158,7 @@ impl Downloads {
 }
 
 /// A request has no connection if the router is called without a server.
-fn start_long_response(connection: Option<&ConnectionHandle>) -> RequestResult<()> {
+pub(crate) fn start_long_response(connection: Option<&ConnectionHandle>) -> RequestResult<()> {
     if connection.is_none_or(ConnectionHandle::try_start_long_response) {
         return Ok(());
     }

@@ -6,6 +6,6 @@ mod pins;
 mod refusals;
 
 pub(crate) use archive::{Archive, MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES};
-pub(crate) use downloads::{Downloads, ResultFile};
-pub(crate) use pins::MAX_PINNED_ROUND_COUNT;
+pub(crate) use downloads::{Downloads, start_long_response};
+pub(crate) use pins::{DownloadPins, MAX_PINNED_ROUND_COUNT};
 pub(crate) use refusals::{RefusalReader, store_refusals};

@@ -8,13 +8,13 @@ use onesum_protocol::RoundNumber;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// A download is closed when one starts for the round this many later. It resumes by range, under
-/// the limit on files of old rounds.
+/// The `ROUND_COUNT` of the downloads of results.
 pub(crate) const MAX_PINNED_ROUND_COUNT: u64 = 5;
 
-/// The downloads that started while their round was recent.
-#[derive(Clone, Default)]
-pub(crate) struct DownloadPins(Arc<Mutex<State>>);
+/// The downloads that started while their round was recent. One is closed when another starts for
+/// the round `ROUND_COUNT` later. It resumes by range, under the limit on files of old rounds.
+#[derive(Default)]
+pub(crate) struct DownloadPins<const ROUND_COUNT: u64 = MAX_PINNED_ROUND_COUNT>(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
@@ -24,11 +24,11 @@ struct State {
 
 struct PinnedFile {
     bytes: Bytes,
-    pins: DownloadPins,
+    state: Arc<Mutex<State>>,
     key: (RoundNumber, u64),
 }
 
-impl DownloadPins {
+impl<const ROUND_COUNT: u64> DownloadPins<ROUND_COUNT> {
     /// Records a download of `bytes` for as long as any part of the result is alive.
     pub fn pin_file(
         &self,
@@ -38,14 +38,15 @@ impl DownloadPins {
     ) -> Bytes {
         let mut state = self.0.lock();
         while let Some(oldest) = state.close_tokens.first_entry()
-            && oldest.key().0.advance_by(MAX_PINNED_ROUND_COUNT) <= round
+            && oldest.key().0.advance_by(ROUND_COUNT) <= round
         {
             oldest.remove().cancel();
         }
         state.download_count += 1;
-        let (pins, key) = (self.clone(), (round, state.download_count));
+        let key = (round, state.download_count);
         state.close_tokens.insert(key, close_token);
-        Bytes::from_owner(PinnedFile { bytes, pins, key })
+        let state = Arc::clone(&self.0);
+        Bytes::from_owner(PinnedFile { bytes, state, key })
     }
 }
 
@@ -57,7 +58,7 @@ impl AsRef<[u8]> for PinnedFile {
 
 impl Drop for PinnedFile {
     fn drop(&mut self) {
-        self.pins.0.lock().close_tokens.remove(&self.key);
+        self.state.lock().close_tokens.remove(&self.key);
     }
 }
 
@@ -67,7 +68,7 @@ mod tests {
 
     #[test]
     fn only_unfinished_downloads_of_much_earlier_rounds_are_closed() {
-        let pins = DownloadPins::default();
+        let pins = <DownloadPins>::default();
         let start_download = |round| {
             let token = CancellationToken::new();
             (

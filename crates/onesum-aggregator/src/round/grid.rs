@@ -27,6 +27,23 @@ pub(super) fn compute_head_start_ms(phase_ms: u64, duration_ms: u64, unix_time_m
     lag_ms.min(duration_ms / MAX_HEAD_START_DIVISOR)
 }
 
+/// Estimates how long each round after that of `clock` takes uploads, if that one closes at
+/// `deadline_unix_time_ms`. A round that has to wait for its model takes longer.
+pub(crate) fn estimate_intake_times_ms(
+    clock: &Clock,
+    duration_ms: u64,
+    mut deadline_unix_time_ms: u64,
+) -> impl Iterator<Item = u64> {
+    let phase_ms = (clock.grid_phase_ms).filter(|_| clock.duration_ms == duration_ms);
+    std::iter::repeat_with(move || {
+        let head_start_ms = phase_ms.map_or(0, |phase_ms| {
+            compute_head_start_ms(phase_ms, duration_ms, deadline_unix_time_ms)
+        });
+        deadline_unix_time_ms += duration_ms - head_start_ms;
+        duration_ms - head_start_ms
+    })
+}
+
 fn subtract_modulo(minuend: u64, subtrahend: u64, modulus: u64) -> u64 {
     (i128::from(minuend) - i128::from(subtrahend)).rem_euclid(modulus.max(1).into()) as u64
 }

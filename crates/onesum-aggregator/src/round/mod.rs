@@ -13,5 +13,6 @@ mod scheduler;
 mod tests;
 mod timer;
 
+pub(crate) use grid::estimate_intake_times_ms;
 pub(crate) use scheduler::Scheduler;
 pub(crate) use timer::{RoundTimer, get_deadline_ms};

@@ -27,7 +27,7 @@ fn every_limit_is_either_refused_or_holds_all_shares_and_an_upload() {
     for limit_bytes in (0..8 * GIB).step_by(7 << 20).chain([u64::MAX]) {
         for limit in [Budget(limit_bytes), HostShare(limit_bytes)] {
             for max_staging_bytes in [None, Some(16 << 20), Some(u64::MAX)] {
-                match MemoryBudget::plan(&task, limit, usize::MAX, max_staging_bytes) {
+                match MemoryBudget::plan(&task, false, limit, usize::MAX, max_staging_bytes) {
                     Ok(budget) => {
                         let connection_bytes =
                             budget.max_connections as u64 * CONNECTION_MEMORY_BYTES;
@@ -51,6 +51,7 @@ fn default_budget_of_a_32_gb_host_holds_a_whole_cohort_of_long_polls() {
     let limit = HostShare(32_000_000_000);
     let budget = MemoryBudget::plan(
         &build_full_size_task(),
+        false,
         limit,
         INITIAL_MAX_CONNECTIONS,
         None,
@@ -64,7 +65,7 @@ fn default_budget_of_a_32_gb_host_holds_a_whole_cohort_of_long_polls() {
 fn configured_shares_are_kept_if_the_host_has_room_and_lowered_otherwise() {
     let task = build_full_size_task();
     let plan = |host_bytes| {
-        MemoryBudget::plan(&task, HostShare(host_bytes), 16_384, Some(8 * GIB)).unwrap()
+        MemoryBudget::plan(&task, false, HostShare(host_bytes), 16_384, Some(8 * GIB)).unwrap()
     };
     let (large, small) = (plan(16 * GIB), plan(4 * GIB));
     assert_eq!(

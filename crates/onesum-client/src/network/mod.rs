@@ -7,6 +7,7 @@ mod download;
 mod epochs;
 mod failover;
 mod hedging;
+mod publication;
 mod transport;
 mod upload;
 

@@ -12,6 +12,7 @@ mod npy;
 mod privacy;
 mod restore;
 mod results;
+mod schedule;
 mod sockets;
 mod steps;
 mod submit;

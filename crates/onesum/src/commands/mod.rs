@@ -9,12 +9,14 @@ pub mod add_aggregator;
 pub mod audit;
 pub mod backup;
 pub mod bench;
+pub mod check_in;
 pub mod close;
 pub mod enroll;
 pub mod init;
 pub mod issue_certificate;
 pub mod migrate;
 pub mod node;
+pub mod publish_model;
 pub mod recover;
 pub mod repair;
 pub mod result;
@@ -32,3 +34,5 @@ pub mod verify;
 pub const EXIT_USAGE: u8 = 2;
 /// The exit code for a round that was publicly aborted.
 pub const EXIT_ROUND_ABORTED: u8 = 3;
+/// The exit code for a check-in that found no round for the device.
+pub const EXIT_NOT_SELECTED: u8 = 4;

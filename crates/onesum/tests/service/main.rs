@@ -4,6 +4,8 @@
 
 mod backup;
 mod browser;
+#[path = "../support/cache.rs"]
+mod cache;
 mod copies;
 mod crashes;
 mod harness;
@@ -21,5 +23,6 @@ mod s3;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
+mod training;
 mod url_key;
 mod validation;

@@ -1,7 +1,7 @@
 //! Kotlin phones, killed at every step, join a round of a real cluster over TLS and verify its sum.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -9,13 +9,22 @@ use futures::{StreamExt, stream};
 use onesum_client::{Client, DeviceStore, MemoryDevice, SubmitOptions, Wait};
 use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions};
 use onesum_mobile::ParticipantConfig;
-use onesum_protocol::{Device, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
-use onesum_tensors::{Model, Schema, Tensor};
+use onesum_protocol::{Device, MIN_MEMBER_COUNT, RoundNumber};
+use onesum_tensors::{Model, ModelFile, Schema, Tensor};
 use tokio::runtime::Runtime;
 
 use crate::phone::Phone;
 use crate::support::jvm::{build_target_path, write_inputs};
 use crate::support::{TENSOR_NAME, build_config, build_schema, generate_tensor};
+
+static MODEL: LazyLock<ModelFile> = LazyLock::new(|| {
+    let tensor = Tensor::new(
+        TENSOR_NAME,
+        [ELEMENT_COUNT],
+        generate_tensor(ELEMENT_COUNT, 9),
+    );
+    ModelFile::from_tensors([&tensor], "learning_rate = 0.1").unwrap()
+});
 
 /// An upload of 256 KB, so that half of it is more than the JVM buffers.
 const ELEMENT_COUNT: usize = 40_000;
@@ -23,7 +32,6 @@ const ELEMENT_COUNT: usize = 40_000;
 /// Enough for the other members and about 20 launches on two busy cores.
 const ROUND_SECONDS: u32 = 60;
 
-const MODEL_FILE: &[u8] = b"the model and its training settings";
 const MEMBER_PHONE_COUNT: u32 = 4;
 const CONCURRENT_UPLOAD_COUNT: usize = 200;
 
@@ -42,6 +50,14 @@ fn killed_phones_join_a_published_round() {
     );
     let mut android = install("url-connection", 5);
     fs::write(android.directory.join("audit"), "").unwrap();
+    // Another name of an aggregator stands in for a cache.
+    let mut download_url = cluster.get_aggregator_urls().remove(0);
+    download_url.set_host(Some("localhost")).unwrap();
+    fs::write(
+        android.directory.join("download-urls.txt"),
+        download_url.as_str(),
+    )
+    .unwrap();
     killed.run_until("key-generated");
     killed.run_until("enrolled");
 
@@ -55,16 +71,18 @@ fn killed_phones_join_a_published_round() {
         .read_trainer_key()
         .unwrap();
     runtime
-        .block_on(client.assign_model(
-            RoundNumber::FIRST,
-            ModelDigest::hash_model(MODEL_FILE),
-            &trainer_key,
-        ))
+        .block_on(client.publish_model(RoundNumber::FIRST, &MODEL, &trainer_key))
         .unwrap();
     let enroller = killed.enroller.clone();
     let mut expected_sum = thread::scope(|scope| {
         scope.spawn(|| {
-            let kill_points = ["received-current", "quantized", "prepared", "half-uploaded"];
+            let kill_points = [
+                "half-downloaded",
+                "received-current",
+                "quantized",
+                "prepared",
+                "half-uploaded",
+            ];
             for kill_point in kill_points.into_iter().chain(["received-updates", "saved"]) {
                 let jvm = killed.launch(kill_point, "waiting");
                 if kill_point == "half-uploaded" {
@@ -131,8 +149,19 @@ fn killed_phones_join_a_published_round() {
         assert!(phone.read_output::<u8>("mean.bin") == expected_mean.as_bytes());
     }
 
-    let [killed, _, unaware, _] = &members;
-    for (method, url_part) in [("PUT", "/updates/"), ("GET", "/sum")] {
+    let [killed, _, unaware, android] = &members;
+    for url_part in ["/check-in", "/models/", "/outcome", "/current", "/updates/"] {
+        let is_at_cache = android
+            .list_requests("GET", url_part)
+            .first()
+            .is_some_and(|(url, _)| url.starts_with(download_url.as_str()));
+        assert_eq!(
+            is_at_cache,
+            !matches!(url_part, "/current" | "/updates/"),
+            "{url_part}"
+        );
+    }
+    for (method, url_part) in [("PUT", "/updates/"), ("GET", "/models/"), ("GET", "/sum")] {
         let is_resumed = |(_, position): &(&str, &str)| *position != "-";
         assert!(
             killed
@@ -195,7 +224,6 @@ fn install_phone(
         ..build_config(&directory, cluster.get_trust(), schema)
     };
     write_inputs(&directory, &config, &generate_tensor(ELEMENT_COUNT, weight));
-    fs::write(directory.join("model.bin"), MODEL_FILE).unwrap();
     Phone {
         directory,
         stack_name,
@@ -209,7 +237,7 @@ fn install_phone(
 async fn submit_other_members(client: &Client, enroller: &Enroller, schema: &Schema) -> Vec<i64> {
     let options = &SubmitOptions {
         round: Some(RoundNumber::FIRST),
-        model: ModelDigest::hash_model(MODEL_FILE),
+        model: MODEL.digest(),
         ..SubmitOptions::default()
     };
     let tensor = &generate_tensor(ELEMENT_COUNT, 0);
@@ -237,7 +265,7 @@ fn encode_tensor(schema: &Schema, tensor: &[f32], weight: u32, device: &Device) 
             &tensors,
             weight,
             device.signing_key(),
-            Model::Digest(ModelDigest::hash_model(MODEL_FILE)),
+            Model::Digest(MODEL.digest()),
         )
         .unwrap()
         .values

@@ -1,0 +1,95 @@
+//! Finds the device's next round, early enough to train for it.
+
+use std::time::Duration;
+
+use onesum_client::{CheckIn, CheckInOptions, RequestError, Schedule};
+use onesum_protocol::ModelDigest;
+use onesum_protocol::api::CHECK_IN_PATH;
+
+use crate::cursor::{Cursor, Operation};
+use crate::error::Result;
+use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::{HttpReply, OnesumError, Participant, Step};
+
+/// A round that selects the device and leaves it enough time. Each time counts from the reply.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct Selection {
+    /// The round.
+    pub round: u64,
+    /// What `downloadModel` fetches, or nothing in a task without models. It is the server's claim,
+    /// so quantize with `ModelFile.getDigest` instead.
+    pub announced_model: Option<String>,
+    /// The time to the round's opening, or zero if it is open.
+    pub opens_in: Duration,
+    /// The time to the start of the upload. It leaves room for a second one.
+    pub upload_in: Duration,
+    /// The time to the deadline.
+    pub deadline_in: Duration,
+}
+
+#[uniffi::export]
+impl Participant {
+    /// Starts a transfer that ends with `Selected` or `NotSelected`. `trainingTime` includes the model's
+    /// download. The request is the same for every device.
+    pub fn check_in(
+        &self,
+        training_time: Duration,
+        uplink_bytes_per_second: u64,
+    ) -> Result<Step, OnesumError> {
+        self.open_device()?;
+        Ok(
+            self.request_schedule(&self.create_cursor(Operation::CheckIn {
+                training_time,
+                uplink_bytes_per_second,
+            })),
+        )
+    }
+}
+
+impl Participant {
+    pub(crate) fn advance_check_in(
+        &self,
+        mut cursor: Cursor,
+        options: &CheckInOptions,
+        reply: Result<HttpReply, RequestError>,
+    ) -> Result<Step> {
+        let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
+        let task = self.load_trust()?.task;
+        let error =
+            match reply.and_then(|(status, body)| Schedule::parse_reply(&task, status, &body)) {
+                Ok(schedule) => {
+                    let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
+                    return Ok(check_in.into());
+                }
+                Err(error) => error,
+            };
+        if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
+            return Ok(step);
+        }
+        cursor.record_error(error, retry_after, self.limits)?;
+        Ok(self.request_schedule(&cursor))
+    }
+
+    pub(crate) fn request_schedule(&self, cursor: &Cursor) -> Step {
+        let request = self.build_request(cursor, CHECK_IN_PATH);
+        Step::Send { request }
+    }
+}
+
+impl From<CheckIn> for Step {
+    fn from(check_in: CheckIn) -> Self {
+        match check_in {
+            CheckIn::ReturnAfter(return_in) => Self::NotSelected { return_in },
+            CheckIn::Selected(selection) => Self::Selected {
+                selection: Selection {
+                    round: selection.round.0,
+                    announced_model: (selection.announced_model != ModelDigest::NONE)
+                        .then(|| selection.announced_model.to_string()),
+                    opens_in: selection.opens_in,
+                    upload_in: selection.upload_in,
+                    deadline_in: selection.deadline_in,
+                },
+            },
+        }
+    }
+}

@@ -1,0 +1,78 @@
+"""A trainer publishes models, and devices find, verify and train on them."""
+
+import pickle
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+from support import LAYOUTS, ROUND_SECONDS
+
+import onesum
+
+TENSORS = {"weight": np.arange(6, dtype=np.float32).reshape(2, 3), "frozen": np.array([True])}
+SETTINGS = '{"learning_rate": 0.1}'
+SCHEMA = onesum.Schema({"weight": TENSORS["weight"]}, clip=8, max_weight=1, noise_multiplier=0)
+MODEL = onesum.ModelFile(TENSORS, settings=SETTINGS)
+
+
+@pytest.fixture
+def cluster() -> Iterator[onesum.LocalCluster]:
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
+        yield cluster
+
+
+def test_a_file_its_bytes_and_its_tensors_have_one_digest() -> None:
+    tensors = MODEL.load_tensors()
+    np.testing.assert_equal(tensors, TENSORS)
+    assert tensors["weight"].flags.writeable
+    assert MODEL.digest == onesum.hash_model(tensors, settings=SETTINGS.encode())
+    assert MODEL.digest == onesum.hash_model(MODEL.to_bytes()) == onesum.hash_model(MODEL)
+    assert MODEL.digest == pickle.loads(pickle.dumps(MODEL)).digest
+    for convert in LAYOUTS.values():
+        converted = {name: convert(array) for name, array in reversed(TENSORS.items())}
+        assert onesum.ModelFile(converted, settings=SETTINGS).to_bytes() == MODEL.to_bytes()
+    with pytest.raises(ValueError, match="must contain its own"):
+        onesum.ModelFile(b"another format", settings=SETTINGS)
+
+
+def test_a_device_trains_on_the_model_of_its_check_in(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    trainer = cluster.client
+    # The cache is down, so the aggregators answer.
+    client = onesum.Client(
+        trainer.trust, trainer.urls, download_urls=trainer.urls[0] + "/absent", retry_timeout=0
+    )
+    client = pickle.loads(pickle.dumps(client))
+    check_in = client.check_in(device)
+    assert (check_in.is_selected, check_in.round_number) == (False, None)
+    assert 0 < check_in.return_in_seconds <= 60
+    with pytest.raises(ValueError, match="check in again"):
+        client.fetch_model(check_in)
+
+    for number in (1, 2):
+        trainer.publish_model(number, MODEL)
+    with pytest.raises(onesum.ModelConflictError):
+        trainer.publish_model(2, onesum.ModelFile(TENSORS))
+    while not (check_in := client.check_in(device)).is_selected:
+        pass
+    assert (check_in.round_number, check_in.opens_in_seconds) == (1, 0)
+    assert check_in.upload_in_seconds is not None
+    assert 300 <= check_in.upload_in_seconds < ROUND_SECONDS
+    model = client.fetch_model(check_in)
+    assert model.settings == SETTINGS
+    change = {"weight": model.load_tensors()["weight"]}
+    update = SCHEMA.encode(change, weight=1, device=device, model=model)
+    assert client.submit(device, update, round_number=check_in.round_number).round_number == 1
+
+    # What a restarted trainer can learn.
+    assert cluster.close_round() == 1
+    assert trainer.fetch_result(1).model_digest == MODEL.digest
+    assert trainer.fetch_model(1, MODEL.digest).to_bytes() == MODEL.to_bytes()
+    while (schedule := trainer.fetch_schedule()).pending_round_number < 2:
+        pass
+    assert (schedule.open_round_number, schedule.model_digests) == (2, {2: MODEL.digest})
+    assert (schedule.is_selected(1, device), schedule.is_selected(2, device)) == (None, True)
+    client.wait_for_upload_time(check_in, timeout=120)
+    with pytest.raises(ValueError, match="announced at most"):
+        client.check_in(device, training_seconds=8 * ROUND_SECONDS)

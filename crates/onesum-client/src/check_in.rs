@@ -1,0 +1,92 @@
+//! A training device's requests: the check-in, the model, and the wait for its upload time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::api::{CHECK_IN_PATH, build_model_file_path, compute_max_model_size};
+use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_runtime::run_blocking;
+use onesum_tensors::ModelFile;
+use tokio::time::sleep;
+
+use crate::{
+    Aggregators, CheckIn, CheckInOptions, Client, ClientError, DeviceStore, Progress, Schedule,
+    Selection,
+};
+
+/// Bounds one sleep before an upload, since the round can move meanwhile.
+const MAX_UPLOAD_SLEEP: Duration = Duration::from_secs(60);
+
+/// Bounds the request rate while a round is overdue to open.
+const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Tells the device its next round, or when to check in again. The request is the same for every
+    /// device, and goes to the download URLs if there are any.
+    pub async fn check_in(
+        &self,
+        store: Arc<dyn DeviceStore>,
+        options: &CheckInOptions,
+    ) -> Result<CheckIn, ClientError> {
+        let client = self.with_device(Arc::clone(&store));
+        let (schedule, options) = (client.fetch_cached_schedule().await?, *options);
+        // The reply may have made the client fetch an epoch, which then need not be fetched again.
+        client.record_progress(None).await?;
+        run_blocking(move || schedule.plan_participation(&*store, &options)).await
+    }
+
+    /// Fetches the coming rounds and their models from an aggregator, past any cache.
+    pub async fn fetch_schedule(&self) -> Result<Schedule, ClientError> {
+        (self.fetch_schedule_from(self.begin_operation().await?)).await
+    }
+
+    /// Downloads the file that the trainer published for `round`, and checks that it has `digest`. It
+    /// is kept for as long as the round's result.
+    pub async fn fetch_model(
+        &self,
+        round: RoundNumber,
+        digest: ModelDigest,
+    ) -> Result<ModelFile, ClientError> {
+        let path = &build_model_file_path(round, digest);
+        let max_bytes = compute_max_model_size(&self.get_latest_trust().task);
+        let verify =
+            move |bytes| (ModelFile::from_bytes(bytes).ok()).filter(|file| file.digest() == digest);
+        let download = |urls: Aggregators| async move {
+            urls.download_and_verify(path, max_bytes, verify).await
+        };
+        self.fetch_cacheable(self.aggregators.clone(), download)
+            .await
+    }
+
+    /// Sleeps until the upload time of `selection`, however long training took. It checks in again, so
+    /// it follows a round that has moved. Then submit with `SubmitOptions::round` set.
+    pub async fn wait_for_upload_time(&self, selection: &Selection) -> Result<(), ClientError> {
+        let round = selection.round;
+        loop {
+            let schedule = self.fetch_cached_schedule().await?;
+            let is_open = schedule.open_round() >= round;
+            let remaining = schedule.compute_upload_delay(selection);
+            let delay = match is_open {
+                true => remaining.min(MAX_UPLOAD_SLEEP),
+                false => remaining.clamp(MIN_UPLOAD_SLEEP, MAX_UPLOAD_SLEEP),
+            };
+            (self.aggregators).report_progress(Progress::WaitingToStart { round, delay });
+            sleep(delay).await;
+            if is_open && delay == remaining {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn fetch_cached_schedule(&self) -> Result<Schedule, ClientError> {
+        let fetch = |urls| self.fetch_schedule_from(urls);
+        (self.fetch_cacheable(self.begin_operation().await?, fetch)).await
+    }
+
+    async fn fetch_schedule_from(&self, urls: Aggregators) -> Result<Schedule, ClientError> {
+        let parse = |status, body: &[u8]| {
+            Schedule::parse_reply(&self.get_latest_trust().task, status, body)
+        };
+        urls.fetch(CHECK_IN_PATH, parse).await
+    }
+}

@@ -1,0 +1,254 @@
+//! Turns the reply to a check-in into one device's plan. No network I/O, and no clock.
+//!
+//! The reply is unsigned, since it only says when to act. The upload still verifies its round's
+//! announcement, and names the digest that the device computed itself.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use onesum_protocol::api::{CHECK_IN_MAX_AGE, CheckInReply};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, ModelDigest, RoundNumber, Task};
+
+use crate::open_round::{
+    DEFAULT_UPLINK_BYTES_PER_SECOND, SETUP_TIME, convert_milliseconds, estimate_transfer_time,
+};
+use crate::reply::{check_status, parse_json};
+use crate::{ClientError, DeviceStore, RequestError};
+
+/// How old a reply can be. A cache counts its age in whole seconds.
+const MAX_REPLY_AGE: Duration = CHECK_IN_MAX_AGE.saturating_add(Duration::from_secs(1));
+
+/// Bounds the interval of a device that polls, which is a fifteenth of a round.
+const MAX_POLL_DELAY: Duration = Duration::from_secs(60);
+
+/// Bounds the time to the next check-in, since the times of a reply are one server's claim.
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(6 * 3_600);
+
+/// What a device needs from a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckInOptions {
+    /// The time from the check-in until the update is ready, with the model's download.
+    /// Default: 5 minutes.
+    pub training_time: Duration,
+    /// The expected uplink speed. Default: 1,250,000 (10 Mbit/s).
+    pub uplink_bytes_per_second: u64,
+}
+
+impl Default for CheckInOptions {
+    fn default() -> Self {
+        Self {
+            training_time: Duration::from_secs(300),
+            uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
+        }
+    }
+}
+
+/// What a device does after a check-in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckIn {
+    /// Download the round's model, train, and upload.
+    Selected(Selection),
+    /// No round is ready for the device. Check in again after this time.
+    ReturnAfter(Duration),
+}
+
+/// A round that selects the device and leaves it enough time. Each time counts from the check-in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Selection {
+    /// The round.
+    pub round: RoundNumber,
+    /// What to download, or [`ModelDigest::NONE`] in a task without models. It is the server's claim,
+    /// so sign the digest of the downloaded file instead.
+    pub announced_model: ModelDigest,
+    /// The time to the round's opening, or zero if it is open.
+    pub opens_in: Duration,
+    /// The time to the start of the upload. It leaves room for a second one.
+    pub upload_in: Duration,
+    /// The time to the deadline.
+    pub deadline_in: Duration,
+}
+
+/// The coming rounds, as every device is told.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    /// The usual length of a round.
+    pub round_duration: Duration,
+    /// The first round without an outcome.
+    pub pending_round: RoundNumber,
+    /// The model of each round from `pending_round` on that has one. An outcome names an earlier one.
+    pub models: BTreeMap<RoundNumber, ModelDigest>,
+    /// Never empty.
+    rounds: Vec<ScheduledRound>,
+    has_models: bool,
+    task: Task,
+}
+
+/// A round in a [`Schedule`]. An outage or a late model postpones its times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledRound {
+    /// The round.
+    pub round: RoundNumber,
+    /// The time to the opening, or zero for the open round.
+    pub opens_in: Duration,
+    /// The time to the deadline.
+    pub deadline_in: Duration,
+    selection_seed: Digest,
+}
+
+impl Schedule {
+    /// Parses the reply to `GET BASE/check-in`. `task` is at the latest epoch that the caller knows.
+    pub fn parse_reply(task: &Task, status: u16, body: &[u8]) -> Result<Self, RequestError> {
+        let reply: CheckInReply = parse_json(check_status(status, body)?)?;
+        if !task.descends_from(reply.task_digest) {
+            return Err(RequestError::UnknownTask);
+        }
+        if !(1..=DESCRIPTOR_LOOKAHEAD).contains(&(reply.rounds.len() as u64)) {
+            return Err(RequestError::InvalidJson(format!(
+                "it lists {} rounds instead of 1 to {DESCRIPTOR_LOOKAHEAD}",
+                reply.rounds.len()
+            )));
+        }
+        let rounds = reply.rounds.iter().map(|upcoming| ScheduledRound {
+            round: upcoming.round,
+            opens_in: convert_milliseconds(upcoming.opens_in_ms),
+            deadline_in: convert_milliseconds(upcoming.deadline_in_ms),
+            selection_seed: upcoming.selection_seed,
+        });
+        Ok(Self {
+            rounds: rounds.collect(),
+            round_duration: convert_milliseconds(reply.round_duration_ms),
+            pending_round: reply.pending_round,
+            models: reply.models,
+            has_models: reply.has_models,
+            task: task.clone(),
+        })
+    }
+
+    /// The open round, and then each later one that the enclave has announced.
+    pub fn rounds(&self) -> &[ScheduledRound] {
+        &self.rounds
+    }
+
+    /// The round that takes uploads, or awaits its model.
+    pub fn open_round(&self) -> RoundNumber {
+        self.rounds[0].round
+    }
+
+    /// Returns the first round, from the open one on, that has no model.
+    pub fn find_round_without_model(&self) -> RoundNumber {
+        let open_round = self.open_round();
+        let rounds = self.models.range(open_round..).zip(0..);
+        let assigned = rounds.take_while(|&((&round, _), offset)| round.0 - open_round.0 == offset);
+        open_round.advance_by(assigned.count() as u64)
+    }
+
+    /// Whether the device is in the cohort of `round`, or `None` if that is not in [`Self::rounds`].
+    pub fn is_selected(&self, round: RoundNumber, device_id: DeviceId) -> Option<bool> {
+        let seed = &self.find_round(round)?.selection_seed.0;
+        Some(self.task.for_round(round).is_selected(seed, device_id))
+    }
+
+    /// Finds the first round that selects the device, has no attempt of it, and leaves the time to
+    /// train and then to upload twice. The times are random, so that a fleet spreads its load.
+    pub fn plan_participation(
+        &self,
+        store: &dyn DeviceStore,
+        options: &CheckInOptions,
+    ) -> Result<CheckIn, ClientError> {
+        let (reserve, training_time) = (self.compute_reserve(options)?, options.training_time);
+        let history = store.load_history()?;
+        for scheduled in &self.rounds {
+            let round = scheduled.round;
+            let earliest = scheduled.opens_in.max(training_time);
+            let latest = scheduled.deadline_in.saturating_sub(reserve);
+            if earliest >= latest
+                || self.is_selected(round, store.device().id()) != Some(true)
+                || history.has_attempt_in(self.task.for_round(round).digest(), round)
+            {
+                continue;
+            }
+            let announced_model = match self.models.get(&round) {
+                Some(&model) => model,
+                None if self.has_models => {
+                    let delay = self.draw_model_wait(scheduled, training_time);
+                    return Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)));
+                }
+                None => ModelDigest::NONE,
+            };
+            return Ok(CheckIn::Selected(Selection {
+                round,
+                announced_model,
+                opens_in: scheduled.opens_in,
+                upload_in: rand::random_range(earliest..=latest),
+                deadline_in: scheduled.deadline_in,
+            }));
+        }
+        let delay = self.draw_selection_wait(training_time);
+        Ok(CheckIn::ReturnAfter(delay.min(MAX_RETURN_DELAY)))
+    }
+
+    /// Returns the time to the upload of an earlier `selection`. It keeps its distance from the deadline,
+    /// so a cohort stays spread over a round that has moved. It is zero once the round has closed.
+    pub fn compute_upload_delay(&self, selection: &Selection) -> Duration {
+        let lead_time = selection.deadline_in.saturating_sub(selection.upload_in);
+        match (self.find_round(selection.round), self.rounds.last()) {
+            (Some(round), _) => (round.deadline_in.saturating_sub(lead_time)).max(round.opens_in),
+            // This node has yet to load the round's announcement.
+            (None, Some(last)) if last.round < selection.round => last.deadline_in,
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn find_round(&self, round: RoundNumber) -> Option<&ScheduledRound> {
+        (self.rounds.iter()).find(|scheduled| scheduled.round == round)
+    }
+
+    /// Returns how long before its deadline the upload must start. A link too slow for two uploads
+    /// gets the first tenth of a round. Fails if no round can ever suit the device.
+    fn compute_reserve(&self, options: &CheckInOptions) -> Result<Duration, ClientError> {
+        let (round_duration, training_time) = (self.round_duration, options.training_time);
+        let upload_time = estimate_transfer_time(&self.task, options.uplink_bytes_per_second);
+        if upload_time > round_duration {
+            return Err(ClientError::UplinkTooSlow {
+                upload_time,
+                round_duration,
+            });
+        }
+        let max_time = round_duration.saturating_mul(DESCRIPTOR_LOOKAHEAD as u32 - 1);
+        if training_time > max_time {
+            return Err(ClientError::TrainingTooLong {
+                training_time,
+                max_time,
+            });
+        }
+        let margin = (2 * SETUP_TIME + MAX_REPLY_AGE).min(round_duration / 5);
+        Ok((2 * upload_time + margin).min(round_duration - round_duration / 10))
+    }
+
+    /// A selected device returns in time to finish training by the opening. After that it polls.
+    fn draw_model_wait(&self, scheduled: &ScheduledRound, training_time: Duration) -> Duration {
+        let latest = scheduled.opens_in.saturating_sub(training_time);
+        let earliest = latest.saturating_sub(self.round_duration / 4);
+        let poll_delay = rand::random_range(self.get_poll_delays());
+        rand::random_range(earliest..=latest).max(poll_delay)
+    }
+
+    /// The device returns in time to train for the first round that is not listed, at any point of a
+    /// round's length. No further round is listed before the open one has closed.
+    fn draw_selection_wait(&self, training_time: Duration) -> Duration {
+        let [first_deadline, last_deadline] = [self.rounds.first(), self.rounds.last()]
+            .map(|round| round.map_or(Duration::ZERO, |round| round.deadline_in));
+        let (shortest_poll, longest_poll) = self.get_poll_delays().into_inner();
+        let latest = last_deadline.saturating_sub(training_time);
+        let earliest =
+            (latest.saturating_sub(self.round_duration)).max(first_deadline + shortest_poll);
+        rand::random_range(earliest..=latest.max(earliest + longest_poll))
+    }
+
+    /// A cache would answer a shorter poll with the same reply.
+    fn get_poll_delays(&self) -> RangeInclusive<Duration> {
+        let shortest = (self.round_duration / 30).clamp(CHECK_IN_MAX_AGE / 2, MAX_POLL_DELAY / 2);
+        shortest..=2 * shortest
+    }
+}

@@ -1,0 +1,115 @@
+//! `onesum check-in`: finds a device's next round, and downloads its model.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_client::{
+    CheckIn, CheckInOptions, Client, DeviceFile, Selection, write_file_atomically,
+};
+use onesum_protocol::ModelDigest;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::EXIT_NOT_SELECTED;
+use super::client_arguments::{BYTES_PER_KBIT, ClientArguments};
+use crate::output::print_line;
+use crate::progress::ProgressDisplay;
+use crate::runtime;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The device's file from `onesum enroll`
+    #[arg(long, value_name = "FILE")]
+    device: PathBuf,
+    /// Where to write the round's verified model, for training and for `onesum submit --model`
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
+    /// The time that the download and the training take
+    #[arg(long, value_name = "SECONDS", default_value_t = CheckInOptions::default().training_time.as_secs())]
+    training_seconds: u64,
+    /// Assumed uplink speed; the upload time leaves room for two uploads
+    #[arg(long, value_name = "KBIT_PER_SECOND", default_value_t = CheckInOptions::default().uplink_bytes_per_second / BYTES_PER_KBIT)]
+    uplink_kbps: u64,
+    /// Check in again until a round selects the device, instead of exiting with code 4
+    #[arg(long)]
+    wait: bool,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let display = ProgressDisplay::start();
+    let client = arguments.client.build_client(&display)?;
+    let device = Arc::new(DeviceFile::open(&arguments.device)?);
+    let options = CheckInOptions {
+        training_time: Duration::from_secs(arguments.training_seconds),
+        uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
+    };
+    runtime::block_on_current_thread(async {
+        loop {
+            let delay = match client.check_in(device.clone(), &options).await? {
+                CheckIn::Selected(selection) => {
+                    return accept_selection(&client, &selection, &arguments, &display).await;
+                }
+                CheckIn::ReturnAfter(delay) => delay,
+            };
+            let seconds = delay.as_secs_f64();
+            let message = format!("no round is ready for this device; return in {seconds:.0} s");
+            if !arguments.wait {
+                display.finish();
+                match arguments.json {
+                    true => print_line(json!({"round": null, "return_in_seconds": seconds}))?,
+                    false => print_line(message)?,
+                }
+                return Ok(ExitCode::from(EXIT_NOT_SELECTED));
+            }
+            display.show_step(message);
+            sleep(delay).await;
+        }
+    })
+}
+
+/// Saves the model, and prints the times that remain after its download.
+async fn accept_selection(
+    client: &Client,
+    selection: &Selection,
+    arguments: &Arguments,
+    display: &ProgressDisplay,
+) -> anyhow::Result<ExitCode> {
+    let (round, started_at) = (selection.round, Instant::now());
+    let digest = Some(selection.announced_model).filter(|&digest| digest != ModelDigest::NONE);
+    let mut settings = None;
+    if let Some((path, digest)) = arguments.model.as_ref().zip(digest) {
+        let model = client.fetch_model(round, digest).await?;
+        write_file_atomically(path, model.as_bytes())?;
+        settings = model.settings().map(str::to_owned);
+    }
+    display.finish();
+
+    let [opens_in, upload_in, deadline_in] = [
+        selection.opens_in,
+        selection.upload_in,
+        selection.deadline_in,
+    ]
+    .map(|time| time.saturating_sub(started_at.elapsed()).as_secs_f64());
+    if arguments.json {
+        print_line(json!({
+            "round": round,
+            "model_digest": digest,
+            "settings": settings,
+            "opens_in_seconds": opens_in,
+            "upload_in_seconds": upload_in,
+            "deadline_in_seconds": deadline_in,
+        }))?;
+    } else {
+        print_line(format_args!(
+            "round {round} opens in {opens_in:.0} s and closes in {deadline_in:.0} s; submit in {upload_in:.0} s"
+        ))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
