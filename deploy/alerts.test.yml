@@ -85,3 +85,112 @@ tests:
         exp_samples:
           - { labels: '{alertname="OnesumReplicaRepliesFaulty", severity="ticket"}', value: 1 }
           - { labels: '{alertname="OnesumUploadsInvalid", severity="ticket"}', value: 1 }
+
+  - name: a slow replica, a slow store and a lost etcd member are named, and page nobody
+    interval: 15s
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="0"}', values: 0+1x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="0"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="1"}', values: 0+50x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="1"}', values: 0+100x20 }
+      - { series: 'onesum_store_call_seconds_sum{job="onesum", instance="a", store="0"}', values: 0+1x20 }
+      - { series: 'onesum_store_call_seconds_count{job="onesum", instance="a", store="0"}', values: 0+100x20 }
+      - { series: 'onesum_store_call_seconds_sum{job="onesum", instance="a", store="2"}', values: 0+16x20 }
+      - { series: 'onesum_store_call_seconds_count{job="onesum", instance="a", store="2"}', values: 0+100x20 }
+      - { series: 'onesum_ledger_call_seconds_sum{job="onesum", instance="a"}', values: 0+1x20 }
+      - { series: 'onesum_ledger_call_seconds_count{job="onesum", instance="a"}', values: 0+100x20 }
+      - { series: 'onesum_ledger_member_up{job="onesum", instance="a", member="1"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="OnesumReplicaSlow", severity="ticket", replica="1"}', value: 1 }
+          - { labels: '{alertname="OnesumStoreSlow", severity="ticket", store="2"}', value: 1 }
+          - { labels: '{alertname="OnesumLedgerMemberDown", severity="ticket", member="1"}', value: 1 }
+
+  - name: two slow replicas page within four minutes, and a slow ledger is named
+    interval: 15s
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="0"}', values: 0+50x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="0"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="1"}', values: 0+50x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="1"}', values: 0+100x20 }
+      - { series: 'onesum_ledger_call_seconds_sum{job="onesum", instance="a"}', values: 0+50x20 }
+      - { series: 'onesum_ledger_call_seconds_count{job="onesum", instance="a"}', values: 0+100x20 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="OnesumReplicaSlow", severity="ticket", replica="0"}', value: 1 }
+          - { labels: '{alertname="OnesumReplicaSlow", severity="ticket", replica="1"}', value: 1 }
+          - { labels: '{alertname="OnesumEnclaveQuorumSlow", severity="page"}', value: 1 }
+          - { labels: '{alertname="OnesumLedgerSlow", severity="ticket"}', value: 1 }
+
+  - name: an aggregator for which everything is slow is named instead of the components
+    interval: 15s
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="a", replica="0"}', values: 0+1x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="a", replica="0"}', values: 0+100x20 }
+      - { series: 'onesum_replica_call_seconds_sum{job="onesum", instance="b", replica="0"}', values: 0+50x20 }
+      - { series: 'onesum_replica_call_seconds_count{job="onesum", instance="b", replica="0"}', values: 0+100x20 }
+      - { series: 'onesum_ledger_call_seconds_sum{job="onesum", instance="a"}', values: 0+1x20 }
+      - { series: 'onesum_ledger_call_seconds_count{job="onesum", instance="a"}', values: 0+100x20 }
+      - { series: 'onesum_ledger_call_seconds_sum{job="onesum", instance="b"}', values: 0+50x20 }
+      - { series: 'onesum_ledger_call_seconds_count{job="onesum", instance="b"}', values: 0+100x20 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="OnesumAggregatorSlow", severity="ticket", instance="b"}', value: 1 }
+
+  - name: a collapse of the receipts pages, and smaller rounds raise a ticket
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x60 60010+10x20 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x80 }
+      - { series: 'onesum_last_outcome_members{job="onesum", instance="a"}', values: 3000x62 1000x18 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples: []
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="OnesumReceiptRateLow", severity="page"}', value: 1 }
+          - { labels: '{alertname="OnesumMemberCountFalling", severity="ticket"}', value: 1 }
+
+  - name: the end of training is no collapse of the receipts
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x60 60000x20 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x60 1x20 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 64m
+        exp_samples: []
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: []
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: []
+
+  - name: an export of the ratchet pages, but a count that falls does not
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_replica_ratchet_exports{job="onesum", instance="a", replica="0"}', values: 2x10 3x10 }
+      - { series: 'onesum_replica_ratchet_exports{job="onesum", instance="a", replica="1"}', values: 2x10 0x10 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="OnesumRatchetExported", severity="page", replica="0"}', value: 1 }

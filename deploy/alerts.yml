@@ -77,12 +77,90 @@ groups:
         annotations:
           summary: "Store {{ $labels.store }} takes no writes from some aggregator. A second failure stops intake."
 
+      - alert: OnesumLedgerMemberDown
+        expr: max by (member) (onesum_ledger_member_up{job="onesum"}) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "etcd member {{ $labels.member }} does not answer, or has no quorum. A second failure stops intake."
+
+      # A component is slow only if every aggregator finds it so. Otherwise that aggregator is the cause.
+      - record: onesum:replica_call_seconds:mean1m
+        expr: rate(onesum_replica_call_seconds_sum{job="onesum"}[1m]) / (rate(onesum_replica_call_seconds_count{job="onesum"}[1m]) > 0)
+      - record: onesum:store_call_seconds:mean1m
+        expr: rate(onesum_store_call_seconds_sum{job="onesum"}[1m]) / (rate(onesum_store_call_seconds_count{job="onesum"}[1m]) > 0)
+      - record: onesum:ledger_call_seconds:mean1m
+        expr: rate(onesum_ledger_call_seconds_sum{job="onesum"}[1m]) / (rate(onesum_ledger_call_seconds_count{job="onesum"}[1m]) > 0)
+
+      - alert: OnesumReplicaSlow
+        expr: min by (replica) (onesum:replica_call_seconds:mean1m) > 0.15
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Enclave replica {{ $labels.replica }} takes {{ $value | humanizeDuration }} a call. Check its host's CPU, disk and link."
+
+      - alert: OnesumEnclaveQuorumSlow
+        expr: count(min by (replica) (onesum:replica_call_seconds:mean1m) > 0.15) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} enclave replicas are slow, so every receipt waits for one of them."
+
+      - alert: OnesumStoreSlow
+        # Large checkpoints take long at every store, so a lower mean counts only beside a faster store.
+        expr: |
+          min by (store) (onesum:store_call_seconds:mean1m)
+            > scalar(clamp(10 * min(onesum:store_call_seconds:mean1m), 0.1, 0.3))
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Store {{ $labels.store }} takes {{ $value | humanizeDuration }} a call. Check its disk and link."
+
+      - alert: OnesumLedgerSlow
+        expr: min(onesum:ledger_call_seconds:mean1m) > 0.2
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The ledger takes {{ $value | humanizeDuration }} a call. Check its disks and the links between its members."
+
+      - alert: OnesumAggregatorSlow
+        expr: onesum:ledger_call_seconds:mean1m > 0.2 and on () min(onesum:ledger_call_seconds:mean1m) < 0.05
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The ledger is slow for {{ $labels.instance }} but not for another aggregator. Check that node's CPU and link."
+
+      # Over two rounds, and per second of intake, so that a wait for a model does not lower it.
+      - record: onesum:receipts_per_second:rate6m
+        expr: |
+          sum(rate(onesum_committed_updates_total{job="onesum"}[6m]))
+            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.25)
+
+      - alert: OnesumReceiptRateLow
+        expr: onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
+        labels: { severity: page }
+        annotations:
+          summary: Receipts are at under a quarter of the last hour's rate. If no other alert names a cause, check the load balancer and the devices' model.
+
+      - alert: OnesumMemberCountFalling
+        expr: max(onesum_last_outcome_members{job="onesum"}) < 0.5 * max(avg_over_time(onesum_last_outcome_members{job="onesum"}[1h]))
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The latest rounds had under half of the members of the last hour's.
+
+      - alert: OnesumRatchetExported
+        expr: max by (replica) (onesum_replica_ratchet_exports{job="onesum"} - min_over_time(onesum_replica_ratchet_exports{job="onesum"}[1h])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Enclave replica {{ $labels.replica }} exported the ratchet. Unless another replica has just started empty, a platform secret was stolen."
+
       - alert: OnesumUploadsRefused
         expr: sum(rate(onesum_error_replies_total{job="onesum", code="overloaded"}[5m])) > 1
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: An aggregator has used up its staging budget, connections or bandwidth. Raise that, or add an aggregator.
+          summary: Uploads are refused as overloaded. Unless another alert names a slow component, the aggregators lack memory, CPU or bandwidth.
 
       - alert: OnesumUploadsInvalid
         expr: |
@@ -104,7 +182,7 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: One receipt in a hundred takes over 5 s. Check the stores' disks and the ledger.
+          summary: One receipt in a hundred takes over 5 s. Unless another alert names a slow component, the aggregators lack CPU or bandwidth.
 
       - alert: OnesumStepFailing
         expr: sum by (instance, step) (rate(onesum_step_failures_total{job="onesum"}[2m])) > 0

@@ -46,6 +46,7 @@ mod ledger_checks;
 mod lifecycle;
 mod maintenance;
 mod memory;
+mod metered;
 mod metrics;
 mod migration;
 mod model_files;
@@ -76,6 +77,7 @@ pub use config::{
 pub use error::{AggregatorError, LedgerMismatch};
 pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
+pub use metered::CallMetrics;
 pub use migration::LedgerSnapshot;
 pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};

@@ -45,14 +45,14 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new() -> Self {
-        let registry = Registry::new();
+    /// Adds the metrics to `registry`, and encodes all of that.
+    pub fn new(registry: Registry) -> Self {
         #[cfg(target_os = "linux")]
         registry
             .register(Box::new(
                 prometheus::process_collector::ProcessCollector::for_self(),
             ))
-            .expect("the registry is empty");
+            .expect("the registry has no process metrics");
         let add_counter = |name, help| register(&registry, IntCounter::new(name, help));
         // Every label value exists from the start, so that the first failure shows as an increase.
         let add_counters = |name, help, label, values: &[&str]| {

@@ -1,4 +1,4 @@
-//! What this node last learned about the stores and the replicas.
+//! What this node last learned about the ledger, the stores and the replicas.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use onesum_protocol::api::{ReplicaStatus, StoreStatus};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
-use onesum_storage::{StoreId, StoreSet};
+use onesum_storage::{Ledger, StoreId, StoreSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,8 +21,37 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Each probe also covers this many stores outside the archive, in rotation, and those that failed.
 const ROTATING_STORE_COUNT: usize = 3;
 
+/// Only operators use this probe's result, and each one costs every etcd member a read.
+const LEDGER_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
 /// Stands for an error in the public status, which names no address or path.
 const REDACTED_ERROR: &str = "unavailable; see this aggregator's log";
+
+/// Reveals a failed etcd member, which the ledger's client would only avoid.
+#[derive(Default)]
+pub(crate) struct LedgerProbe(Mutex<Vec<StoreStatus>>);
+
+impl LedgerProbe {
+    pub fn list_statuses(&self) -> Vec<StoreStatus> {
+        self.0.lock().clone()
+    }
+
+    /// Never returns.
+    pub async fn run(&self, ledger: &dyn Ledger, failures: &FailureLog) -> Result<()> {
+        loop {
+            let members = ledger.check_members().await.into_iter().enumerate();
+            let statuses = members.map(|(index, member)| StoreStatus {
+                name: format!("etcd-{index}"),
+                error: member.error.map(|error| {
+                    log_error(failures, "ledger probe", member.url.as_str(), &error);
+                    REDACTED_ERROR.into()
+                }),
+            });
+            *self.0.lock() = statuses.collect();
+            sleep(LEDGER_PROBE_INTERVAL).await;
+        }
+    }
+}
 
 /// Decides readiness while no checkpoint is being written.
 #[derive(Default)]
@@ -176,6 +205,7 @@ impl ReplicaReport {
                 error: None,
                 next_round: Some(state.next_round),
                 peak_memory_bytes: state.peak_memory_bytes,
+                ratchet_export_count: Some(state.ratchet_export_count),
             },
             Err(error) => ReplicaStatus {
                 error: Some(match error {

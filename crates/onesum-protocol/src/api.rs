@@ -245,6 +245,9 @@ pub struct Status {
     pub replicas: Vec<ReplicaStatus>,
     /// The blob stores.
     pub stores: Vec<StoreStatus>,
+    /// The members of the ledger's etcd cluster. SQLite has none.
+    #[serde(default)]
+    pub ledger_members: Vec<StoreStatus>,
 }
 
 /// The open round in a [`Status`].
@@ -288,12 +291,14 @@ pub struct ReplicaStatus {
     pub next_round: Option<RoundNumber>,
     /// The enclave process's peak resident memory, as its launcher reports it.
     pub peak_memory_bytes: Option<u64>,
+    /// How often the replica has given the ratchet to one that started empty.
+    pub ratchet_export_count: Option<u64>,
 }
 
-/// A blob store in a [`Status`].
+/// A blob store or an etcd member in a [`Status`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
-    /// The store's name.
+    /// Its name.
     pub name: String,
     /// Why the last probe failed, or `None` if it succeeded.
     pub error: Option<String>,

@@ -1,10 +1,13 @@
 //! Carries one encoded request to a replica and its encoded reply back.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use onesum_enclave::message::{CALL_PATH, MAX_REPLY_BYTES, PEAK_MEMORY_HEADER};
-use onesum_transport::format_error_chain;
+use onesum_protocol::REPLICA_COUNT;
+use onesum_transport::{ClientTls, build_client, format_error_chain};
 use url::Url;
 
 use crate::QuorumError;
@@ -37,6 +40,18 @@ pub struct HttpLink {
 }
 
 impl HttpLink {
+    /// Returns the links to the launchers at `urls`. It reads `tls` but connects lazily.
+    pub fn connect_replicas(
+        urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<[Arc<dyn ReplicaLink>; REPLICA_COUNT], QuorumError> {
+        let client = build_client(Some(tls))?;
+        let [first, second, third, fourth] = urls.each_ref().map(|url| {
+            Self::new(client.clone(), url).map(|link| Arc::new(link) as Arc<dyn ReplicaLink>)
+        });
+        Ok([first?, second?, third?, fourth?])
+    }
+
     /// Addresses the launcher at the host and port of `url`. It does no I/O.
     pub fn new(client: reqwest::Client, url: &Url) -> Result<Self, QuorumError> {
         match url.join(CALL_PATH) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_enclave::message::{Confirmation, Refusal, Reply, Request};
 use onesum_protocol::{Certificate, Document, Outcome, REPLICA_COUNT, Task, Trust};
-use onesum_transport::{ClientTls, build_client};
+use onesum_transport::ClientTls;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -63,11 +63,10 @@ impl Quorum {
         urls: &[Url; REPLICA_COUNT],
         tls: &ClientTls,
     ) -> Result<Self, QuorumError> {
-        let client = build_client(Some(tls))?;
-        let [first, second, third, fourth] = urls.each_ref().map(|url| {
-            HttpLink::new(client.clone(), url).map(|link| Arc::new(link) as Arc<dyn ReplicaLink>)
-        });
-        Ok(Self::with_links(trust, [first?, second?, third?, fourth?]))
+        Ok(Self::with_links(
+            trust,
+            HttpLink::connect_replicas(urls, tls)?,
+        ))
     }
 
     /// Uses `links`, by replica index.

@@ -33,6 +33,8 @@ pub struct ReplicaState {
     pub ledger_mark: Option<Signed<LedgerMark>>,
     /// The enclave process's peak resident memory, if its host reports it.
     pub peak_memory_bytes: Option<u64>,
+    /// How often it has given the ratchet to a replica that started empty.
+    pub ratchet_export_count: u64,
 }
 
 impl Quorum {
@@ -74,6 +76,7 @@ impl Quorum {
     fn describe_state(&self, status: Status) -> ReplicaState {
         let connection = &self.0.connections[usize::from(status.replica_index)];
         ReplicaState {
+            ratchet_export_count: status.ratchet_export_count,
             next_round: status.next_round(),
             holds_release: status.holds_lock(Subject::Release),
             watermarks: status.watermarks,

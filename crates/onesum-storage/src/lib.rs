@@ -18,6 +18,6 @@ pub use blob::{
 };
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
-    LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, Position, Record, Snapshot,
-    Transaction, Version, open_ledger,
+    LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MemberHealth, Position, Record,
+    Snapshot, Transaction, Version, open_ledger,
 };

@@ -8,9 +8,9 @@ use onesum_crypto::{Header, InvalidUpload, ProvenUpload, ReceivedUpload, Validat
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::{
     DeviceId, REPLICA_COUNT, Round, RoundChallenge, RoundNumber, SigningKey, ValidEntry,
-    ValidationReply,
+    ValidationQuery, ValidationReply,
 };
-use onesum_quorum::Quorum;
+use onesum_quorum::{Quorum, QuorumError};
 use parking_lot::Mutex;
 use prometheus::IntCounterVec;
 use tokio::time::sleep;
@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use zeroize::Zeroizing;
 
 use super::staging::{IndexedReply, SharedQuery, StartedQuery};
+use crate::metered::{CallMeter, CallMetrics};
 use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const CHALLENGE_SEED_CONTEXT: &str = "onesum v2 aggregator challenge seed";
@@ -26,6 +27,7 @@ pub(crate) struct Validation {
     quorum: Quorum,
     challenge_key: SigningKey,
     faulty_reply_counts: IntCounterVec,
+    query_meter: CallMeter,
     failures: FailureLog,
     last_challenge: Mutex<Option<(RoundNumber, RoundChallenge)>>,
 }
@@ -43,12 +45,18 @@ impl Validation {
         quorum: Quorum,
         challenge_key: SigningKey,
         faulty_reply_counts: IntCounterVec,
+        call_metrics: &CallMetrics,
         failures: FailureLog,
     ) -> Self {
         Self {
             quorum,
             challenge_key,
             faulty_reply_counts,
+            query_meter: call_metrics.add_meter(
+                "validation",
+                "queries, with their wait for a replica",
+                None,
+            ),
             failures,
             last_challenge: Mutex::default(),
         }
@@ -75,6 +83,15 @@ impl Validation {
             input.as_flattened(),
         ));
         RoundChallenge::new(round, &seed)
+    }
+
+    async fn fetch_reply(
+        &self,
+        query: &ValidationQuery,
+        excluded_indexes: &[u8],
+    ) -> Result<IndexedReply, QuorumError> {
+        let call = self.quorum.fetch_validation_reply(query, excluded_indexes);
+        self.query_meter.measure_call(call).await
     }
 
     /// Reports the replicas whose reply differs from `correct_reply`.
@@ -105,8 +122,8 @@ impl ProofCheck {
     pub fn start_query(&mut self, header: &Header) {
         self.query.lock().get_or_insert_with(|| {
             let query = self.challenge.build_query(&self.entry, header);
-            let (quorum, sent_query) = (self.validation.quorum.clone(), query.clone());
-            let fetch = async move { quorum.fetch_validation_reply(&sent_query, &[]).await };
+            let (validation, sent_query) = (self.validation.clone(), query.clone());
+            let fetch = async move { validation.fetch_reply(&sent_query, &[]).await };
             StartedQuery {
                 query,
                 reply: AbortOnDropHandle::new(tokio::spawn(fetch)),
@@ -130,12 +147,7 @@ impl ProofCheck {
             let asked: Vec<_> = failing_replies.iter().map(|(index, _)| *index).collect();
             let result = match first_reply.take() {
                 Some(result) => result,
-                None => {
-                    validation
-                        .quorum
-                        .fetch_validation_reply(&started.query, &asked)
-                        .await
-                }
+                None => validation.fetch_reply(&started.query, &asked).await,
             };
             match result {
                 Ok((replica_index, reply)) => {

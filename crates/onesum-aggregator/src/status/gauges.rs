@@ -135,12 +135,28 @@ pub(super) fn collect_gauges(
                 bytes as f64,
             );
         }
+        if let Some(export_count) = replica.ratchet_export_count {
+            add_labelled(
+                "onesum_replica_ratchet_exports",
+                "How often a replica has given the ratchet to one that started empty.",
+                &labels,
+                export_count as f64,
+            );
+        }
     }
-    for (index, store) in status.stores.iter().enumerate() {
+    for (index, member) in status.ledger_members.iter().enumerate() {
+        add_labelled(
+            "onesum_ledger_member_up",
+            "Whether an etcd member answers and reaches a quorum.",
+            &[("member", index.to_string())],
+            member.error.is_none().into(),
+        );
+    }
+    for store in &status.stores {
         add_labelled(
             "onesum_store_up",
             "Whether a blob store takes writes.",
-            &[("store", index.to_string())],
+            &[("store", store.name.replace("store-", ""))],
             store.error.is_none().into(),
         );
     }

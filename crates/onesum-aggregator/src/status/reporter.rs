@@ -17,7 +17,7 @@ use crate::ledger::{Head, LedgerView, ProcessId};
 use crate::lifecycle::Unready;
 use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;
-use crate::probes::{ReplicaProbe, StoreProbe};
+use crate::probes::{LedgerProbe, ReplicaProbe, StoreProbe};
 use crate::readiness::Readiness;
 use crate::results::Archive;
 use crate::round::{RoundTimer, get_deadline_ms};
@@ -39,6 +39,7 @@ pub(crate) struct StatusReporter {
     pub timer: Arc<RoundTimer>,
     pub member_history: Arc<MemberHistory>,
     pub archive: Arc<Archive>,
+    pub ledger_probe: Arc<LedgerProbe>,
     pub store_probe: Arc<StoreProbe>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub admission: Arc<Admission>,
@@ -103,6 +104,7 @@ impl StatusReporter {
             outcomes,
             replicas: replicas.map_or_else(Vec::new, |report| report.list_statuses()),
             stores: self.store_probe.list_statuses(),
+            ledger_members: self.ledger_probe.list_statuses(),
         }
     }
 

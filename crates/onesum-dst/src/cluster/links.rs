@@ -68,6 +68,7 @@ pub(super) fn connect_dependencies(
             .expect("the stores have distinct names"),
         quorum: Quorum::with_links(trust, std::array::from_fn(connect_replica)),
         rng: rand::make_rng(),
+        call_metrics: Default::default(),
         wall_clock: Arc::new(move || Duration::from_micros(clock.read().0)),
     }
 }

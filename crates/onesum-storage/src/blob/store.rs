@@ -40,7 +40,8 @@ impl BlobStore {
     /// Builds an archive of one backend, or of at least three distinct ones. No store can be added.
     pub fn from_backends(backends: Vec<Arc<dyn Backend>>) -> Result<Self, BlobError> {
         let archive_count = backends.len();
-        let reject = |url: &str| Err(BlobError::Configuration(format!("cannot add store {url}")));
+        let reject =
+            |_, url: &str| Err(BlobError::Configuration(format!("cannot add store {url}")));
         StoreSet::from_backends(backends, archive_count, reject).map(Self::new)
     }
 

@@ -71,7 +71,7 @@ pub struct BackendHealth {
 #[derive(Clone)]
 pub struct StoreSet(Arc<Shared>);
 
-type OpenUrl = dyn Fn(&str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync;
+type OpenUrl = dyn Fn(StoreId, &str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync;
 
 struct Shared {
     configured: Vec<Arc<Replica>>,
@@ -98,13 +98,27 @@ impl StoreSet {
         archive_count: Option<usize>,
         tls: Option<&ClientTls>,
     ) -> Result<Self, BlobError> {
-        let backends = backends.iter().map(|config| config.open(tls));
-        let backends: Vec<_> = backends.collect::<Result<_, _>>()?;
+        Self::open_wrapped(backends, archive_count, tls, |_, backend| backend)
+    }
+
+    /// Like [`Self::open`], and uses what `wrap_backend` returns for each configured or added store.
+    pub fn open_wrapped(
+        backends: &[BackendConfig],
+        archive_count: Option<usize>,
+        tls: Option<&ClientTls>,
+        wrap_backend: impl Fn(StoreId, Arc<dyn Backend>) -> Arc<dyn Backend> + Send + Sync + 'static,
+    ) -> Result<Self, BlobError> {
+        let backends = (backends.iter().zip(0..=u16::MAX))
+            .map(|(config, index)| Ok(wrap_backend(StoreId(index), config.open(tls)?)));
+        let backends: Vec<_> = backends.collect::<Result<_, BlobError>>()?;
         let (archive_count, tls) = (archive_count.unwrap_or(backends.len()), tls.cloned());
-        Self::from_backends(backends, archive_count, move |url| {
+        Self::from_backends(backends, archive_count, move |id, url| {
             let describe_error = |error| BlobError::Configuration(format!("store {url}: {error}"));
             let url = url.parse().map_err(describe_error)?;
-            BackendConfig::Store { url }.open(tls.as_ref())
+            Ok(wrap_backend(
+                id,
+                BackendConfig::Store { url }.open(tls.as_ref())?,
+            ))
         })
     }
 
@@ -112,7 +126,7 @@ impl StoreSet {
     pub fn from_backends(
         backends: Vec<Arc<dyn Backend>>,
         archive_count: usize,
-        open_url: impl Fn(&str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync + 'static,
+        open_url: impl Fn(StoreId, &str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync + 'static,
     ) -> Result<Self, BlobError> {
         // With two, the loss of either would stop all writes.
         if matches!(archive_count, 0 | 2) {
@@ -140,7 +154,7 @@ impl StoreSet {
         let mut replicas = shared.configured.clone();
         for (&id, url) in &changes.added {
             if usize::from(id.0) >= shared.configured.len() && !changes.removed.contains(&id) {
-                let added = Replica::new(id, (shared.open_url)(url)?);
+                let added = Replica::new(id, (shared.open_url)(id, url)?);
                 // A store that stays keeps its connections and its health.
                 let known = current.find_replica(id);
                 let known = known.filter(|known| known.name == added.name);

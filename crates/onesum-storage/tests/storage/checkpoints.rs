@@ -34,7 +34,7 @@ impl Fixture {
             .map(|(faults, backend)| faults.wrap_backend(Arc::new(backend)))
             .collect();
         let configured = wrapped[..configured_count].to_vec();
-        let open_url = move |url: &str| Ok(wrapped[url.parse::<usize>().unwrap()].clone());
+        let open_url = move |_, url: &str| Ok(wrapped[url.parse::<usize>().unwrap()].clone());
         let stores = StoreSet::from_backends(configured, 3, open_url).unwrap();
         Self {
             checkpoints: CheckpointStore::new(stores.clone()),

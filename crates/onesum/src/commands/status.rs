@@ -105,9 +105,15 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
     lines.extend(
         replicas.map(|(index, replica)| (format!("replica {index}"), describe_replica(replica))),
     );
-    lines.extend(status.stores.iter().map(|store| {
+    let stores = (status.stores.iter().map(|store| ("store", store))).chain(
+        status
+            .ledger_members
+            .iter()
+            .map(|member| ("ledger", member)),
+    );
+    lines.extend(stores.map(|(role, store)| {
         (
-            "store".into(),
+            role.into(),
             format!(
                 "{}: {}",
                 store.name,

@@ -35,13 +35,16 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
     let mut service = Service::start(build_options(Backend::Cluster)).await;
     service.run_operator_command("close 1");
     service.expect_abort(1, AbortReason::TooFewMembers).await;
-    service.kill_nodes(&["enclave-3", "store-1"]);
+    service.kill_nodes(&["enclave-3", "store-1", "etcd-2"]);
     let mut metrics = String::new();
     for sample in [
         "onesum_last_outcome_aborted 1",
         r#"onesum_replica_up{replica="0"} 1"#,
         r#"onesum_replica_up{replica="3"} 0"#,
         r#"onesum_store_up{store="1"} 0"#,
+        r#"onesum_ledger_member_up{member="2"} 0"#,
+        r#"onesum_ledger_member_up{member="0"} 1"#,
+        r#"onesum_replica_ratchet_exports{replica="0"} 0"#,
         r#"onesum_error_replies_total{code="overloaded"} 0"#,
         "process_start_time_seconds ",
         "onesum_ready 1",
@@ -52,6 +55,19 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
         })
         .await;
     }
+    for name in [
+        r#"onesum_replica_call_seconds_count{replica="2"}"#,
+        r#"onesum_store_call_seconds_count{store="2"}"#,
+        "onesum_ledger_call_seconds_count",
+    ] {
+        let value = metrics.lines().find_map(|line| line.strip_prefix(name));
+        assert_ne!(value.unwrap(), " 0", "{name}");
+    }
+    assert!(
+        service
+            .run_client_command("status")
+            .contains("etcd-2: unavailable")
+    );
     let served_names = list_metric_names(&metrics);
     assert_eq!(list_metric_names(MANUAL), served_names);
     let alert_names = list_metric_names(ALERT_RULES);
