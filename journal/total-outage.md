@@ -62,6 +62,23 @@ power loss, found that five of five restarts just before the deadline got no ext
 It can still err both ways. One restart counts as that of all if no survivor can take uploads for 2.5 s. A round that has under 1,000 members at the restart,
 or whose few interrupted devices all ask other nodes, gets no such extension. The extension under the floor still prevents an abort.
 
+## The time to repeat depends on the upload
+
+In 90 s rounds the slowest tenth still got only 38% of their receipts. I expected the wait for admission to be the cause, and it was a small part. In a
+reproduction on one host, each lost phone had started again within 14 s of the servers' return, half of them without any refusal, and was still sending at the
+deadline. Three quarters of 90 s do not carry 14 MB under 1.7 Mbit/s. The extension also makes more slow phones count as on time.
+
+The time to repeat is now that of one upload at 0.6 Mbit/s, 187 s at full size, between three quarters of a round and two rounds. Every process was stopped
+for 6 s and then killed. Each figure is one round with full-size uploads, on a loaded host, and every sum was exact.
+
+| Round; outage at | Phones | Slowest tenth, before | After | All on time, before | After |
+|---|---|---|---|---|---|
+| 90 s; 45 s | 1,400 | 69.3% (52 of 75) | 97.8% (136 of 139) | 98.26% | 99.78% |
+| 180 s; 140 s | 1,800 | 91.8% (168 of 183) | 97.3% (179 of 184) | 99.16% | 99.72% |
+| 180 s; 175 s | 1,800 | not run | 98.4% (181 of 184) | | 99.83% |
+
+The result of such a round comes 52 s later than before, or 113 s in 90 s rounds. Later rounds [make that up](round-grid.md).
+
 ## On separate machines
 
 One round at a30aa76, with the same fault and measure as before. For lack of machine time it had 14 generators in place of 16, no choice of the
