@@ -80,6 +80,10 @@ enum Command {
     SetModel(commands::set_model::Arguments),
     /// Find a device's next round, and download its model
     CheckIn(commands::check_in::Arguments),
+    /// Print the schema of a model's tensors
+    Schema(commands::schema::Arguments),
+    /// Print a schema's guarantee of differential privacy
+    Privacy(commands::privacy::Arguments),
     /// Upload one update and save its receipt
     Submit(commands::submit::Arguments),
     /// Download a round's result, verify it and write it as a bundle
@@ -137,6 +141,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::PublishModel(arguments) => commands::publish_model::run(arguments),
         Command::SetModel(arguments) => commands::set_model::run(arguments),
         Command::CheckIn(arguments) => commands::check_in::run(arguments),
+        Command::Schema(arguments) => commands::schema::run(arguments),
+        Command::Privacy(arguments) => commands::privacy::run(arguments),
         Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Result(arguments) => commands::result::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),

@@ -1,20 +1,18 @@
 //! `onesum init`: creates a deployment.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use onesum_client::read_text_file;
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
 use onesum_crypto::Layout;
-use onesum_tensors::Schema;
 
+use super::tensor_arguments::{describe_unusable, read_schema};
 use crate::output::{format_up_command, print_line};
 
 const DEFAULTS: InitOptions = InitOptions::DEFAULT;
-const MAX_SCHEMA_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -144,12 +142,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         options.dimension = schema.dimension().try_into()?;
         options.value_bits = schema.task_value_bits();
         let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
-        options.norm_bound = Some(norm_bound.with_context(|| describe_schema_error(path))?);
+        options.norm_bound = Some(norm_bound.with_context(|| describe_unusable(path))?);
         options.schema_digest = Some(schema.digest());
         let min_member_count = schema.select_min_member_count(arguments.policy.min_member_count);
-        options.min_member_count = (min_member_count
-            .with_context(|| describe_schema_error(path))?)
-        .unwrap_or(options.min_member_count);
+        options.min_member_count = (min_member_count.with_context(|| describe_unusable(path))?)
+            .unwrap_or(options.min_member_count);
     }
     let mut hosts = BTreeMap::<_, Vec<_>>::new();
     for (host_directory, node) in create_deployment(&arguments.directory, &options)? {
@@ -185,13 +182,4 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn read_schema(path: &Path) -> anyhow::Result<Schema> {
-    Schema::from_json(&read_text_file(path, MAX_SCHEMA_BYTES)?)
-        .with_context(|| describe_schema_error(path))
-}
-
-fn describe_schema_error(path: &Path) -> String {
-    format!("cannot use {}", path.display())
 }

@@ -12,6 +12,7 @@ use onesum_protocol::{RoundNumber, VerificationError};
 use super::EXIT_ROUND_ABORTED;
 use super::client_arguments::{ClientArguments, parse_round};
 use super::result_summary::{ResultSummary, print_gap};
+use super::tensor_arguments::DecodeArguments;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
@@ -35,6 +36,8 @@ pub struct Arguments {
     /// earlier one of a service that was rolled back
     #[arg(long, value_name = "FILE")]
     device: Option<PathBuf>,
+    #[command(flatten)]
+    decoding: DecodeArguments,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -55,6 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .map(read_receipt_file)
         .transpose()?;
     Bundle::check_destination(output)?;
+    let mean_writer = arguments.decoding.build_writer(&client.trust().task)?;
 
     let wait = if arguments.wait {
         Wait::UntilFinal
@@ -90,7 +94,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     display.finish();
 
-    let summary = ResultSummary::from_result(&result?);
+    let result = result?;
+    let summary = ResultSummary::from_result(&result).with_mean(mean_writer.write_mean(&result)?);
     summary.print(arguments.json)?;
     Ok(summary.exit_code())
 }

@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::EXIT_ROUND_ABORTED;
+use super::tensor_arguments::MeanSummary;
 use crate::output::print_line;
 
 /// What was verified about one round.
@@ -29,6 +30,8 @@ pub struct ResultSummary {
     /// Absent without a receipt. A receipt that the result omits is an error instead.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     receipt_included: bool,
+    #[serde(flatten)]
+    mean: Option<MeanSummary>,
 }
 
 #[derive(Serialize)]
@@ -64,7 +67,13 @@ impl ResultSummary {
             }),
             audited: false,
             receipt_included: false,
+            mean: None,
         }
+    }
+
+    /// Adds the total weight and the metrics of the decoded sum.
+    pub fn with_mean(self, mean: Option<MeanSummary>) -> Self {
+        Self { mean, ..self }
     }
 
     /// Prints one line.
@@ -96,6 +105,12 @@ impl fmt::Display for ResultSummary {
         write!(formatter, ", {} members; {checks}", self.member_count)?;
         if let Some(digest) = self.model_digest {
             write!(formatter, "; model {digest}")?;
+        }
+        if let Some(mean) = &self.mean {
+            write!(formatter, "; total weight {}", mean.total_weight)?;
+            for (name, value) in &mean.metrics {
+                write!(formatter, ", {} {value}", name.escape_debug())?;
+            }
         }
         if let Some(ReleasedSet { member_count, .. }) = self.released {
             write!(

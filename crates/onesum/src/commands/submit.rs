@@ -7,21 +7,21 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
-    ClientError, DeviceFile, SubmitOptions, hash_model_file, npy, read_receipt_file,
-    write_file_atomically,
+    ClientError, DeviceFile, DeviceStore, PrivacyBudget, SubmitOptions, hash_model_file, npy,
+    read_receipt_file, write_file_atomically,
 };
 use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber};
 use serde_json::json;
 
 use super::client_arguments::{BYTES_PER_KBIT, ClientArguments, parse_round};
+use super::tensor_arguments::EncodeArguments;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An integer array with the task's dimension; any shape is flattened in C order
-    #[arg(value_name = "UPDATE.npy")]
+    /// An .npy file of integers with the task's dimension, flattened in C order; with --schema, a safetensors file
     update: PathBuf,
     #[command(flatten)]
     client: ClientArguments,
@@ -34,6 +34,11 @@ pub struct Arguments {
     /// The model file that the update was trained on, with any training settings from the server
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    #[command(flatten)]
+    encoding: EncodeArguments,
+    /// From now on, have the device refuse updates without noise, and rounds that would raise its zCDP above this
+    #[arg(long, value_name = "ZCDP")]
+    privacy_budget: Option<f64>,
     /// Join only this round, waiting for it to open if necessary
     #[arg(long, value_parser = parse_round)]
     round: Option<RoundNumber>,
@@ -56,7 +61,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.client.build_client(&display)?;
     let device =
         Arc::new(DeviceFile::open(&arguments.device)?.with_update_file(&arguments.update)?);
-    let update = npy::read_update(&arguments.update, client.trust().task.layout())?;
+    if let Some(max_zcdp) = arguments.privacy_budget {
+        device.set_privacy_budget(PrivacyBudget::new(max_zcdp))?;
+    }
     let path = &arguments.receipt;
     check_receipt_path(path)
         .with_context(|| format!("cannot write the receipt to {}", path.display()))?;
@@ -69,8 +76,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         wait_for_selection: arguments.wait_for_selection,
     };
 
+    let (task, device_key) = (&client.trust().task, device.device().signing_key());
+    let encoded =
+        (arguments.encoding).encode_file(&arguments.update, task, device_key, options.model)?;
+    let invalid_reason = (encoded.as_ref())
+        .and_then(|update| update.invalid_reason.as_ref().map(ToString::to_string));
+
     let result = runtime::block_on_current_thread(async {
-        Ok(client.submit_with_report(device, update, &options).await)
+        Ok(match encoded {
+            Some(update) => client.submit_with_report(device, update, &options).await,
+            None => {
+                let update = npy::read_update(&arguments.update, task.layout())?;
+                client.submit_with_report(device, update, &options).await
+            }
+        })
     })?;
     display.finish();
     if let Err(
@@ -94,11 +113,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "entry_digest": statement.entry_digest,
             "receipt": path.to_string_lossy(),
             "clipped": report.is_clipped,
+            "invalid_reason": invalid_reason,
         }))?;
     } else {
-        let note = match report.is_clipped {
-            true => ", clipped to the task's norm bound",
-            false => "",
+        let note = match invalid_reason {
+            Some(reason) => format!(", as the zero update because {reason}"),
+            None if report.is_clipped => ", clipped to the task's norm bound".into(),
+            None => String::new(),
         };
         print_line(format_args!(
             "saved in round {}{note}; the receipt is in {}",

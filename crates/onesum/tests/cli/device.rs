@@ -4,11 +4,12 @@ use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use onesum_client::{MemoryDevice, PreparedUpload, SubmitOptions, npy};
+use onesum_client::{MemoryDevice, PreparedUpload, SubmitOptions, Update, npy};
 use onesum_cluster::{Enroller, Role};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::{Fault, prepare_faulty_submission};
 use onesum_protocol::{Device, Digest, Document, MIN_MEMBER_COUNT, ModelDigest, RoundNumber};
+use onesum_tensors::{Model, Schema, Tensor, Values, bf16, format_safetensors, parse_safetensors};
 use onesum_testing::extract_fixture;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -100,6 +101,16 @@ impl Service {
 
     /// Submits `[value; DIMENSION]` from each device, through the library.
     fn submit_cohort(&self, devices: &[Device], round: u64, value: i32, model: ModelDigest) {
+        self.submit_updates(devices, round, model, |_| [value; DIMENSION]);
+    }
+
+    fn submit_updates<U: Update + Send + 'static>(
+        &self,
+        devices: &[Device],
+        round: u64,
+        model: ModelDigest,
+        build_update: impl Fn(&Device) -> U,
+    ) {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let client = self.workspace.build_client(self.urls.clone());
             let options = SubmitOptions {
@@ -113,11 +124,9 @@ impl Service {
                 for device in batch {
                     let (client, options) = (client.clone(), options.clone());
                     let store = Arc::new(MemoryDevice::new(device.clone()));
+                    let update = build_update(device);
                     submissions.spawn(async move {
-                        client
-                            .submit(store, [value; DIMENSION], &options)
-                            .await
-                            .unwrap()
+                        client.submit(store, update, &options).await.unwrap()
                     });
                 }
                 submissions.join_all().await;
@@ -444,4 +453,61 @@ fn a_url_with_the_wrong_scheme_is_explained() {
             .workspace
             .expect_failure(&format!("status --url {url}"), 1, expected);
     }
+}
+
+#[test]
+fn safetensors_files_go_through_a_round_with_noise_and_metrics() {
+    let author = Workspace::new();
+    let write_tensors = |workspace: &Workspace, path, value: f32| {
+        let tensors = [Tensor::new("w", [2, 5], vec![bf16::from_f32(value); 10])];
+        workspace.write_file(path, format_safetensors(&tensors).unwrap());
+    };
+    write_tensors(&author, "model.safetensors", 0.0);
+    let text = author.expect_success(
+        "schema model.safetensors --clip-norm 1 --noise-multiplier 0.5 --metric loss=4",
+    );
+    author.write_file("schema.json", &text);
+    let guarantee = author.expect_success("privacy schema.json --rounds 1 --json");
+    let zcdp = serde_json::from_str::<Value>(&guarantee).unwrap()["zcdp"]
+        .as_f64()
+        .unwrap();
+    assert!((2.1..2.2).contains(&zcdp), "{zcdp}");
+
+    let schema_option = format!("--schema {}", author.resolve("schema.json").display());
+    let service = Service::start(&format!("{schema_option} --no-models --round-seconds 3600"));
+    let submit = "submit update.safetensors --device device.json --receipt receipt";
+    let options = format!("{schema_option} --metric loss=3");
+    write_tensors(&service.workspace, "update.safetensors", f32::NAN);
+    service.expect_failure(submit, 1, "add --schema");
+    service.expect_failure(
+        &format!("{submit} {schema_option}"),
+        1,
+        r#"expected ["loss"]"#,
+    );
+    let report = service.run_for_json(&format!("{submit} {options} --privacy-budget 3"));
+    assert!(report["invalid_reason"].as_str().unwrap().contains("NaN"));
+
+    let schema = Schema::from_json(&text).unwrap();
+    let tensors = [Tensor::new("w", [2, 5], vec![bf16::from_f32(0.25); 10])];
+    let metrics = [("loss".into(), 3.0)].into();
+    let devices = service.enroll_devices(MIN_MEMBER_COUNT);
+    service.submit_updates(&devices, 1, ModelDigest::NONE, |device| {
+        (schema.encode_with_metrics(&tensors, &metrics, 1, device.signing_key(), Model::None))
+            .unwrap()
+    });
+    service.close_round(1);
+    let summary = service.run_for_json(&format!(
+        "result 1 --output bundle --wait {schema_option} --mean mean.safetensors"
+    ));
+    // Each tolerance is at least six standard deviations.
+    assert!((summary["metrics"]["loss"].as_f64().unwrap() - 3.0).abs() < 0.13);
+    let file = fs::read(service.workspace.resolve("mean.safetensors")).unwrap();
+    let mean = parse_safetensors(&file).unwrap()[0].to_tensor().unwrap();
+    let Values::Float32(values) = &mean.values else {
+        panic!("{mean:?}");
+    };
+    assert!(values.iter().all(|value| (value - 0.25).abs() < 0.01));
+
+    write_tensors(&service.workspace, "update.safetensors", 0.1);
+    service.expect_failure(&format!("{submit} {options}"), 1, "above its budget of 3");
 }

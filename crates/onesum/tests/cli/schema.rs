@@ -1,7 +1,7 @@
 //! A task with a schema that release 0.2.0 created.
 
 use onesum_client::npy;
-use onesum_tensors::Schema;
+use onesum_tensors::{Schema, format_safetensors};
 
 use crate::support::Workspace;
 
@@ -15,14 +15,22 @@ fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
     workspace.expect_success("verify bundle --trust task/trust.toml");
     let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
     let mean = schema.decode_round(&sum, 1_000).unwrap();
-    assert_eq!(format!("{mean:?}\n"), workspace.read_text("mean.txt"));
+    let expected = workspace.read_text("mean.txt");
+    assert_eq!(format!("{mean:?}\n").replace(", metrics: {}", ""), expected);
+
+    workspace.expect_success(
+        "verify bundle --trust task/trust.toml --schema schema.json --mean mean.safetensors",
+    );
+    let file = std::fs::read(workspace.resolve("mean.safetensors")).unwrap();
+    assert_eq!(file, format_safetensors(&mean.tensors).unwrap());
 }
 
 #[test]
 fn a_new_task_takes_its_norm_bound_from_the_new_schema() {
     let workspace = Workspace::new();
     onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));
-    let text = (workspace.read_text("schema.json")).replace("\"version\": 1", "\"version\": 2");
+    let text = (workspace.read_text("schema.json"))
+        .replace("\"version\": 1", "\"version\": 2, \"noise_multiplier\": 0");
     workspace.write_file("schema.json", &text);
     workspace.expect_success("migrate task");
     workspace.expect_success("init next --from task --schema schema.json");

@@ -43,8 +43,12 @@ impl Workspace {
 
     pub fn initialize(&self, options: &str) -> String {
         let base_port = self.get_base_port();
+        let dimension = match options.contains("--schema") {
+            true => "",
+            false => "--dimension 100",
+        };
         self.expect_success(&format!(
-            "init task --dimension 100 --base-port {base_port} {options}"
+            "init task {dimension} --base-port {base_port} {options}"
         ))
     }
 

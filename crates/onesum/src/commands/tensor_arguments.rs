@@ -1,0 +1,143 @@
+//! The options with which commands read and write named tensors, as safetensors files.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use onesum_client::{RoundResult, read_file, read_text_file, write_file_atomically};
+use onesum_crypto::MAX_DIMENSION;
+use onesum_protocol::{ModelDigest, SigningKey, Task};
+use onesum_tensors::{
+    EncodedUpdate, Model, RawTensor, Schema, format_safetensors, parse_safetensors,
+};
+use serde::Serialize;
+use zeroize::Zeroizing;
+
+/// A schema lists names and shapes, so even a large model's is far smaller.
+const MAX_SCHEMA_BYTES: usize = 16 << 20;
+
+/// The largest update, with 64-bit elements and a header.
+const MAX_TENSOR_FILE_BYTES: usize = MAX_DIMENSION * size_of::<f64>() + MAX_SCHEMA_BYTES;
+
+#[derive(clap::Args)]
+pub struct EncodeArguments {
+    /// The task's schema; UPDATE is then a safetensors file, which is clipped, rounded and given the schema's noise
+    #[arg(long, value_name = "FILE")]
+    schema: Option<PathBuf>,
+    /// The update's weight in the mean, such as its example count
+    #[arg(long, default_value_t = 1, requires = "schema")]
+    weight: u32,
+    /// The value of one of the schema's metrics; repeat it for each
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metric, requires = "schema")]
+    metric: Vec<(String, f64)>,
+}
+
+impl EncodeArguments {
+    /// Encodes the safetensors file at `path`. Returns `None` without a schema.
+    pub fn encode_file(
+        &self,
+        path: &Path,
+        task: &Task,
+        device_key: &SigningKey,
+        model_digest: ModelDigest,
+    ) -> anyhow::Result<Option<EncodedUpdate>> {
+        let Some(schema_path) = &self.schema else {
+            ensure!(
+                path.extension().is_none_or(|name| name != "safetensors"),
+                "{} has named tensors; add --schema with the task's schema",
+                path.display()
+            );
+            return Ok(None);
+        };
+        let schema = read_schema(schema_path)?;
+        (schema.check_task(task)).with_context(|| describe_unusable(schema_path))?;
+        let (metrics, model) = (collect_metrics(&self.metric)?, Model::Digest(model_digest));
+        let update = with_tensor_file(path, |tensors| {
+            let tensors = tensors.iter().map(RawTensor::to_tensor);
+            let tensors = tensors.collect::<Result<Vec<_>, _>>()?;
+            Ok(schema.encode_with_metrics(&tensors, &metrics, self.weight, device_key, model)?)
+        })?;
+        Ok(Some(update))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct DecodeArguments {
+    /// The task's schema, with which to decode the sum
+    #[arg(long, value_name = "FILE", requires = "mean")]
+    schema: Option<PathBuf>,
+    /// Where to write the members' weighted mean, as a safetensors file
+    #[arg(long, value_name = "FILE", requires = "schema")]
+    mean: Option<PathBuf>,
+}
+
+/// What a mean has besides its tensors.
+#[derive(Serialize)]
+pub struct MeanSummary {
+    pub total_weight: u64,
+    pub metrics: BTreeMap<String, f64>,
+}
+
+/// Writes a result's mean, if the arguments ask for it.
+pub struct MeanWriter(Option<(Schema, PathBuf)>);
+
+impl DecodeArguments {
+    /// Fails before anything is downloaded, if the schema is not that of `task`.
+    pub fn build_writer(&self, task: &Task) -> anyhow::Result<MeanWriter> {
+        let (Some(schema_path), Some(mean_path)) = (&self.schema, &self.mean) else {
+            return Ok(MeanWriter(None));
+        };
+        let schema = read_schema(schema_path)?;
+        (schema.check_encoding(task)).with_context(|| describe_unusable(schema_path))?;
+        Ok(MeanWriter(Some((schema, mean_path.clone()))))
+    }
+}
+
+impl MeanWriter {
+    /// An aborted round has no mean, and leaves the file as it is.
+    pub fn write_mean(&self, result: &RoundResult) -> anyhow::Result<Option<MeanSummary>> {
+        let (Some((schema, path)), Some(sum)) = (&self.0, &result.sum) else {
+            return Ok(None);
+        };
+        let mean = schema.decode_round(sum.values(), result.outcome.outcome().members.count)?;
+        write_file_atomically(path, &format_safetensors(&mean.tensors)?)?;
+        Ok(Some(MeanSummary {
+            total_weight: mean.total_weight,
+            metrics: mean.metrics,
+        }))
+    }
+}
+
+pub fn read_schema(path: &Path) -> anyhow::Result<Schema> {
+    Schema::from_json(&read_text_file(path, MAX_SCHEMA_BYTES)?)
+        .with_context(|| describe_unusable(path))
+}
+
+/// Calls `operation` with the tensors of the safetensors file at `path`, and erases them afterwards.
+pub fn with_tensor_file<T>(
+    path: &Path,
+    operation: impl FnOnce(&[RawTensor<'_>]) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let file = Zeroizing::new(read_file(path, MAX_TENSOR_FILE_BYTES)?);
+    (parse_safetensors(&file).map_err(anyhow::Error::from))
+        .and_then(|tensors| operation(&tensors))
+        .with_context(|| describe_unusable(path))
+}
+
+pub fn describe_unusable(path: &Path) -> String {
+    format!("cannot use {}", path.display())
+}
+
+pub fn parse_metric(text: &str) -> anyhow::Result<(String, f64)> {
+    let (name, number) = (text.rsplit_once('=')).context("expected a name, = and a number")?;
+    Ok((name.into(), number.parse()?))
+}
+
+pub fn collect_metrics(pairs: &[(String, f64)]) -> anyhow::Result<BTreeMap<String, f64>> {
+    let mut metrics = BTreeMap::new();
+    for (name, number) in pairs {
+        let is_new = metrics.insert(name.clone(), *number).is_none();
+        ensure!(is_new, "--metric names {name:?} twice");
+    }
+    Ok(metrics)
+}
