@@ -89,7 +89,10 @@ impl Cluster {
                 "a deployment on reserved ports has one host; leave hosts unset".to_owned(),
             ));
         }
-        let ports = PortReservation::acquire_ports(count_one_host_ports(options.aggregator_count))?;
+        let ports = PortReservation::acquire_ports(count_one_host_ports(
+            options.aggregator_count,
+            options.store_count,
+        ))?;
         options.base_port = ports.get_base_port();
         options
             .enclave_binary

@@ -1,16 +1,18 @@
 //! Changes to an existing deployment, made with the operator's keys.
 
 use std::fs::File;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use onesum_protocol::{SigningKey, Trust};
+use onesum_storage::StoreId;
 use onesum_transport::pki::{Authority, CertificateUsage};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::node_files::NodeWriter;
 use crate::topology::{Location, Placement, Topology};
-use crate::{ClusterError, Host, Node, Role, files, layout, manifest};
+use crate::{Backend, ClusterError, Host, Node, Role, files, layout, manifest};
 
 /// A directory that [`create_deployment`](crate::create_deployment) wrote, locked for changes.
 pub struct Deployment {
@@ -61,17 +63,63 @@ impl Deployment {
             .find_challenge_key_path()
             .map(|path| files::read_key(&path)))
         .transpose()?;
-        let mut writer = NodeWriter {
+        self.write_node(spec, &placement, |writer| {
+            writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())
+        })
+    }
+
+    /// Like [`Self::add_aggregator`], for a store. It is also recorded in the ledger, so running
+    /// aggregators use it as soon as it answers. On one host, `program` starts stopped etcd members.
+    pub async fn add_store(
+        &mut self,
+        program: &Path,
+        host: Option<&Host>,
+    ) -> Result<(PathBuf, Node), ClusterError> {
+        let location = self.locate_host(host)?;
+        self.check_new_store(&location)?;
+        let mut spec = self.spec.clone();
+        let placement = spec.topology.add_node(Role::Store, location)?;
+        (spec.topology.archive_store_count).get_or_insert(placement.index);
+        // The ledger comes first, so that a repetition after a failure replaces this entry.
+        let (id, url) = (
+            StoreId(placement.index as u16),
+            spec.describe_node(&placement)?.url,
+        );
+        let connection = self.connect_ledger(program).await?;
+        (connection.admin.add_store(id, &url).await).map_err(Box::new)?;
+        self.write_node(spec, &placement, |writer| writer.write_store(&placement))
+    }
+
+    fn check_new_store(&self, location: &Location) -> Result<(), ClusterError> {
+        let topology = &self.spec.topology;
+        let has_name = |host: &Location| host.address.parse::<IpAddr>().is_err();
+        let mut peers = (topology.nodes.iter()).filter(|node| node.role != Role::Aggregator);
+        let reason = if topology.backend == Backend::Local {
+            "the local backend keeps its blobs in directories; only the cluster backend has stores"
+        } else if has_name(location) && !peers.any(|node| has_name(&node.host)) {
+            "the aggregators reach every node by IP address, so their confinement denies DNS; give the store's IP address"
+        } else {
+            return Ok(());
+        };
+        Err(ClusterError::InvalidOption(reason.to_owned()))
+    }
+
+    /// Writes the files of the node at `placement`, and then replaces the deployment's `spec`.
+    fn write_node(
+        &mut self,
+        spec: DeploymentSpec,
+        placement: &Placement,
+        write_files: impl FnOnce(&mut NodeWriter) -> Result<(), ClusterError>,
+    ) -> Result<(PathBuf, Node), ClusterError> {
+        write_files(&mut NodeWriter {
             directory: &self.directory,
             spec: &spec,
             trust: &self.trust,
             tls_authority: &self.tls_authority,
             route: &mut |link| link.address,
-        };
-        writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
-
+        })?;
         let host_directory = placement.host.resolve_directory(&self.directory);
-        let node = spec.describe_node(&placement)?;
+        let node = spec.describe_node(placement)?;
         manifest::append_to_manifest(&host_directory, node.clone())?;
         files::write_toml(
             &self.authority_directory.join(layout::DEPLOYMENT_FILE),
@@ -104,17 +152,29 @@ impl Deployment {
         let topology = &self.spec.topology;
         let reason = match (host, topology.has_separate_hosts()) {
             (None, false) => return Ok(Location::for_one_host()),
-            (None, true) => "the deployment has separate hosts; give the name and address of the aggregator's host".to_owned(),
-            (Some(_), false) => "the deployment has one host, whose nodes listen on loopback; give no host".to_owned(),
+            (None, true) => {
+                "the deployment has separate hosts; give the name and address of the node's host"
+                    .to_owned()
+            }
+            (Some(_), false) => {
+                "the deployment has one host, whose nodes listen on loopback; give no host"
+                    .to_owned()
+            }
             (Some(host), true) => {
                 let location = Location::for_separate_host(host)?;
                 let mut hosts = topology.nodes.iter().map(|node| &node.host);
                 match hosts.find(|known| known.directory == location.directory) {
                     None => return Ok(location),
                     Some(known) if known.address == location.address => {
-                        return Ok(Location { listen: host.listen.unwrap_or(known.listen), ..location });
+                        return Ok(Location {
+                            listen: host.listen.unwrap_or(known.listen),
+                            ..location
+                        });
                     }
-                    Some(known) => format!("host {} has the address {}, not {}", host.name, known.address, host.address),
+                    Some(known) => format!(
+                        "host {} has the address {}, not {}",
+                        host.name, known.address, host.address
+                    ),
                 }
             }
         };

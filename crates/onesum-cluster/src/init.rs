@@ -23,7 +23,7 @@ use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, measure_spill_share};
 use crate::node_files::NodeWriter;
 use crate::task_keys::TaskKeys;
-use crate::topology::{Role, Topology};
+use crate::topology::{LOCAL_REPLICATION_FACTOR, Role, Topology};
 use crate::{Backend, ClusterError, Host, Link, Node, layout, manifest};
 
 /// The choices of a new deployment.
@@ -57,9 +57,11 @@ pub struct InitOptions {
     pub tls: bool,
     /// The number of aggregators.
     pub aggregator_count: usize,
+    /// The number of store servers of the cluster backend.
+    pub store_count: usize,
     /// Where the ledger and the blobs are kept.
     pub backend: Backend,
-    /// Separate hosts. They imply `tls` and the cluster backend, and replace `aggregator_count`.
+    /// Separate hosts. They imply `tls` and the cluster backend, and replace both counts.
     pub hosts: Option<Vec<Host>>,
     /// Each aggregator's memory. The default fits its host at each start.
     pub memory_budget_bytes: Option<u64>,
@@ -92,6 +94,7 @@ impl InitOptions {
         base_port: 7400,
         tls: false,
         aggregator_count: 3,
+        store_count: LOCAL_REPLICATION_FACTOR,
         backend: Backend::Local,
         hosts: None,
         memory_budget_bytes: None,
@@ -176,6 +179,7 @@ impl Plan {
             None => Topology::plan_one_host(
                 options.backend,
                 options.aggregator_count,
+                options.store_count,
                 options.base_port,
             )?,
         };

@@ -45,7 +45,11 @@ enum Command {
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Add an aggregator to a deployment
-    AddAggregator(commands::add_aggregator::Arguments),
+    AddAggregator(commands::add_node::Arguments),
+    /// Add a store to a deployment
+    AddStore(commands::add_node::Arguments),
+    /// Move a store's blobs to the others, and stop using it
+    RemoveStore(commands::repair::RemovalArguments),
     /// Issue a TLS certificate for a load balancer
     IssueCertificate(commands::issue_certificate::Arguments),
     /// Replace the key that signs receipts, in two steps
@@ -58,7 +62,7 @@ enum Command {
     Close(commands::close::Arguments),
     /// Permit the abort of a round whose checkpoints are lost
     Abort(commands::abort::Arguments),
-    /// Copy every blob to each store that lacks it
+    /// Restore the missing copies of blobs
     Repair(commands::repair::Arguments),
     /// Copy the certificates, results and revocations to a directory
     Backup(commands::backup::BackupArguments),
@@ -123,7 +127,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
-        Command::AddAggregator(arguments) => commands::add_aggregator::run(arguments),
+        Command::AddAggregator(arguments) => commands::add_node::run_add_aggregator(arguments),
+        Command::AddStore(arguments) => commands::add_node::run_add_store(arguments),
+        Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),
         Command::RotateReceiptKey(arguments) => commands::rollout::run_key_rotation(arguments),
         Command::UpgradeEnclave(arguments) => commands::rollout::run_enclave_upgrade(arguments),

@@ -56,7 +56,10 @@ pub struct Arguments {
     /// Number of aggregators
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.aggregator_count, conflicts_with = "hosts")]
     aggregators: usize,
-    /// local: SQLite and directories; cluster: three etcd members and three stores
+    /// Number of stores of the cluster backend: 1, or 3 to 256
+    #[arg(long, value_name = "N", default_value_t = DEFAULTS.store_count, conflicts_with = "hosts")]
+    stores: usize,
+    /// local: SQLite and directories; cluster: three etcd members, and store servers
     #[arg(long, default_value_t = DEFAULTS.backend, conflicts_with = "hosts")]
     #[arg(value_parser = PossibleValuesParser::new(Backend::NAMES).try_map(|name| name.parse::<Backend>()))]
     backend: Backend,
@@ -129,6 +132,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         base_port: arguments.base_port,
         tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,
+        store_count: arguments.stores,
         backend: arguments.backend,
         hosts: arguments.hosts.as_deref().map(Host::read_all).transpose()?,
         memory_budget_bytes: arguments.memory_budget_mib.map(convert_mib),

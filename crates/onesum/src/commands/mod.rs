@@ -5,7 +5,7 @@ mod client_arguments;
 mod result_summary;
 
 pub mod abort;
-pub mod add_aggregator;
+pub mod add_node;
 pub mod audit;
 pub mod backup;
 pub mod bench;

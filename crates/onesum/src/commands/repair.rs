@@ -1,9 +1,10 @@
-//! `onesum repair`: restores missing copies of blobs, and says whether a store may be replaced.
+//! `onesum repair` and `remove-store`: restore the copies of blobs, and say whether a store may go.
 
 use std::process::ExitCode;
 
 use anyhow::bail;
 use onesum_aggregator::{RepairMode, StorageAdmin};
+use onesum_storage::{RepairReport, StoreId};
 
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
@@ -14,6 +15,15 @@ pub struct Arguments {
     /// Also read every copy, and rewrite those that are corrupt
     #[arg(long)]
     scrub: bool,
+    #[command(flatten)]
+    aggregator: super::node::Arguments,
+}
+
+#[derive(clap::Args)]
+pub struct RemovalArguments {
+    /// The store's name in `onesum status`, such as store-3
+    #[arg(value_name = "STORE")]
+    id: StoreId,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
@@ -32,6 +42,37 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     })?;
     display.finish();
 
+    print_report(&report)?;
+    if !report.is_complete() {
+        bail!("some store lacks a blob; replace no other store until a repair succeeds");
+    }
+    print_line("every blob has all its copies; one store can be replaced")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_removal(
+    RemovalArguments { id, aggregator }: RemovalArguments,
+) -> anyhow::Result<ExitCode> {
+    let config = aggregator.load_config()?;
+    let display = ProgressDisplay::start();
+    display.show_step(format!("moving the blobs of {id}"));
+    let report = runtime::block_on(async {
+        let admin = StorageAdmin::connect(&config).await?;
+        Ok(admin.remove_store(id).await?)
+    })?;
+    display.finish();
+
+    print_report(&report)?;
+    if !report.is_complete() {
+        bail!(
+            "another store lacks a blob, so {id} is still read; keep its disk, and run this command again"
+        );
+    }
+    print_line(format_args!("{id} is removed, and can be stopped"))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_report(report: &RepairReport) -> anyhow::Result<()> {
     print_line(format_args!("copies written: {}", report.copied_count))?;
     if report.failed_count > 0 {
         print_line(format_args!("blobs not copied: {}", report.failed_count))?;
@@ -42,9 +83,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     for name in &report.unrecoverable {
         print_line(format_args!("no intact copy: {name}"))?;
     }
-    if !report.is_complete() {
-        bail!("some store lacks a blob; replace no other store until a repair succeeds");
-    }
-    print_line("every store has every blob; one store can be replaced")?;
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Replacement of stores, etcd members and replicas, as `docs/operations.md` describes it.
 
 use std::fs;
+use std::time::Duration;
 
 use onesum_client::Wait;
 use onesum_cluster::Backend;
@@ -8,6 +9,8 @@ use onesum_launcher::StateFile;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_testing::{wait_until, wait_until_async};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::harness::{
     AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory, read_etcd_setting,
@@ -50,6 +53,48 @@ async fn every_store_is_replaced_in_turn_during_a_round() {
     finished_cohort
         .assert_published(&service.build_client())
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_are_added_and_removed_while_phones_upload() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    let finished_cohort = service.fill_round(1, FLOOR).await;
+    service.publish_round(&finished_cohort).await;
+    service.expect_operator_failure("remove-store store-0", "add a store first");
+    service.expect_operator_failure("remove-store store-9", "has no store-9");
+
+    let (client, mut cohort) = (service.build_client(), service.wait_for_round(2).await);
+    let (phones, stop) = (
+        service.prepare_phones(&cohort.round, FLOOR),
+        CancellationToken::new(),
+    );
+    let stopped = stop.clone();
+    let uploads = tokio::spawn(async move {
+        for phones in phones.chunks(10) {
+            cohort.upload_all(&client, phones).await;
+            (stopped.run_until_cancelled(sleep(Duration::from_millis(200)))).await;
+        }
+        cohort
+    });
+    for name in ["store-3", "store-4"] {
+        service.workspace.expect_success("add-store task");
+        service.cluster.load_added_nodes().unwrap();
+        service.start_node(name).await;
+    }
+    service.run_operator_command("remove-store store-0");
+    // The second store is lost before its removal.
+    service.kill_nodes(&["store-0", "store-1"]);
+    service.run_operator_command("remove-store store-1");
+    let stores = service.fetch_status().await.stores;
+    assert!(stores.iter().all(|store| store.name != "store-0"));
+
+    // Only the added stores remain, and one aggregator knows of them only from its start.
+    service.kill_nodes(&["store-2", AGGREGATORS[0]]);
+    service.start_node(AGGREGATORS[0]).await;
+    stop.cancel();
+    service.publish_round(&uploads.await.unwrap()).await;
+    let client = service.build_client_of(vec![service.get_url()]);
+    finished_cohort.assert_published(&client).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
