@@ -321,6 +321,36 @@ fn parallel_operations_match_at_full_size() {
 }
 
 #[test]
+fn the_sums_of_all_ranges_add_up_to_the_sum_of_the_checkpoints() {
+    let round = TestRound::new(50_000, 32, 1000, None);
+    let (parameters, layout) = (&round.parameters, round.parameters.layout());
+    let values = round.sample_update(&mut StdRng::seed_from_u64(1));
+    let checkpoints = [(); 3]
+        .map(|()| round.encode_checkpoint(&round.sum_batch(vec![&round.stage_honest(&values)])));
+    let add_whole = |sum, checkpoint: &Vec<u8>| parallel::add_checkpoint(sum, checkpoint).unwrap();
+    let expected = checkpoints
+        .iter()
+        .fold(RunningSum::new(parameters), add_whole);
+    for range_count in [0, 1, 2, 7, usize::MAX] {
+        let mut sum = RunningSum::new(parameters);
+        for range in CheckpointRange::split(layout, range_count)
+            .into_iter()
+            .rev()
+        {
+            let mut range_sum = RangeSum::new(parameters, range.clone());
+            for checkpoint in &checkpoints {
+                let bytes = &checkpoint[range.to_offsets()];
+                range_sum = parallel::add_to_range_sum(range_sum, bytes).unwrap();
+            }
+            let bytes = range_sum.to_bytes();
+            assert!(parallel::add_to_range_sum(range_sum, &bytes[..bytes.len() - 1]).is_err());
+            sum = parallel::add_checkpoint_range(sum, &range, &bytes).unwrap();
+        }
+        assert!(round.encode_checkpoint(&sum) == round.encode_checkpoint(&expected));
+    }
+}
+
+#[test]
 fn damaged_sum_is_detected_without_its_key() {
     let round = TestRound::new(2, 32, 1000, None);
     let (mut sum, mut commitment_sum) = (RunningSum::new(&round.parameters), Commitment::default());
