@@ -112,17 +112,25 @@ At three stores only the commit interval changes the traffic. These are computed
 The estimate adds the difference of the intervals, as one aggregator showed: 0.94 s at an interval of 0.74 s, and 1.70 s at 1.48 s.
 One second would meet the target for the stores and miss the one for receipts, so the default became 750.
 
-That estimate was too high: on an idle host, 750 ms gave a p99 of 1.0 s and 35 to 39 MB/s. The default is now 1,050 ms.
+That estimate was too high: on an idle host, 750 ms gave a p99 of 1.0 s and 35 to 39 MB/s. A store's rate does not depend on the load once every
+commit has an upload, so it was measured with 1,650 phones in a 40 s round on three aggregators, over 22 s, on a host with a load average above 300:
+
+| `commit_interval_ms` | MB/s to each of 3 stores, one run | Mean |
+|---:|---|---:|
+| 750 | 46.3, 31.0, 36.3 | 37.9 |
+| 1,050 | 30.0, 24.4, 27.5 | 27.3 |
+
+Hashing spreads the 40 writes of so short a window unevenly. The default is now 1,100 ms. That should give a p99 of 1.35 s, which the loaded host could not show.
 
 ## What is fundamental
 
 A receipt needs its upload on two disks, inside a sum or by itself. So a node that has uploads writes two checkpoints per receipt latency, and their share of its
 ingress is two over the uploads in a commit.
 
-| Load | Uploads per commit at 1,050 ms | Share, computed |
+| Load | Uploads per commit at 1,100 ms | Share, computed |
 |---|---:|---:|
-| 40,000 phones, 3 nodes | 64 | 3% |
-| 40,000 phones, 13 nodes; or 400,000 phones, 128 nodes | 15 | 13% |
+| 40,000 phones, 3 nodes | 67 | 3% |
+| 40,000 phones, 13 nodes; or 400,000 phones, 128 nodes | 16 | 13% |
 
 The share depends on each node's load, not on the node count. Nodes beyond what the load needs raise it, and only a longer wait lowers it.
 
