@@ -12,8 +12,6 @@
 mod cache;
 #[path = "../tests/support/program.rs"]
 mod program;
-#[allow(dead_code, reason = "the other benchmarks use the rest")]
-mod support;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -23,7 +21,7 @@ use anyhow::{Context, ensure};
 use clap::Parser;
 use futures::future::try_join_all;
 use onesum_client::{Client, MemoryDevice, ModelFile, prepare_upload};
-use onesum_cluster::{Deployment, Enroller};
+use onesum_cluster::{Cluster, Deployment, Enroller, InitOptions};
 use onesum_protocol::api::CHECK_IN_PATH;
 use onesum_protocol::{Round, RoundNumber};
 use onesum_sim::report::Distribution;
@@ -37,7 +35,6 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use cache::Cache;
-use support::Installation;
 
 const DIMENSION: usize = 1_000;
 const CONNECTION_COUNT: u32 = 500;
@@ -91,9 +88,17 @@ fn main() -> anyhow::Result<()> {
 }
 
 async fn compare_cases(arguments: &Arguments, fleet_runtime: &Runtime) -> anyhow::Result<()> {
-    let options = format!("--dimension {DIMENSION} --models --commit-interval-ms 10");
-    let installation = Installation::create(program::get_program().as_ref(), &options)?;
-    let mut cluster = installation.open_cluster()?;
+    let options = InitOptions {
+        dimension: DIMENSION as u32,
+        has_models: Some(true),
+        tls: true,
+        aggregator_count: 1,
+        round_seconds: 3_600,
+        commit_interval_ms: 10,
+        ..InitOptions::default()
+    };
+    let directory = tempfile::tempdir()?;
+    let mut cluster = Cluster::create(directory.path(), program::get_program().as_ref(), options)?;
     cluster.start_all()?;
     cluster.wait_until_ready(Duration::from_secs(60)).await?;
     let (trust, urls) = (cluster.get_trust(), cluster.get_aggregator_urls());
