@@ -109,7 +109,6 @@ impl History {
         self.find_update_hash(receipt.entry_digest) == Some(update_hash)
     }
 
-    #[cfg(feature = "network")]
     pub(crate) fn has_attempt_in(&self, task_digest: Digest, round: RoundNumber) -> bool {
         self.0
             .iter()
