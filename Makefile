@@ -29,7 +29,7 @@ install: build
 demo: build
 	$(TARGET_DIRECTORY)/release/onesum simulate scenarios/demo.toml --report $(TARGET_DIRECTORY)/demo-report.json
 
-# Runs every test, against real etcd, S3 and HAProxy servers. A suite that fails skips no other.
+# Runs every test, against real etcd, S3, HAProxy and nginx servers. A suite that fails skips no other.
 test: test-rust test-verifier test-python
 ifneq ($(filter test,$(MAKECMDGOALS)),)
 MAKEFLAGS += --keep-going

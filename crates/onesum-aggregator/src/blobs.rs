@@ -7,7 +7,7 @@ use crate::ledger::{Checkpoint, ProcessId, RangeRecord};
 
 /// Running sums of rounds without an outcome.
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
-/// Sums and member lists, kept for `retained_rounds`.
+/// Sums, member lists and published models, kept for `retained_rounds`.
 pub(crate) const RESULTS: &str = "results";
 
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.

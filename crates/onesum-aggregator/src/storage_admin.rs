@@ -1,7 +1,7 @@
 //! An operator's work on the blob stores: repair, removal, backup and restore.
 //!
 //! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the
-//! results and the revocations. It holds no secret and nothing of a round without an outcome.
+//! results, the published models and the revocations. It holds no secret and no update.
 
 use std::collections::BTreeSet;
 use std::io;

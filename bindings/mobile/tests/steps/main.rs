@@ -1,6 +1,7 @@
 //! Drives the exported API with scripted replies. The participant is reopened before every call, as
 //! if the app were killed between any two.
 
+mod check_in;
 mod download;
 mod epochs;
 mod model;

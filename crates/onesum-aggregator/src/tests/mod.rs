@@ -13,6 +13,7 @@ mod harness;
 mod imports;
 mod interference;
 mod ledger_view;
+mod model_files;
 mod models;
 mod outages;
 mod overload;

@@ -1,0 +1,70 @@
+//! The check-in and the model's download, with a cache that fails.
+
+use std::time::Duration;
+
+use onesum_mobile::Step;
+use onesum_protocol::api::{CheckInReply, UpcomingRound};
+use onesum_protocol::{Digest, ModelDigest};
+
+use crate::support::{ROUND, build_reply, expect_request};
+use crate::{App, assert_error};
+
+const CACHE_URL: &str = "https://cache.invalid";
+const FILE: &[u8] = b"a model";
+
+fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
+    let reply = CheckInReply {
+        task_digest: app.fixture.trust.task.digest(),
+        has_models: true,
+        round_duration_ms: 600_000,
+        pending_round: ROUND,
+        models: model.map(|model| (ROUND, model)).into_iter().collect(),
+        rounds: vec![UpcomingRound {
+            round: ROUND,
+            selection_seed: Digest::default(),
+            opens_in_ms: 0,
+            deadline_in_ms: 600_000,
+        }],
+    };
+    serde_json::to_vec(&reply).unwrap()
+}
+
+#[test]
+fn wrong_model_from_a_cache_is_discarded_and_an_aggregator_serves_the_right_one() {
+    let mut app = App::create();
+    app.config.download_urls = vec![CACHE_URL.into()];
+    assert_eq!(app.launch().get_task().download_hosts, ["cache.invalid"]);
+    let digest = ModelDigest::hash_model(FILE);
+    let check_in = |model| {
+        let step = app.launch().check_in(Duration::from_secs(300), 1_250_000);
+        let request = expect_request(step);
+        assert!(request.url.starts_with(CACHE_URL));
+        let reply = build_reply(200, build_schedule(&app, model));
+        app.launch().handle_reply(&request.id, reply).unwrap()
+    };
+    assert!(matches!(check_in(None), Step::NotSelected { .. }));
+    let Step::Selected { selection } = check_in(Some(digest)) else {
+        panic!("the round has its model");
+    };
+    assert!(selection.upload_in >= Duration::from_secs(300));
+
+    let mut request = expect_request(app.launch().download_model(selection.clone()));
+    assert!(request.url.starts_with(CACHE_URL));
+    while request.url.starts_with(CACHE_URL) {
+        let reply = build_reply(200, b"another model".to_vec());
+        request = expect_request(app.launch().handle_reply(&request.id, reply));
+    }
+    assert_error!(
+        app.launch().open_model(ROUND.0),
+        InvalidArgument,
+        "downloadModel"
+    );
+    let step = (app.launch()).handle_reply(&request.id, build_reply(200, FILE.to_vec()));
+    for step in [step, app.launch().download_model(selection)] {
+        assert!(matches!(step, Ok(Step::ModelDownloaded { .. })));
+    }
+    assert_eq!(
+        app.launch().open_model(ROUND.0).unwrap().get_digest(),
+        digest.to_string()
+    );
+}

@@ -1,0 +1,80 @@
+//! The publication and download of a model's file, and the check-in that offers it.
+
+use onesum_protocol::api::{self, CheckInReply, ErrorCode};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_testing::wait_until_async;
+
+use super::harness::{Cluster, TestNode, crash, get_code, send};
+use crate::blobs::RESULTS;
+
+const FILE: &[u8] = b"a model";
+
+async fn put_file(
+    node: &TestNode,
+    round: RoundNumber,
+    signed: &Signed<ModelAssignment>,
+    file: &[u8],
+) -> Option<ErrorCode> {
+    let url = node.url.clone() + &api::build_model_file_path(round, signed.statement.model_digest);
+    let request = (node.http.put(url)).header(api::ASSIGNMENT_HEADER, api::encode_base64(signed));
+    get_code(send(request.body(file.to_vec())).await)
+}
+
+async fn check_in(node: &TestNode) -> CheckInReply {
+    serde_json::from_slice(&node.get(api::CHECK_IN_PATH).await.unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_file_that_the_trainer_signed_is_stored_and_offered() {
+    let cluster = Cluster::with_models(2);
+    let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
+    let (round, digest) = (RoundNumber(2), ModelDigest::hash_model(FILE));
+    let signed = &fixture.assign_model(round, digest);
+    let forged = &Signed::sign(signed.statement, &fixture.receipt_key);
+    let oversized = &vec![0; api::compute_max_model_size(&cluster.trust().task) + 1][..];
+    for (round, signed, file, expected) in [
+        (round, forged, FILE, ErrorCode::InvalidSignature),
+        (round.next(), signed, FILE, ErrorCode::BadRequest),
+        (round, signed, b"another model", ErrorCode::WrongDigest),
+        (round, signed, oversized, ErrorCode::WrongLength),
+    ] {
+        assert_eq!(put_file(&node, round, signed, file).await, Some(expected));
+    }
+    assert!(check_in(&node).await.models.is_empty());
+    assert_eq!(cluster.count_blobs(RESULTS).await, 0);
+
+    for _ in 0..2 {
+        assert_eq!(put_file(&node, round, signed, FILE).await, None);
+    }
+    let other = fixture.assign_model(round, ModelDigest::hash_model(b"other"));
+    let code = put_file(&node, round, &other, b"other").await;
+    assert_eq!(code, Some(ErrorCode::ModelConflict));
+
+    crash(node).await;
+    let node = cluster.start_node().await;
+    let path = api::build_model_file_path(round, digest);
+    assert_eq!(node.get(&path).await.unwrap(), FILE);
+    let path = api::build_model_file_path(round, other.statement.model_digest);
+    assert_eq!(
+        get_code(node.get(&path).await),
+        Some(ErrorCode::ModelNotPublished)
+    );
+
+    wait_until_async("every round is announced", async || {
+        check_in(&node).await.rounds.len() as u64 == DESCRIPTOR_LOOKAHEAD
+    })
+    .await;
+    let reply = check_in(&node).await;
+    assert_eq!(reply.models, [(round, digest)].into());
+    let open_round = cluster.fetch_open_round(&node).await;
+    assert_eq!(
+        reply.rounds[0].selection_seed.0,
+        open_round.descriptor().selection_seed
+    );
+    for pair in reply.rounds.windows(2) {
+        assert_eq!(
+            (pair[1].round, pair[1].opens_in_ms),
+            (pair[0].round.next(), pair[0].deadline_in_ms)
+        );
+    }
+}
