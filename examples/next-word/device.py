@@ -1,116 +1,75 @@
-"""Simulated devices that train and upload, and the plain sums to compare onesum's result with."""
+"""What one device does in a round: check in, download the model, train, and upload."""
 
 import enum
 import http.client
-import threading
-from concurrent.futures import ThreadPoolExecutor
+import json
 from contextlib import closing
+from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 import numpy as np
+from numpy.typing import NDArray
 
 import onesum
-from model import Tensors, Tokens, list_examples, train_on_device
+from model import Tokens, train_on_device
+from onesum.testing import prepare_oversized_upload
 
-DROPOUT_RATE = 0.3
-MIN_EXAMPLE_COUNT = 128
-MAX_EXAMPLE_COUNT = 512
-
-# A device waits for its receipt without a core, so several can share each one.
-THREADS_PER_CORE = 8
+OVERSIZE_FACTOR = 100
 
 
 class Behavior(enum.Enum):
     COMPLETES = enum.auto()
     NEVER_UPLOADS = enum.auto()
     DISCONNECTS_DURING_UPLOAD = enum.auto()
+    EXCEEDS_THE_BOUND = enum.auto()
 
 
-class PlainSums:
-    """What a server that saw every update would compute. Only a simulation can know it."""
+@dataclass(frozen=True)
+class Report:
+    """What only a simulation learns about a device, to check the round with."""
 
-    def __init__(self, dimension: int, model: Tensors) -> None:
-        self.receipts: list[onesum.Receipt] = []
-        self.quantized_sum = np.zeros(dimension, np.int64)
-        self.clipped_count = 0
-        self._float_sums = {name: np.zeros(tensor.shape) for name, tensor in model.items()}
-        self._total_weight = 0
-        self._lock = threading.Lock()
-
-    def add_quantized(self, update: onesum.EncodedUpdate, receipt: onesum.Receipt) -> None:
-        with self._lock:
-            self.receipts.append(receipt)
-            self.quantized_sum += update.values
-            self.clipped_count += sum(update.clipped_counts.values())
-
-    def add_unquantized(self, change: Tensors, weight: int) -> None:
-        weighted = {name: tensor * weight for name, tensor in change.items()}
-        with self._lock:
-            self._total_weight += weight
-            for name, tensor in weighted.items():
-                self._float_sums[name] += tensor
-
-    def compute_unquantized_mean(self) -> Tensors:
-        sums = self._float_sums.items()
-        return {name: (total / self._total_weight).astype(np.float32) for name, total in sums}
+    member_id: str | None = None
+    checksum: int = 0
+    is_refused: bool = False
 
 
-class Fleet:
-    """One enrolled device per passage. Each trains the secure model and the baseline alike."""
+def join_round(
+    client: onesum.Client,
+    schema: onesum.Schema,
+    device: onesum.Device,
+    examples: Tokens,
+    behavior: Behavior,
+) -> Report:
+    """Runs one device until it has a receipt, is refused or drops out."""
+    check_in = client.check_in(device)
+    if not check_in.is_selected or behavior is Behavior.NEVER_UPLOADS:
+        return Report()
+    model = client.fetch_model(check_in)
+    settings = json.loads(model.settings or "{}")
+    change, loss = train_on_device(model.load_tensors(), examples, settings["learning_rate"])
+    metrics = {"loss": loss, "example_count": len(examples)}
+    update = schema.encode(change, weight=1, device=device, model=model, metrics=metrics)
 
-    def __init__(
-        self, cluster: onesum.LocalCluster, schema: onesum.Schema, passages: Tokens, core_count: int
-    ) -> None:
-        self._client = cluster.client
-        self._devices = cluster.enroll_devices(len(passages))
-        self._schema = schema
-        self._passages = passages
-        self._cores = threading.Semaphore(core_count)
-        self._thread_count = THREADS_PER_CORE * core_count
-
-    def run_round(
-        self, model: Tensors, baseline_model: Tensors, random: np.random.Generator
-    ) -> PlainSums:
-        """Runs every device in the open round, and returns once each that did not drop out has a receipt."""
-        open_round = self._client.fetch_open_round()
-        sums = PlainSums(self._schema.dimension, model)
-
-        def run_device(device: onesum.Device, examples: Tokens, behavior: Behavior) -> None:
-            if behavior is Behavior.NEVER_UPLOADS:
-                return
-            with self._cores:
-                change = train_on_device(model, examples)
-                update = self._schema.encode(
-                    change, weight=len(examples), device=device, model=model
-                )
-                upload = self._client.prepare_upload(device, update, open_round)
-                if behavior is Behavior.COMPLETES:
-                    sums.add_unquantized(train_on_device(baseline_model, examples), len(examples))
-            if behavior is Behavior.COMPLETES:
-                sums.add_quantized(update, self._client.upload(upload))
-            else:
-                send_half_of_upload(self._client.urls[0], upload)
-
-        example_sets = [draw_examples(passage, random) for passage in self._passages]
-        behaviors = draw_behaviors(len(self._devices), random)
-        with ThreadPoolExecutor(self._thread_count) as executor:
-            list(executor.map(run_device, self._devices, example_sets, behaviors))
-        return sums
+    # A phone now calls client.wait_for_upload_time(check_in). These rounds close early instead.
+    if behavior is Behavior.COMPLETES:
+        client.submit(device, update, round_number=check_in.round_number)
+        return Report(device.id, compute_checksum(update.values))
+    open_round = client.fetch_open_round()
+    if behavior is Behavior.DISCONNECTS_DURING_UPLOAD:
+        send_half_of_upload(client.urls[0], client.prepare_upload(device, update, open_round))
+        return Report()
+    upload = prepare_oversized_upload(client.trust, device, update, open_round, OVERSIZE_FACTOR)
+    try:
+        client.upload(upload)
+    except onesum.InvalidUploadError:
+        return Report(is_refused=True)
+    return Report(device.id)
 
 
-def draw_examples(passage: Tokens, random: np.random.Generator) -> Tokens:
-    """Draws the text that a device has typed since the last round. Its amount is the weight."""
-    example_count = random.integers(MIN_EXAMPLE_COUNT, MAX_EXAMPLE_COUNT, endpoint=True)
-    return random.permutation(list_examples(passage))[:example_count]
-
-
-def draw_behaviors(device_count: int, random: np.random.Generator) -> list[Behavior]:
-    """Chooses the dropouts. A quarter of them disconnect during the upload."""
-    dropout_count = round(DROPOUT_RATE * device_count)
-    behaviors = [Behavior.DISCONNECTS_DURING_UPLOAD] * (dropout_count // 4)
-    behaviors += [Behavior.NEVER_UPLOADS] * (dropout_count - len(behaviors))
-    behaviors += [Behavior.COMPLETES] * (device_count - dropout_count)
-    return [behaviors[index] for index in random.permutation(device_count)]
+def compute_checksum(values: NDArray[np.int32] | NDArray[np.int64]) -> int:
+    """Is linear modulo 2^64, so the checksums of the updates add up to that of their sum."""
+    factors = np.random.default_rng(0).integers(2**64, size=len(values), dtype=np.uint64)
+    return int(values.astype(np.uint64) @ factors)
 
 
 def send_half_of_upload(url: str, upload: onesum.PreparedUpload) -> None:

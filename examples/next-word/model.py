@@ -1,6 +1,7 @@
 """A feed-forward next-word model in NumPy, with the device's and the server's optimizer."""
 
 from dataclasses import dataclass
+from typing import Any, Self
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -12,7 +13,6 @@ Tokens = NDArray[np.int32]
 
 CONTEXT_LENGTH = 3
 BATCH_SIZE = 256
-DEVICE_LEARNING_RATE = 0.1
 SERVER_LEARNING_RATE = 0.03
 ADAM_DECAYS = (0.8, 0.99)
 ADAM_EPSILON = 1e-7
@@ -41,21 +41,20 @@ def list_examples(passage: Tokens) -> Tokens:
 
 def compute_loss(model: Tensors, passages: Tokens) -> float:
     """Returns the mean cross-entropy, in nats per word."""
-    losses = []
-    for examples in map(list_examples, passages):
-        probabilities = run_forward_pass(model, examples).probabilities
-        losses.append(-np.log(probabilities[np.arange(len(examples)), examples[:, -1]]).mean())
-    return float(np.mean(losses))
+    example_sets = map(list_examples, passages)
+    return float(np.mean([run_forward_pass(model, examples).loss for examples in example_sets]))
 
 
-def train_on_device(model: Tensors, examples: Tokens) -> Tensors:
-    """Runs one epoch of gradient descent, and returns the change of each tensor."""
+def train_on_device(
+    model: Tensors, examples: Tokens, learning_rate: float
+) -> tuple[Tensors, float]:
+    """Runs one epoch of gradient descent. Returns each tensor's change, and the training loss."""
     trained = {name: tensor.copy() for name, tensor in model.items()}
-    for start in range(0, len(examples), BATCH_SIZE):
-        apply_gradient_step(trained, examples[start : start + BATCH_SIZE])
+    batches = np.split(examples, range(BATCH_SIZE, len(examples), BATCH_SIZE))
+    losses = [apply_gradient_step(trained, batch, learning_rate) for batch in batches]
     for name, tensor in trained.items():
         tensor -= model[name]
-    return trained
+    return trained, float(np.average(losses, weights=list(map(len, batches))))
 
 
 class ServerOptimizer:
@@ -65,6 +64,22 @@ class ServerOptimizer:
         self.model = {name: tensor.copy() for name, tensor in model.items()}
         self._moments = {name: np.zeros((2, *tensor.shape)) for name, tensor in model.items()}
         self._step_count = 0
+
+    @classmethod
+    def from_state(cls, state: dict[str, NDArray[Any]]) -> Self:
+        """Reverses `export_state`."""
+        names = [key.removeprefix("model/") for key in state if key.startswith("model/")]
+        optimizer = cls({name: state[f"model/{name}"] for name in names})
+        optimizer._moments = {name: state[f"moments/{name}"] for name in names}
+        optimizer._step_count = int(state["step_count"])
+        return optimizer
+
+    def export_state(self) -> dict[str, NDArray[Any]]:
+        return {
+            **{f"model/{name}": tensor for name, tensor in self.model.items()},
+            **{f"moments/{name}": moments for name, moments in self._moments.items()},
+            "step_count": np.array(self._step_count),
+        }
 
     def apply_change(self, mean_change: Tensors) -> None:
         self._step_count += 1
@@ -82,6 +97,7 @@ class Activations:
     inputs: Floats
     hidden: Floats
     probabilities: Floats
+    loss: float
 
 
 def run_forward_pass(model: Tensors, examples: Tokens) -> Activations:
@@ -92,14 +108,16 @@ def run_forward_pass(model: Tensors, examples: Tokens) -> Activations:
     scores -= scores.max(axis=1, keepdims=True)
     np.exp(scores, out=scores)
     scores /= scores.sum(axis=1, keepdims=True)
-    return Activations(inputs, hidden, scores)
+    loss = -np.log(scores[np.arange(len(examples)), examples[:, -1]]).mean()
+    return Activations(inputs, hidden, scores, float(loss))
 
 
-def apply_gradient_step(model: Tensors, examples: Tokens) -> None:
+def apply_gradient_step(model: Tensors, examples: Tokens, learning_rate: float) -> float:
+    """Returns the loss before the step."""
     activations = run_forward_pass(model, examples)
     score_steps = activations.probabilities
     score_steps[np.arange(len(examples)), examples[:, -1]] -= 1
-    score_steps *= -DEVICE_LEARNING_RATE / len(examples)
+    score_steps *= -learning_rate / len(examples)
     hidden_steps = score_steps @ model["output.weight"].T * (1 - np.square(activations.hidden))
     input_steps = hidden_steps @ model["hidden.weight"].T
 
@@ -109,3 +127,4 @@ def apply_gradient_step(model: Tensors, examples: Tokens) -> None:
     model["hidden.bias"] += hidden_steps.sum(axis=0)
     input_steps = input_steps.reshape(len(examples), CONTEXT_LENGTH, -1)
     np.add.at(model["embedding"], examples[:, :-1], input_steps)
+    return activations.loss

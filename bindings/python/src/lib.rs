@@ -14,6 +14,7 @@ mod privacy;
 mod results;
 mod runtime;
 mod schema;
+mod testing;
 mod training;
 mod trust;
 mod upload;
@@ -30,6 +31,7 @@ mod _native {
         privacy::Guarantee,
         results::{MemberSet, Outcome, RoundResult, verify_bundle},
         schema::{EncodedUpdate, Schema, WeightedMean},
+        testing::prepare_oversized_upload,
         training::{CheckIn, ModelFile, Schedule},
         trust::Trust,
         upload::{OpenRound, PreparedUpload, Receipt},

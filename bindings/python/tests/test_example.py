@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 from support import REPOSITORY_DIRECTORY
 
@@ -15,12 +14,13 @@ def test_the_first_example_of_the_manual_prints_what_the_manual_says() -> None:
     assert f"It prints `{output.strip()}`." in manual
 
 
-def test_the_next_word_model_learns_like_the_unquantized_baseline(tmp_path: Path) -> None:
+def test_the_next_word_model_learns_privately_under_attack_and_through_a_restart(tmp_path):
     script = REPOSITORY_DIRECTORY / "examples/next-word/train.py"
-    options = ["--rounds=2", "--vocabulary-size=200", "--width=8", "--cores=4"]
-    output = subprocess.check_output([sys.executable, script, *options], cwd=tmp_path)
-    first, second = map(json.loads, output.splitlines())
-    assert first["members"] == second["members"] == 1_050
+    options = ["--variants=attacked", "--rounds=2", "--vocabulary-size=200", "--width=8"]
+    output = subprocess.check_output([sys.executable, script, *options, "--cores=4"], cwd=tmp_path)
+    guarantee, first, second = map(json.loads, output.splitlines())
+    assert 0 < guarantee["zcdp"] < guarantee["epsilon"] < 3
+    assert first["members"] == second["members"] == 1_064
+    assert first["refused"] == second["refused"] == 56
     assert second["loss"] < first["loss"]
-    assert abs(second["loss"] - second["baseline_loss"]) < 1e-3
     assert (tmp_path / "loss.png").read_bytes().startswith(b"\x89PNG")

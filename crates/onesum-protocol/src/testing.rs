@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 
 use curve25519_dalek::constants::X25519_BASEPOINT;
 pub use onesum_crypto::testing::Fault;
-use onesum_crypto::testing::{MemoryUpload, prepare_dropout_header, prepare_faulty_upload};
+use onesum_crypto::testing::{
+    MemoryUpload, Part, prepare_altered_upload, prepare_dropout_header, prepare_faulty_upload,
+};
 use onesum_crypto::{
     Commitment, Header, KeySum, Responder, Restart, RoundParameters, RunningSum, Seed, UploadClaim,
     UploadError, check_batch, prepare_upload,
@@ -329,6 +331,42 @@ pub fn prepare_faulty_submission(
 ) -> Result<Submission, SubmissionError> {
     allocate_submission(round, |body| {
         write_submission_body(round, device, update, randomness, Some(fault), body)
+    })
+}
+
+/// [`crate::prepare_submission`] on a hostile device, which scales `update` to `factor` times the task's
+/// norm bound and claims projections of zero. `factor` is at most the task's `max_clients`.
+pub fn prepare_oversized_submission(
+    round: &Round,
+    device: &Device,
+    update: &[i32],
+    factor: u32,
+) -> Result<Submission, SubmissionError> {
+    let squared_norm: f64 = update.iter().map(|&value| f64::from(value).powi(2)).sum();
+    let norm_bound = round
+        .task()
+        .layout()
+        .norm_bound()
+        .unwrap_or(i32::MAX as u64);
+    let scale = f64::from(factor) * norm_bound as f64 / squared_norm.sqrt().max(1.0);
+    let alter_part = |part: Part<'_>| match part {
+        Part::Slots(slots) => {
+            (slots.iter_mut()).for_each(|slot| *slot = (*slot as f64 * scale) as i64)
+        }
+        Part::Projections(projections) => projections.fill(0),
+        _ => {}
+    };
+    allocate_submission(round, |body| {
+        write_submission(
+            round,
+            device,
+            update,
+            &rand::random(),
+            body,
+            |parameters, id, seed, update, body| {
+                prepare_altered_upload(parameters, id, seed, update, body, &mut { alter_part })
+            },
+        )
     })
 }
 

@@ -33,6 +33,7 @@ __all__ = [
     "WeightedMean",
     "__version__",
     "hash_model",
+    "prepare_oversized_upload",
     "verify_bundle",
 ]
 
@@ -293,6 +294,9 @@ class Client:
 def hash_model(
     model: Mapping[str, ArrayLike] | ModelFile | bytes, *, settings: bytes | None = None
 ) -> str: ...
+def prepare_oversized_upload(
+    trust: Trust, device: Device, update: EncodedUpdate, open_round: OpenRound, factor: int
+) -> PreparedUpload: ...
 def verify_bundle(
     directory: _PathLike, trust: Trust | _PathLike, *, receipt: Receipt | None = None
 ) -> RoundResult: ...
