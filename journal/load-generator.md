@@ -103,3 +103,53 @@ proxies see only ciphertext. So a proxy for each aggregator ends TLS with the la
 rounds gave 4,627 and 379, with a median of 18 s to a receipt: the replica answered about every upload's
 query, and most answers were discarded. Reporting both counts is what showed that.
 With a budget for hedged queries, at a load average near 85, the same rounds gave 1,326 and 1,320, and a median of 0.3 s.
+
+## A cheaper generator
+
+At full size the generator used about 20 of 32 vCPUs and lagged by seconds, so a run on one host measured it and not the service.
+A profile gave 60 ms of computation and 34 ms of I/O for each member. Of the 60, the projection took 18, the transforms 9, packing 8,
+the commitment 6, BLAKE3 5, sampling 3.5 and the proof 2.
+
+The seed is exported from HPKE with the device's id, so no two phones can share a key, and with it a mask, hash or commitment.
+Only the message can be shared. All blocks of an update but the last are now signed choices among seven, which are overlapping windows of
+11 random rows. Each is packed once, and a phone projects 16 rows instead of 125. The last block keeps the combined segments, so no two
+updates of a round are equal at any dimension. Shared values now have a random sign: without one a sum grew with the member count and not
+with its square root, and a download of 1,220 members' sum was 11.3 MB instead of 10.5.
+
+Generator CPU ms for each member with its download, start-up excluded: median and range of three alternating runs. 1,700 phones of
+`full-size.toml` with 80 Mbit/s links, on Zen 5 at a load average of 90 to 350.
+
+| Build | All | Kernel | Downloads |
+|---|---:|---:|---:|
+| Before | 80.5 (73.4-82.0) | 15.5 (14.2-16.2) | 15.6 (13.4-18.1) |
+| A: shared blocks | 58.2 (52.6-59.6) | 15.5 (15.4-16.3) | 14.0 (12.2-15.8) |
+| A, one thread for each phone, downloads paced by 256 KiB, and a read buffer under TLS | 58.1 (53.0-62.0) | 14.3 (12.8-15.2) | 15.5 (14.1-16.5) |
+| The same, but comparing downloads with the audited sum and without the read buffer | 53.7 (52.0-60.3) | 16.5 (15.9-18.1) | 13.6 (12.7-14.1) |
+| All of these, on a later main | 55.3 (53.0-55.7) | 15.0 (13.4-16.3) | 12.4 (11.3-12.7) |
+
+So shared blocks save 22 ms. Comparing saves about 3 ms of a download, and the read buffer about 1 ms. The wrong guess was that wake-ups
+between the runtime's threads mattered: pinning phones left almost no `futex` call, and gained nothing that these runs resolve.
+The server's CPU time per update was 24 to 35 ms in every build, with no trend.
+
+At 20,000 values nothing changed: 12.3 ms (11.1-12.4) before and 12.5 (12.4-13.8) after. An update there is one block, and over 5 ms is
+the commitment to a hash of 16,384 coefficients, whatever the dimension. The rest is mostly two TLS handshakes and signatures.
+
+| Not built | Why |
+|---|---|
+| Caching `a_b` and `g_b` for a round | It would replace 3.5 ms of sampling by reading 29 MB |
+| The hash from the key, by linearity | Truncated blocks break it. Correcting for the tails would save an estimated 2 ms |
+| Preparing ahead | The key depends on the round's public key, and a body takes 14 MB while it waits |
+| Larger writes | rustls takes 64 KiB at a time, and real links deliver less |
+| A fixed-base commitment | It needs curve arithmetic of our own |
+
+**As one of many shards,** a generator did work that grew with the whole run: it validated every entry (25 s for 280,000, at the 0.09 ms of a
+small round), regenerated 2% of all updates, and polled and scraped every aggregator. Now only shard 0 validates and scrapes, a shard
+polls eight aggregators, and independent updates come from the first 10,000 phones. For 400,000 phones x 2,000,000 values a shard takes
+0.2 s to start, 0.9 s for the expected sum of 280,000 members, and 0.5 s for their 76 MB list (ten times that of 28,000), in the test profile.
+
+## Waits
+
+The receipt's latency counted from the first send, also a refused one, so under overload it mixed the wait for admission with the service's
+latency. It now counts from the first send that was not refused. That alone would reward refusing, so the wait for admission and the excess
+wait stand beside it. A link's schedule was absolute, and made up for any pause at the speed of loopback, which would have hidden a server
+that stops reading. It now makes up for 250 ms at most.

@@ -48,3 +48,28 @@ and a lookup reports it as one byte short, so clients of 0.2.0 should also attac
 | They restart at 88% once a second, one run | 0 of 70 | 70 of 70, after 5.4 s (at most 9.2) |
 | 10 phones resume at 90% for 8 s, with 2,000,000 values: enclave CPU, s | 6.2, 6.1, 4.7 | 0.09, 0.15, 0.11 |
 | Queries for an entry that resumes 50 times | 51 | At most one to each replica |
+
+## A third of the phones
+
+`scenarios/misbehaving.toml` has 10% each of phones that stall, restart, resume or send a wrong hash. It showed two defects. Nothing was
+evicted until an honest phone had been refused. And a suspension of a quarter of a round on each of three nodes let a device hold a slot
+on some node nearly all the time. Now slots are contended once under an eighth is free, and a suspension lasts for the round unless a quarter stays free.
+The two changes were measured only together.
+
+One 180 s round each, with about 2,300 on-time honest phones, at a load average of 80 to 160. A default deployment on a 128 GB host has about
+0.29 slots for each phone of a round, by its memory budget and spill space.
+
+| Slots per phone | With a receipt: before; now | Wait for admission, p99 (maximum), s: before; now | Last byte to receipt, p99, s: before; now |
+|---|---|---|---|
+| 0.29 | 99.95%; 99.95% | 0.08 (6.1); 0 (0.6) | 0.73; 1.75 |
+| 0.18 | 99.65%; 100% | 10.4 (26.9); 0.02 (1.5) | 1.13; 1.31 |
+| 0.12 | 80.8%; **89.9%** | 60 (110); **42 (67)** | 0.94; 1.41 |
+
+At 0.12 the service still fails. A node cannot tell a misbehaving phone from an honest one until it stalls, and nodes share no suspensions,
+so each such phone holds a slot for about 20 s on each of the three. That alone nearly fills them. Sharing suspensions would cost ledger traffic,
+and was not built.
+
+The price is paid by an honest phone that is silent for 5 s at a nearly full node. It must go to another, or wait until a quarter of the slots is free.
+
+Two later rounds at 0.29, at a load average over 200, gave receipts to **99.47% and 99.78%**, with a p99 of **3.05** and 1.63 s. The p99 of the wait
+for admission was zero in both.
