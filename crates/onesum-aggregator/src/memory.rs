@@ -1,17 +1,18 @@
 //! Divides one memory budget among everything that an aggregator holds.
 //!
-//! The shares are fixed at start-up, so no kind of traffic can take another's memory. What the task
-//! bounds is reserved at its greatest size. The rest limits the connections and the staged bodies.
+//! The shares are fixed at start-up, so no kind of traffic can take another's memory. The reserved share
+//! holds the task's greatest [`Load`] if the budget allows. Otherwise the node refuses what exceeds it.
 
 use onesum_crypto::RunningSum;
 use onesum_protocol::api::compute_max_model_size;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Entry, Task, compute_max_result_size};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Entry, Task, compute_max_result_size};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
 
 use crate::commit::{BATCH_SUM_COUNT, SPARE_SUM_COUNT};
 use crate::config::{MemoryLimit, Settings};
 use crate::error::AggregatorError;
 use crate::finalize::CONCURRENT_READ_COUNT;
+use crate::ingest::compute_slot_size;
 use crate::model_files::MAX_LOADED_MODEL_COUNT;
 use crate::results::{MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES, MAX_PINNED_ROUND_COUNT};
 
@@ -19,15 +20,17 @@ const MIB: u64 = 1 << 20;
 
 /// The executable, thread stacks, the ledger's client and the links to other nodes.
 const PROCESS_BYTES: u64 = 64 * MIB;
-/// Four million revoked ids of 16 bytes.
-const REVOCATION_BYTES: u64 = 64 * MIB;
+/// The revocations of the greatest load.
+const MAX_REVOKED_COUNT: u64 = 4 << 20;
+/// One file of an old round in the cache, and the one that replaces it.
+const MIN_LOADED_OLD_FILES: u64 = 2;
 /// What the blob store lets unfinished writes to one slow store hold.
 const BACKGROUND_WRITE_BYTES: u64 = 64 * MIB;
 /// A member's Merkle nodes and index entry in a decoded list.
 const MEMBER_INDEX_BYTES: u64 = 112;
 
 /// The least that must remain for connections and staging, beside one upload.
-const MIN_TRAFFIC_BYTES: u64 = 64 * MIB;
+const MIN_TRAFFIC_BYTES: u64 = 32 * MIB;
 
 /// The shares of one aggregator's memory.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +44,27 @@ pub struct MemoryBudget {
     pub max_connections: usize,
     /// The most memory for the bodies of uploads.
     pub staging_bytes: u64,
+    /// The most sums and member lists of old rounds in memory.
+    pub(crate) old_file_count: u64,
+    sizes: TaskSizes,
+}
+
+/// What the reserved memory grows with.
+#[derive(Clone, Copy)]
+struct Load {
+    /// The members of each round.
+    member_count: u64,
+    revoked_count: u64,
+    old_file_count: u64,
+}
+
+/// The bounds that the task sets. Sizes are in bytes, for the widest sum.
+#[derive(Clone, Copy, Debug)]
+struct TaskSizes {
+    max_clients: u64,
+    masked_sum: u64,
+    plain_sum: u64,
+    models: u64,
 }
 
 impl MemoryBudget {
@@ -53,15 +77,39 @@ impl MemoryBudget {
         max_connections: usize,
         max_staging_bytes: Option<u64>,
     ) -> Result<Self, AggregatorError> {
-        let model_count = u64::from(has_models) * MAX_LOADED_MODEL_COUNT;
-        let reserved_bytes =
-            compute_reserved_bytes(task) + model_count * compute_max_model_size(task) as u64;
+        let sizes = TaskSizes {
+            max_clients: task.parameters().max_clients.into(),
+            masked_sum: RunningSum::get_checkpoint_size(task.layout()) as u64,
+            plain_sum: compute_max_result_size(task) as u64,
+            models: u64::from(has_models)
+                * MAX_LOADED_MODEL_COUNT
+                * compute_max_model_size(task) as u64,
+        };
+        let min_reserved_bytes = sizes.compute_reserved_bytes(Load {
+            member_count: 2 * u64::from(task.parameters().min_member_count),
+            revoked_count: 0,
+            old_file_count: MIN_LOADED_OLD_FILES,
+        });
+        let max_reserved_bytes = sizes.compute_reserved_bytes(Load {
+            member_count: sizes.max_clients,
+            revoked_count: MAX_REVOKED_COUNT,
+            old_file_count: MAX_LOADED_OLD_FILES,
+        });
         let min_traffic_bytes = MIN_TRAFFIC_BYTES + 2 * task.layout().upload_size() as u64;
         let (MemoryLimit::Budget(limit_bytes) | MemoryLimit::HostShare(limit_bytes)) = limit;
-        let min_bytes = (reserved_bytes + add_overhead(min_traffic_bytes)).next_multiple_of(MIB);
+        let min_bytes =
+            (min_reserved_bytes + add_overhead(min_traffic_bytes)).next_multiple_of(MIB);
         if limit_bytes < min_bytes {
             return Err(describe_shortage(task, limit, min_bytes));
         }
+        check_staging_bytes(task, max_staging_bytes)?;
+
+        // Until the greatest load fits, a quarter of the memory above the least goes to traffic.
+        let load_range_bytes = max_reserved_bytes - min_reserved_bytes;
+        let load_bytes = ((limit_bytes - min_bytes) / 4 * 3).min(load_range_bytes);
+        let reserved_bytes = min_reserved_bytes + load_bytes;
+        let old_file_count = MIN_LOADED_OLD_FILES
+            + (MAX_LOADED_OLD_FILES - MIN_LOADED_OLD_FILES) * load_bytes / load_range_bytes;
 
         let available_bytes = remove_overhead(limit_bytes - reserved_bytes);
         let (usual_bytes, max_bytes) = match limit {
@@ -86,7 +134,39 @@ impl MemoryBudget {
             reserved_bytes,
             max_connections: connection_count as usize,
             staging_bytes,
+            old_file_count,
+            sizes,
         })
+    }
+
+    /// Whether the reserved share holds rounds of `member_count` members, beside `revoked_count` revocations.
+    pub(crate) fn has_room_for(&self, member_count: u64, revoked_count: u64) -> bool {
+        let load = Load {
+            member_count,
+            revoked_count,
+            old_file_count: self.old_file_count,
+        };
+        self.sizes.compute_reserved_bytes(load) <= self.reserved_bytes
+    }
+
+    /// Returns the most members of a round for which there is room without revocations.
+    pub(crate) fn find_max_member_count(&self) -> u64 {
+        (1..=self.sizes.max_clients)
+            .rfind(|&count| self.has_room_for(count, 0))
+            .unwrap_or(0)
+    }
+
+    /// Describes how the budget exceeds an aggregator's share of its host, or limits a round.
+    pub fn list_warnings(&self, host_share_bytes: u64) -> Vec<String> {
+        let (total_bytes, max_clients) = (self.total_bytes, self.sizes.max_clients);
+        let member_count = self.find_max_member_count();
+        let excess = (total_bytes > host_share_bytes).then(|| {
+            format!("the memory budget is {total_bytes} bytes, but the host or its container has {host_share_bytes} for each aggregator")
+        });
+        let shortage = (member_count < max_clients).then(|| {
+            format!("a memory budget of {total_bytes} bytes holds rounds of {member_count} members, and max_clients is {max_clients}; further uploads get `overloaded`")
+        });
+        excess.into_iter().chain(shortage).collect()
     }
 
     pub(crate) fn from_settings(settings: &Settings) -> Result<Self, AggregatorError> {
@@ -107,26 +187,47 @@ impl MemoryBudget {
     }
 }
 
-/// Assumes that every round has `max_clients` members and the widest sum.
-fn compute_reserved_bytes(task: &Task) -> u64 {
-    let member_count = u64::from(task.parameters().max_clients);
-    let masked_sum = RunningSum::get_checkpoint_size(task.layout()) as u64;
-    let plain_sum = compute_max_result_size(task) as u64;
-    let encoded_list = member_count * Entry::SIZE as u64;
-    let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
+impl TaskSizes {
+    fn compute_reserved_bytes(&self, load: Load) -> u64 {
+        let Self {
+            masked_sum,
+            plain_sum,
+            ..
+        } = *self;
+        let member_count = load.member_count.min(self.max_clients);
+        let encoded_list = member_count * Entry::SIZE as u64;
+        let decoded_list = encoded_list + member_count * MEMBER_INDEX_BYTES;
 
-    // Beside the spares: two checkpoints, the working sum, and the sums of batches.
-    let running_sums =
-        (3 + (BATCH_SUM_COUNT + SPARE_SUM_COUNT) as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
-    let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
-    // The checkpoints are freed before the sum is unmasked and encoded.
-    let finalization = masked_sum
-        + encoded_list
-        + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
-    let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
-        + MAX_LOADED_OLD_FILES as u64 * plain_sum.max(encoded_list)
-        + MAX_DECODED_LIST_COUNT * decoded_list;
-    PROCESS_BYTES + REVOCATION_BYTES + running_sums + round_logs + finalization + results
+        // Beside the spares: two checkpoints, the working sum, and the sums of batches.
+        let running_sums =
+            (3 + (BATCH_SUM_COUNT + SPARE_SUM_COUNT) as u64) * masked_sum + BACKGROUND_WRITE_BYTES;
+        let round_logs = (DESCRIPTOR_LOOKAHEAD + 1) * decoded_list;
+        // The checkpoints are freed before the sum is unmasked and encoded.
+        let finalization = masked_sum
+            + encoded_list
+            + ((CONCURRENT_READ_COUNT as u64 + 1) * masked_sum).max(3 * plain_sum);
+        let results = MAX_PINNED_ROUND_COUNT * (plain_sum + encoded_list)
+            + load.old_file_count * plain_sum.max(encoded_list)
+            + MAX_DECODED_LIST_COUNT * decoded_list;
+        let revocations = load.revoked_count * size_of::<DeviceId>() as u64;
+        PROCESS_BYTES
+            + revocations
+            + running_sums
+            + round_logs
+            + finalization
+            + results
+            + self.models
+    }
+}
+
+fn check_staging_bytes(task: &Task, staging_bytes: Option<u64>) -> Result<(), AggregatorError> {
+    let slot_bytes = compute_slot_size(task.layout());
+    match staging_bytes {
+        Some(bytes) if bytes < slot_bytes => Err(AggregatorError::Config(format!(
+            "staging.memory_bytes is {bytes}, but an upload needs {slot_bytes} of memory beside any spill space"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn add_overhead(bytes: u64) -> u64 {

@@ -20,12 +20,17 @@ pub fn measure_memory_share(host_directory: &Path) -> Result<u64, ClusterError> 
             .filter(|node| node.role == Role::Aggregator)
             .count(),
     };
+    Ok(divide_host_memory(aggregator_count))
+}
+
+/// Like [`measure_memory_share`], for `aggregator_count` aggregators.
+pub(crate) fn divide_host_memory(aggregator_count: usize) -> u64 {
     let system = rustix::system::sysinfo();
     let physical_bytes = u128::from(system.totalram) * u128::from(system.mem_unit);
     let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let memory_bytes = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships)
         .min(physical_bytes.try_into().unwrap_or(u64::MAX));
-    Ok(memory_bytes / aggregator_count.max(1) as u64)
+    memory_bytes / aggregator_count.max(1) as u64
 }
 
 /// Divides half of the free space of the disk that will hold `directory`.

@@ -20,7 +20,7 @@ use crate::deployment::{
     AggregatorSettings, DeploymentSpec, StagingLimits, find_authority_directory,
 };
 use crate::files::{self, Mode};
-use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, measure_spill_share};
+use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, divide_host_memory, measure_spill_share};
 use crate::node_files::NodeWriter;
 use crate::task_keys::TaskKeys;
 use crate::topology::{LOCAL_REPLICATION_FACTOR, Role, Topology};
@@ -349,16 +349,7 @@ fn choose_aggregator_settings(
                 None => measure_spill_share(directory, options.aggregator_count),
             }),
     };
-    if let Some(limit) = options.memory_budget_bytes.map(MemoryLimit::Budget) {
-        MemoryBudget::plan(
-            task,
-            resolve_has_models(options),
-            limit,
-            INITIAL_MAX_CONNECTIONS,
-            staging.memory_bytes,
-        )
-        .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
-    }
+    check_memory(options, task)?;
     let budget_bytes = staging
         .spill_bytes
         .saturating_add(staging.memory_bytes.unwrap_or(u64::MAX));
@@ -376,6 +367,34 @@ fn choose_aggregator_settings(
         memory_budget_bytes: options.memory_budget_bytes,
         staging,
     })
+}
+
+/// Fails for options that no host could satisfy. This host's memory gives only warnings, since the
+/// nodes may run under another limit.
+fn check_memory(options: &InitOptions, task: &Task) -> Result<(), ClusterError> {
+    let plan_budget = |default_limit| {
+        let limit = (options.memory_budget_bytes).map_or(default_limit, MemoryLimit::Budget);
+        MemoryBudget::plan(
+            task,
+            resolve_has_models(options),
+            limit,
+            INITIAL_MAX_CONNECTIONS,
+            options.staging_memory_bytes,
+        )
+    };
+    plan_budget(MemoryLimit::HostShare(u64::MAX))
+        .map_err(|error| ClusterError::InvalidOption(error.to_string()))?;
+    if options.hosts.is_none() {
+        let share_bytes = divide_host_memory(options.aggregator_count);
+        let warnings = match plan_budget(MemoryLimit::HostShare(share_bytes)) {
+            Ok(budget) => budget.list_warnings(share_bytes),
+            Err(error) => vec![error.to_string()],
+        };
+        warnings
+            .iter()
+            .for_each(|warning| tracing::warn!("{warning}"));
+    }
+    Ok(())
 }
 
 /// Creates the authority's directory inside an empty `directory`. Of two concurrent calls, one fails.

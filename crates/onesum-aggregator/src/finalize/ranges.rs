@@ -149,8 +149,8 @@ impl CheckpointAdder {
         // Each node starts at another checkpoint, or all would read from the same stores at a time.
         let mut reads = Vec::from_iter(plan.checkpoints.iter().copied().map(read_range));
         reads.rotate_left(index * plan.checkpoints.len() / plan.ranges.len());
-        // These hold no more memory than half as many whole checkpoints as the finalizer reads.
-        let read_count = CONCURRENT_READ_COUNT / 2 * plan.ranges.len().min(CONCURRENT_READ_COUNT);
+        // These hold no more memory than as many whole checkpoints as the finalizer reads.
+        let read_count = CONCURRENT_READ_COUNT * plan.ranges.len().min(2 * CONCURRENT_READ_COUNT);
         let sum = fold_reads(
             number,
             stream::iter(reads).buffer_unordered(read_count),

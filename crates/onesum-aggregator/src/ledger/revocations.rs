@@ -38,6 +38,10 @@ impl Revocations {
             .is_some_and(|shard| shard.binary_search(&device_id).is_ok())
     }
 
+    pub fn count_devices(&self) -> usize {
+        self.shards.read().values().map(Vec::len).sum()
+    }
+
     /// Updates the copy after each change that `view` shows, until a fatal error.
     pub async fn follow_changes(&self, view: &LedgerView, failures: &FailureLog) -> Result<()> {
         let mut version = None;

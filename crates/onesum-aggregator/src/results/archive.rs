@@ -29,8 +29,7 @@ const RECENT_ROUND_COUNT: u64 = 2;
 
 /// A download pins its file in memory after the cache drops it, so this bounds what slow
 /// downloads of old rounds can hold.
-pub(crate) const MAX_LOADED_OLD_FILES: usize = 8;
-const CACHED_OLD_FILE_COUNT: u64 = 4;
+pub(crate) const MAX_LOADED_OLD_FILES: u64 = 8;
 const CACHED_OLD_LIST_COUNT: u64 = 2;
 
 /// The cached member lists, and one old list that is being decoded.
@@ -69,7 +68,8 @@ impl AsRef<[u8]> for OldFile {
 }
 
 impl Archive {
-    pub fn new(blobs: BlobStore, task: Task, retained_rounds: u64) -> Self {
+    /// At most `old_file_count` files of old rounds are in memory, half of them in the cache.
+    pub fn new(blobs: BlobStore, task: Task, retained_rounds: u64, old_file_count: u64) -> Self {
         Self {
             blobs,
             task,
@@ -77,10 +77,10 @@ impl Archive {
             outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
             // A sum and a member list for each recent round, and for the one being finalized.
             recent_files: configure_cache(2 * (RECENT_ROUND_COUNT + 1)).build(),
-            old_files: configure_cache(CACHED_OLD_FILE_COUNT)
+            old_files: configure_cache(old_file_count / 2)
                 .eviction_listener(|_, slot: OldFileSlot, _| *slot.lock() = None)
                 .build(),
-            old_file_permits: Arc::new(Semaphore::new(MAX_LOADED_OLD_FILES)),
+            old_file_permits: Arc::new(Semaphore::new(old_file_count as usize)),
             recent_lists: configure_cache(RECENT_ROUND_COUNT + 1).build(),
             old_lists: configure_cache(CACHED_OLD_LIST_COUNT).build(),
             old_list_decoder: Arc::default(),

@@ -38,8 +38,14 @@ fn every_limit_is_either_refused_or_holds_all_shares_and_an_upload() {
                         assert!(budget.total_bytes <= limit_bytes);
                         assert!(budget.staging_bytes > task.layout().upload_size() as u64);
                         assert!(budget.max_connections > 256);
+                        let member_count = if limit_bytes < 3 * GIB / 2 {
+                            2_000
+                        } else {
+                            65_535
+                        };
+                        assert!(budget.has_room_for(member_count, 0));
                     }
-                    Err(error) => assert!(limit_bytes < 5 * GIB / 4, "{error}"),
+                    Err(error) => assert!(limit_bytes < GIB / 2, "{error}"),
                 }
             }
         }
@@ -73,6 +79,29 @@ fn configured_shares_are_kept_if_the_host_has_room_and_lowered_otherwise() {
         (16_384, 8 * GIB)
     );
     assert!(small.max_connections < 16_384 && small.total_bytes < 7 * GIB / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_beyond_a_small_budget_are_refused_and_every_receipt_is_published() {
+    let mut cluster = Cluster::new(10);
+    let plan = |limit| MemoryBudget::plan(&cluster.trust().task, false, limit, 1_000, None).ok();
+    let (limit, budget) = ((1..).map(|mib| Budget(mib << 20)))
+        .find_map(|limit| Some((limit, plan(limit)?)))
+        .unwrap();
+    cluster.settings.memory_limit = limit;
+    let node = cluster.start_node().await;
+    let member_count = budget.find_max_member_count() as usize;
+    let round = cluster.fetch_open_round(&node).await;
+    let phones = cluster.prepare_phones(&round, member_count + 1);
+    let (members, excess) = phones.split_at(member_count);
+    cluster.upload_all(&node, members).await;
+    assert_eq!(
+        get_code(node.upload(&excess[0]).await),
+        Some(ErrorCode::Overloaded)
+    );
+    cluster.assert_receipt(&members[0], &node.upload(&members[0]).await.unwrap());
+    cluster.close_round().await;
+    cluster.assert_published(&node, members).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -153,11 +153,25 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
             "--staging-memory-mib 1 --staging-spill-mib 0",
             "staging budget",
         ),
-        ("--memory-budget-mib 500", "need at least"),
+        ("--memory-budget-mib 300", "need at least"),
+        ("--staging-memory-mib 0", "staging.memory_bytes is 0"),
         ("--min-clients 2", "unexpected argument"),
     ] {
         workspace.expect_failure(&format!("init task {options}"), 2, expected_message);
         assert!(!workspace.resolve("task").exists(), "{options}");
+    }
+}
+
+#[test]
+fn a_memory_budget_that_limits_rounds_or_exceeds_the_host_gives_a_warning() {
+    for (budget_mib, expected_message) in [(512, "holds rounds of"), (999_999_999, "but the host")]
+    {
+        let workspace = Workspace::new();
+        workspace.expect_failure(
+            &format!("init task --memory-budget-mib {budget_mib}"),
+            0,
+            expected_message,
+        );
     }
 }
 
