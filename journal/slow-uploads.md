@@ -73,3 +73,5 @@ The price is paid by an honest phone that is silent for 5 s at a nearly full nod
 
 Two later rounds at 0.29, at a load average over 200, gave receipts to **99.47% and 99.78%**, with a p99 of **3.05** and 1.63 s. The p99 of the wait
 for admission was zero in both.
+A third round of that build, at a similar load, gave 99.95% and 1.00 s. Its one miss was due about half a second before the last phone
+that got a receipt, and was told `round_closed`. So a starved host probably explains the others, but they were not traced, and no round ran on an idle host.
