@@ -21,7 +21,8 @@ async fn put_file(
 }
 
 async fn check_in(node: &TestNode) -> CheckInReply {
-    serde_json::from_slice(&node.get(api::CHECK_IN_PATH).await.unwrap()).unwrap()
+    let request = node.http.get(node.url.clone() + api::CHECK_IN_PATH);
+    serde_json::from_slice(&send(request).await.unwrap()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

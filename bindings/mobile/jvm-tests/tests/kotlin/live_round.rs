@@ -150,16 +150,12 @@ fn killed_phones_join_a_published_round() {
     }
 
     let [killed, _, unaware, android] = &members;
-    for url_part in ["/check-in", "/models/", "/outcome", "/current", "/updates/"] {
+    for url_part in ["/check-in", "/outcome", "/updates/"] {
         let is_at_cache = android
             .list_requests("GET", url_part)
             .first()
             .is_some_and(|(url, _)| url.starts_with(download_url.as_str()));
-        assert_eq!(
-            is_at_cache,
-            !matches!(url_part, "/current" | "/updates/"),
-            "{url_part}"
-        );
+        assert_eq!(is_at_cache, url_part != "/updates/", "{url_part}");
     }
     for (method, url_part) in [("PUT", "/updates/"), ("GET", "/models/"), ("GET", "/sum")] {
         let is_resumed = |(_, position): &(&str, &str)| *position != "-";

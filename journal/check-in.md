@@ -1,0 +1,48 @@
+# Check-in, model files and the cache
+
+## Problem
+
+A phone could not learn which model to train or when. With 150 s of training in 60 s rounds every upload was late, and at a selection
+rate of 1 in 75 every phone trained before it learned that it was not selected. A cache given as a second URL got 6 of 20 downloads and 10 of 20 uploads.
+
+## The reply
+
+| Option | Why not |
+|---|---|
+| A reply for each device | No cache can share it, and the request names the device |
+| The eight signed announcements | By their sizes about 11 KB and 48 signatures for each check-in. The upload verifies its own announcement, so they protect nothing. |
+| Seeds only of rounds that have a model | It hides a cohort for longer, but then all 3 million phones poll for a late model instead of 40,000. The aggregators hold the seeds anyway. |
+| **Unsigned seeds and relative times of eight rounds** | Chosen. The device plans, so its link and training time stay on it. |
+
+## The file
+
+| Option | Why not |
+|---|---|
+| The digest of the bytes | Code that has only the tensors computes another digest |
+| The digest of the tensors, in any safetensors encoding | A server could give one device another order or other metadata under the same digest |
+| A signed manifest in the ledger | A new record that restores and ledger marks would have to carry |
+| **One encoding, stored among the round's results** | Chosen. The assignment authenticates the body, and repair, expiry and backup needed no change. |
+
+A model for several rounds is stored once for each: 8 MB beside a round's 390 GB of uploads.
+
+## Receipts while the fleet checks in
+
+`cargo bench -p onesum --bench check_in -- --seconds 4 --repeats 4`, twice. One aggregator with TLS takes 52 small uploads a second and commits every 10 ms.
+**The host's 32 cores had a load average of 130 to 340,** so the generator missed its rates of 20,000 and 6,667, and every time includes waits for a core.
+
+| Check-ins | Achieved a second | Aggregator's cores | Receipt p50, ms | p99, ms |
+|---|---|---|---|---|
+| None | 0 | 0.48; 0.47 | 65; 55 | 141; 185 |
+| At the aggregator, open connections | 17,707; 18,289 | 1.40; 1.38 | 156; 110 | 967; 893 |
+| At the aggregator, a handshake each | 2,207; 2,454 | 1.20; 1.20 | 148; 129 | 803; 631 |
+| At nginx, open connections | 12,531; 13,071 | 0.45; 0.44 | 71; 62 | 204; 264 |
+| At nginx, a handshake each | 423; 465 | 0.46; 0.46 | 71; 61 | 277; 281 |
+
+Behind the cache the aggregator does no measurable work for check-ins. Directly, one costs 50 µs, or 310 µs with its handshake, and on this host
+receipts were delayed. Whether they are with idle cores is not measured. Nor is the effect of stale models on convergence.
+
+## Wrong guesses
+
+- Falling back to the aggregators after any failure of a cache. An outage would then send the whole fleet to the origin. Falling back only without an error
+  code was too narrow: a cache with a wrong path prefix passes on `not_found`.
+- Deadlines one duration apart. After an outage the grid shortens up to five rounds, so the reply predicts that.
