@@ -1,5 +1,7 @@
 # One admission rule for every bottleneck
 
+A [window of verdicts](admission-window.md) has replaced this rule.
+
 ## Problem
 
 The [rate controller](admission.md) timed a commit's storage calls, so it saw a saturated link and nothing else. With 400,000 small updates
@@ -8,7 +10,7 @@ the queue for the replicas grew past the time that a phone waits. Phones sent th
 ## Choice
 
 A node limits its uploads in progress, by the mean time from a last byte to its verdict. That time includes validation, the batch check,
-the commit and the watermark. [The architecture](../docs/architecture.md#admission) has the rule. It needs no comparison with other nodes
+the commit and the watermark. It needs no comparison with other nodes
 and no call from the committer. It is about a quarter shorter than the code that it replaces, and still has 10 constants and a few ratios.
 
 ## In a model

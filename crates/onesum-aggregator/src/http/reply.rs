@@ -68,7 +68,7 @@ pub(super) async fn finish_error_reply(
     }
     if problem.retry {
         let seconds = match (retry_after, problem.code) {
-            (Some(delay), _) => delay.as_secs().max(1),
+            (Some(delay), _) => delay.as_secs(),
             (None, ErrorCode::Overloaded) => replies.jitter.draw_value(OVERLOAD_RETRY_SECONDS),
             _ => 1,
         };

@@ -1,16 +1,14 @@
 //! Takes uploads in: admission, staging and validation.
 
 mod admission;
-mod earlier_load;
 mod losses;
 mod pending;
 mod staging;
 mod validation;
 
-pub(crate) use admission::Admission;
 #[cfg(test)]
-pub(crate) use admission::MIN_UPLOAD_LIMIT;
-pub(crate) use earlier_load::estimate_upload_count;
+pub(crate) use admission::MIN_WINDOW_SIZE;
+pub(crate) use admission::{Admission, WindowGuard};
 pub(crate) use losses::UploadLosses;
 pub(crate) use pending::PendingVerdicts;
 pub(crate) use staging::compute_slot_size;

@@ -55,7 +55,7 @@ impl Downloads {
         if is_pending && !max_wait.is_zero() {
             // Each return costs a TLS handshake, so a refused device waits as long as it would have here.
             start_long_response(connection).map_err(|error| RequestError {
-                retry_after: Some(max_wait),
+                retry_after: Some(max_wait.max(Duration::from_secs(1))),
                 ..error
             })?;
         }

@@ -40,10 +40,8 @@ pub(super) fn collect_gauges(
     );
     add(
         "onesum_upload_limit",
-        "The uploads in progress at which this node refuses new ones, or 0 if it has no limit.",
-        admission
-            .compute_limit(usage.slot_count)
-            .unwrap_or_default() as f64,
+        "The uploads that may await a verdict before this node refuses new ones.",
+        admission.compute_window_size() as f64,
     );
     add(
         "onesum_staging_slots",

@@ -1,12 +1,12 @@
-//! Uploads at a node whose verdicts are late, or that has just started.
+//! Uploads at a node whose verdicts are late.
 
 use onesum_protocol::api::ErrorCode;
 use onesum_storage::testing::Fault;
 use onesum_testing::wait_until_async;
 
-use super::harness::{Cluster, TestNode, crash, get_code, is_append, send};
+use super::harness::{Cluster, TestNode, get_code, is_append, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
-use crate::ingest::MIN_UPLOAD_LIMIT;
+use crate::ingest::MIN_WINDOW_SIZE;
 
 async fn fetch_upload_limit(node: &TestNode) -> usize {
     let metrics = node.get("/metrics").await.unwrap();
@@ -21,7 +21,7 @@ async fn late_verdicts_refuse_only_new_uploads_and_before_their_body() {
     let node = cluster.start_node().await;
     let member = &cluster.fill_round(&node, 1).await[0];
     let round = cluster.fetch_open_round(&node).await;
-    let phones = cluster.prepare_phones(&round, MIN_UPLOAD_LIMIT + 1);
+    let phones = cluster.prepare_phones(&round, MIN_WINDOW_SIZE + 1);
     let (refused, admitted) = phones.split_first().unwrap();
     let (resuming, last_offset) = (&admitted[0], member.body.len() - 1);
 
@@ -31,7 +31,7 @@ async fn late_verdicts_refuse_only_new_uploads_and_before_their_body() {
         wait_for_prefix(&node, phone, last_offset).await;
     }
     wait_until_async("the node has a limit", async || {
-        fetch_upload_limit(&node).await == MIN_UPLOAD_LIMIT
+        fetch_upload_limit(&node).await == MIN_WINDOW_SIZE
     })
     .await;
     let _stream = send_prefix(&node, resuming, 40).await;
@@ -54,32 +54,4 @@ async fn late_verdicts_refuse_only_new_uploads_and_before_their_body() {
         cluster.assert_receipt(phone, &receipt.unwrap());
     }
     cluster.assert_receipt(refused, &node.upload(refused).await.unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_starts_during_a_busy_round_has_a_limit() {
-    let cluster = Cluster::new(1_000);
-    let node = cluster.start_node().await;
-    assert_eq!(fetch_upload_limit(&node).await, 0);
-    cluster.fill_round(&node, 10).await;
-    crash(node).await;
-    cluster.set_elapsed_ms(|_| 1).await;
-
-    // Ten uploads of 76 kB in a millisecond take over 600 devices' links.
-    let node = cluster.start_node().await;
-    assert!(fetch_upload_limit(&node).await > 600);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_start_limit_counts_small_uploads_that_await_their_verdict() {
-    let cluster = Cluster::new(1_000);
-    let node = cluster.start_node().await;
-    cluster.fill_round(&node, 10).await;
-    crash(node).await;
-    cluster.set_elapsed_ms(|_| 25).await;
-
-    // At 200 uploads a second on each of two nodes, only 12 are in transfer at once.
-    let node = cluster.start_node().await;
-    let upload_limit = fetch_upload_limit(&node).await;
-    assert!(upload_limit >= 200, "upload_limit is {upload_limit}");
 }

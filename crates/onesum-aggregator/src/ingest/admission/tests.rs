@@ -1,32 +1,37 @@
-//! The controller in a model of one node, on a paused clock.
+//! Admission in a model of one node, on a paused clock.
 
 use std::collections::VecDeque;
+use std::future::pending;
 
-use tokio::time::advance;
+use tokio::time::{Instant, advance, sleep};
 
 use super::*;
 
 const STEP: Duration = Duration::from_millis(10);
-const COMMIT_INTERVAL: Duration = Duration::from_millis(500);
-/// The bytes per second of one device's link.
-const DEVICE_RATE: f64 = 2e6;
+const COMMIT_INTERVAL: Duration = Duration::from_millis(750);
+const DEVICE_ID: DeviceId = DeviceId([0; 16]);
+const SMALL_UPLOAD_SIZE: usize = 234_000;
+const LARGE_UPLOAD_SIZE: usize = 14_000_000;
+/// The bytes per second of the devices' links, which take turns.
+const DEVICE_RATES: [f64; 5] = [0.4e6, 0.8e6, 1.25e6, 2e6, 4e6];
 
-/// Uploads share a link equally, wait in turn for validation, and are committed in batches.
+/// Uploads arrive at their devices' rates, wait in turn for validation, and are committed in batches.
 struct Node {
     admission: Arc<Admission>,
-    upload_size: f64,
+    upload_size: usize,
     /// Uploads per second. Refused devices go elsewhere.
     offered_rate: f64,
-    link_rate: f64,
     /// The uploads per second that the CPU or the replicas validate.
     validation_rate: f64,
-    storage_seconds: f64,
-    /// What a saturated link adds to a commit, for each multiple of its rate that uploads demand.
-    saturation_seconds: f64,
-    remaining_bytes: Vec<f64>,
-    validating: VecDeque<VerdictTimer>,
-    queued: Vec<VerdictTimer>,
-    committing: Vec<VerdictTimer>,
+    commit_seconds: f64,
+    /// Every upload whose number is a multiple of this sends nothing.
+    stall_period: usize,
+    offered_count: usize,
+    /// Each with the time of its last byte.
+    arriving: Vec<(Instant, Option<WindowGuard>)>,
+    validating: VecDeque<(Instant, WindowGuard)>,
+    queued: Vec<(Instant, WindowGuard)>,
+    committing: Vec<(Instant, WindowGuard)>,
     commit_started_at: Instant,
 }
 
@@ -35,22 +40,20 @@ struct Totals {
     refused_count: u32,
     verdict_rate: f64,
     p99_seconds: f64,
-    /// The most that the open uploads could have sent, as a multiple of the link's rate.
-    peak_demand: f64,
 }
 
 impl Node {
-    /// Is offered 200 MB/s of large uploads.
-    fn with_link(link_rate: f64) -> Self {
+    /// Is offered `load_factor` times the small uploads that it can validate.
+    fn new(load_factor: f64) -> Self {
         Self {
-            admission: Admission::new(COMMIT_INTERVAL).into(),
-            upload_size: 10e6,
-            offered_rate: 20.0,
-            link_rate,
+            admission: Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE).into(),
+            upload_size: SMALL_UPLOAD_SIZE,
+            offered_rate: 400.0 * load_factor,
             validation_rate: 400.0,
-            storage_seconds: 0.25,
-            saturation_seconds: 0.75,
-            remaining_bytes: Vec::new(),
+            commit_seconds: 0.1,
+            stall_period: usize::MAX,
+            offered_count: 0,
+            arriving: Vec::new(),
             validating: VecDeque::new(),
             queued: Vec::new(),
             committing: Vec::new(),
@@ -58,12 +61,13 @@ impl Node {
         }
     }
 
-    /// Is offered `load_factor` times the small uploads that it can validate.
-    fn with_small_uploads(load_factor: f64) -> Self {
+    fn with_large_uploads() -> Self {
         Self {
-            upload_size: 234e3,
-            offered_rate: 400.0 * load_factor,
-            ..Self::with_link(1e9)
+            admission: Admission::new(COMMIT_INTERVAL, LARGE_UPLOAD_SIZE).into(),
+            upload_size: LARGE_UPLOAD_SIZE,
+            offered_rate: 90.0,
+            commit_seconds: 0.6,
+            ..Self::new(0.0)
         }
     }
 
@@ -71,21 +75,21 @@ impl Node {
         let (mut totals, mut latencies) = (Totals::default(), Vec::new());
         for step_index in 0..seconds * 100 {
             for _ in 0..count_events(self.offered_rate, step_index) {
-                match self.admission.try_admit(self.count_uploads()) {
-                    Ok(()) => self.remaining_bytes.push(self.upload_size),
-                    Err(_) => totals.refused_count += 1,
-                }
+                totals.refused_count += u32::from(self.offer_upload().is_err());
             }
             advance(STEP).await;
-            let demand = self.remaining_bytes.len() as f64 * DEVICE_RATE / self.link_rate;
-            totals.peak_demand = totals.peak_demand.max(demand);
-            self.receive_bytes(DEVICE_RATE * STEP.as_secs_f64() / demand.max(1.0));
+            let now = Instant::now();
+            for _arrival in self.arriving.extract_if(.., |(end, _)| *end <= now) {
+                (self.validating).push_back((now, self.admission.track_verdict()));
+            }
             let valid_count = count_events(self.validation_rate, step_index);
-            (self.queued).extend(
-                self.validating
-                    .drain(..valid_count.min(self.validating.len())),
-            );
-            latencies.extend(self.advance_commit(demand));
+            let valid = (self.validating).drain(..valid_count.min(self.validating.len()));
+            self.queued.extend(valid);
+            if self.commit_started_at.elapsed().as_secs_f64() >= self.commit_seconds {
+                latencies.extend(self.committing.drain(..).map(|(start, _)| now - start));
+                self.committing = std::mem::take(&mut self.queued);
+                self.commit_started_at = now;
+            }
         }
         latencies.sort();
         totals.verdict_rate = latencies.len() as f64 / f64::from(seconds);
@@ -94,41 +98,16 @@ impl Node {
         totals
     }
 
-    fn compute_limit(&self) -> Option<usize> {
-        self.admission.compute_limit(self.count_uploads())
-    }
-
-    fn count_uploads(&self) -> usize {
-        self.remaining_bytes.len()
-            + self.validating.len()
-            + self.queued.len()
-            + self.committing.len()
-    }
-
-    fn receive_bytes(&mut self, byte_count: f64) {
-        let upload_count = self.count_uploads();
-        self.remaining_bytes.retain_mut(|remaining| {
-            *remaining -= byte_count;
-            if *remaining <= 0.0 {
-                (self.validating).push_back(self.admission.start_timer(upload_count));
-            }
-            *remaining > 0.0
-        });
-    }
-
-    /// Returns the latencies of a batch that has ended.
-    fn advance_commit(&mut self, demand: f64) -> Vec<Duration> {
-        let elapsed = self.commit_started_at.elapsed();
-        let saturation = if demand > 1.0 { demand } else { 0.0 };
-        if elapsed.as_secs_f64() < self.storage_seconds + self.saturation_seconds * saturation {
-            return Vec::new();
-        }
-        let batch = std::mem::take(&mut self.committing);
-        if elapsed >= COMMIT_INTERVAL {
-            self.committing = std::mem::take(&mut self.queued);
-            self.commit_started_at = Instant::now();
-        }
-        (batch.iter().map(|timer| timer.started_at.elapsed())).collect()
+    fn offer_upload(&mut self) -> Result<(), Overload> {
+        let arrival = self.admission.try_admit(DEVICE_ID, self.arriving.len())?;
+        self.offered_count += 1;
+        let device_rate = DEVICE_RATES[self.offered_count % DEVICE_RATES.len()];
+        let seconds = match self.offered_count % self.stall_period {
+            0 => 1e6,
+            _ => self.upload_size as f64 / device_rate,
+        };
+        (self.arriving).push((Instant::now() + Duration::from_secs_f64(seconds), arrival));
+        Ok(())
     }
 }
 
@@ -138,136 +117,158 @@ fn count_events(rate: f64, step_index: u32) -> usize {
     count_before(step_index + 1) - count_before(step_index)
 }
 
+#[track_caller]
+fn assert_busy_with_short_queue(node: &Node, totals: &Totals) {
+    let min_rate = 0.9 * node.validation_rate;
+    assert!(totals.verdict_rate > min_rate, "{totals:?}");
+    assert!(totals.p99_seconds < 3.0, "{totals:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_with_spare_capacity_refuses_nothing() {
-    assert_eq!(Node::with_link(250e6).run(120).await.refused_count, 0);
-    assert_eq!(
-        Node::with_small_uploads(0.95).run(120).await.refused_count,
-        0
-    );
+    let mut node = Node::new(0.95);
+    assert_eq!(node.run(30).await.refused_count, 0);
+    node.stall_period = 7;
+    assert_eq!(node.run(30).await.refused_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_node_admits_any_burst() {
-    assert_eq!(Admission::new(COMMIT_INTERVAL).try_admit(100_000), Ok(()));
+async fn a_round_of_large_uploads_starts_without_refusals() {
+    assert_eq!(Node::with_large_uploads().run(60).await.refused_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_saturated_link_stays_busy_without_a_growing_backlog() {
-    for link_rate in [160e6, 100e6, 50e6] {
-        let mut node = Node::with_link(400e6);
-        node.run(10).await;
-        node.link_rate = link_rate;
-        node.run(40).await;
-        let totals = node.run(120).await;
-        assert!(totals.peak_demand < 2.5, "{totals:?}");
-        assert!(
-            totals.verdict_rate * node.upload_size > 0.85 * link_rate,
-            "{totals:?}"
-        );
-        assert!(totals.p99_seconds < 3.0, "{totals:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn saturated_validation_stays_busy_with_a_short_queue() {
-    for load_factor in [2.0, 5.0] {
-        let mut node = Node::with_small_uploads(load_factor);
-        node.run(15).await;
-        let totals = node.run(120).await;
-        assert!(
-            totals.verdict_rate > 0.9 * node.validation_rate,
-            "{totals:?}"
-        );
-        assert!(totals.p99_seconds < 3.0, "{totals:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_limit_ends_after_the_overload() {
-    let mut node = Node::with_link(100e6);
-    node.run(30).await;
-    assert!(node.compute_limit().is_some());
-    node.link_rate = 400e6;
+async fn an_idle_node_remembers_its_capacity() {
+    let mut node = Node::new(5.0);
+    node.validation_rate = 4_000.0;
+    node.run(10).await;
+    node.offered_rate = 0.0;
     node.run(60).await;
-    assert_eq!(node.compute_limit(), None);
+    node.offered_rate = 2_000.0;
+    assert_eq!(node.run(10).await.refused_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_storage_causes_refusals_only_for_seconds() {
-    for (storage_seconds, max_refused_count) in [(0.7, 0), (1.5, 200), (3.0, 300)] {
-        let mut node = Node::with_link(400e6);
-        node.run(30).await;
-        node.storage_seconds = storage_seconds;
-        let totals = node.run(30).await;
-        assert!(totals.refused_count <= max_refused_count, "{totals:?}");
-        assert_eq!(node.run(120).await.refused_count, 0, "{storage_seconds}");
+async fn the_queue_is_short_from_the_onset_of_an_overload() {
+    for load_factor in [2.0, 5.0, 50.0] {
+        let mut node = Node::new(load_factor);
+        let totals = node.run(15).await;
+        assert_busy_with_short_queue(&node, &totals);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_window_follows_the_capacity_down_and_up() {
+    let mut node = Node::new(5.0);
+    for validation_rate in [400.0, 50.0, 1_000.0] {
+        node.validation_rate = validation_rate;
+        node.run(20).await;
+        let totals = node.run(20).await;
+        assert_busy_with_short_queue(&node, &totals);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_storage_causes_refusals_only_at_first() {
+    for commit_seconds in [0.7, 1.5, 3.0, 6.0] {
+        let mut node = Node::new(0.1);
+        node.run(10).await;
+        node.commit_seconds = commit_seconds;
+        node.run(120).await;
+        assert_eq!(node.run(60).await.refused_count, 0, "{commit_seconds}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_storage_refuses_large_uploads_only_at_first() {
+    for commit_seconds in [0.9, 1.5, 3.0] {
+        let mut node = Node::with_large_uploads();
+        node.run(40).await;
+        node.commit_seconds = commit_seconds;
+        node.run(60).await;
+        assert_eq!(node.run(60).await.refused_count, 0, "{commit_seconds}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_target_falls_again_after_slow_storage() {
-    let mut node = Node::with_small_uploads(0.5);
-    node.storage_seconds = 2.0;
-    node.run(60).await;
-    assert_eq!(node.run(30).await.refused_count, 0);
-    node.storage_seconds = 0.25;
-    node.run(10).await;
-    node.offered_rate *= 4.0;
-    node.run(15).await;
-    let totals = node.run(60).await;
-    assert!(totals.p99_seconds < 3.0, "{totals:?}");
+    let mut node = Node::new(2.0);
+    node.commit_seconds = 3.0;
+    node.run(30).await;
+    node.commit_seconds = 0.1;
+    node.run(90).await;
+    let totals = node.run(20).await;
+    assert_busy_with_short_queue(&node, &totals);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stall_refuses_new_uploads_until_shortly_after_it() {
-    let mut node = Node::with_link(400e6);
+async fn a_stall_refuses_new_uploads_until_it_ends() {
+    let mut node = Node::new(0.25);
     node.run(10).await;
-    node.storage_seconds = 5.0;
+    node.commit_seconds = 5.0;
     node.run(4).await;
-    assert_eq!(node.compute_limit(), Some(MIN_UPLOAD_LIMIT));
-    node.storage_seconds = 0.25;
-    node.run(5).await;
-    assert_eq!(node.run(60).await.refused_count, 0);
+    assert_eq!(node.admission.compute_window_size(), MIN_WINDOW_SIZE);
+    node.commit_seconds = 0.1;
+    node.run(1).await;
+    assert_eq!(node.run(30).await.refused_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_stall_under_light_load_does_not_hold_back_a_later_ramp() {
-    let mut node = Node::with_link(4e9);
-    node.offered_rate = 5.0;
+    let mut node = Node::new(0.01);
     node.run(10).await;
-    node.storage_seconds = 3.0;
+    node.commit_seconds = 3.0;
     node.run(3).await;
-    node.storage_seconds = 0.25;
-    node.offered_rate = 200.0;
-    node.run(15).await;
-    assert_eq!(node.run(30).await.refused_count, 0);
+    node.commit_seconds = 0.1;
+    node.run(10).await;
+    node.offered_rate = 350.0;
+    assert_eq!(node.run(10).await.refused_count, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_starting_node_does_not_admit_all_waiting_devices_at_once() {
-    let mut node = Node::with_link(400e6);
-    node.offered_rate = 1_000.0;
-    node.admission.set_start_limit(100.0);
-    let totals = node.run(60).await;
-    assert!(totals.peak_demand < 3.0, "{totals:?}");
-    assert!(totals.verdict_rate > 25.0, "{totals:?}");
+async fn refused_devices_return_at_the_rate_of_the_capacity() {
+    let admission = Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE);
+    let refuse_devices = |count| (0..count).map(|_| admission.schedule_retry()).last();
+    let to_seconds = |delay: Option<Duration>| delay.unwrap().as_secs();
+    assert_eq!(to_seconds(refuse_devices(1)), 0);
+    assert_eq!(to_seconds(refuse_devices(5 * 192)), 5);
+    assert_eq!(to_seconds(refuse_devices(100_000)), 30);
+    advance(Duration::from_secs(30)).await;
+    assert_eq!(to_seconds(refuse_devices(1)), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_small_earlier_load_sets_no_start_limit() {
-    let admission = Admission::new(COMMIT_INTERVAL);
-    admission.set_start_limit(10.0);
-    assert_eq!(admission.compute_limit(10), None);
+async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
+    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let delay = Mutex::new(Duration::from_millis(80));
+    let check_refusals = async {
+        for (delay_ms, expected) in [(80, None), (500, Some(Overload::Congestion)), (80, None)] {
+            *delay.lock() = Duration::from_millis(delay_ms);
+            for _ in 0..20 {
+                drop(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE));
+                sleep(Duration::from_millis(50)).await;
+            }
+            assert_eq!(
+                admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE).err(),
+                expected
+            );
+            assert!(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE - 1).is_ok());
+        }
+        assert!(admission.try_admit(DEVICE_ID, 2 * MIN_WINDOW_SIZE).is_err());
+        sleep(Duration::from_secs(5)).await;
+        assert!(admission.try_admit(DEVICE_ID, 2 * MIN_WINDOW_SIZE).is_ok());
+    };
+    tokio::select! {
+        never = admission.run_probe(pending::<()>, || sleep(*delay.lock())) => never,
+        () = check_refusals => {}
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_retry_delay_grows_with_the_refusals() {
-    let admission = Admission::new(COMMIT_INTERVAL);
-    admission.set_start_limit(100.0);
-    let refuse_devices = |count| (0..count).map(|_| admission.try_admit(100)).last().unwrap();
-    assert_eq!(refuse_devices(500), Err(Duration::from_secs(5)));
-    assert_eq!(refuse_devices(5_000), Err(MAX_RETRY_DELAY));
-    advance(Duration::from_secs(5)).await;
-    assert!(admission.try_admit(200).unwrap_err() < Duration::from_secs(1));
+async fn repeated_failing_uploads_do_not_fill_the_window() {
+    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    admission.record_failed_upload(RoundNumber::FIRST, DEVICE_ID);
+    let attempts =
+        (0..2 * admission.compute_window_size()).map(|_| admission.try_admit(DEVICE_ID, 0));
+    assert!(attempts.collect::<Result<Vec<_>, _>>().is_ok());
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) enum StagingError {
     #[error("the aggregator's staging budget is used up")]
     Overloaded,
+    #[error("this device lost a slot for being too slow, and few slots are free")]
+    Suspended,
     #[error("the aggregator holds only the first {received_bytes} bytes of this upload")]
     WrongOffset { received_bytes: usize },
     #[error("the body stopped after {received_bytes} bytes")]

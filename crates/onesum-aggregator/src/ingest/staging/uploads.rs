@@ -188,7 +188,7 @@ impl Staging {
             Some(DeviceState::Suspended)
                 if self.count_free_slots() <= self.slot_count().div_ceil(SPARE_FREE_DIVISOR) =>
             {
-                return Err(StagingError::Overloaded);
+                return Err(StagingError::Suspended);
             }
             _ => OpenUpload::new(*entry, self.acquire_slot()?, self.start_pace()),
         };

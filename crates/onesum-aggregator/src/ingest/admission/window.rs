@@ -1,0 +1,146 @@
+//! Limits the uploads that await a verdict to as many as the node has shown that it finishes within
+//! a target time. By Little's law, none then waits longer, whichever step is the bottleneck. No I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::target::Target;
+
+/// A node with fewer uploads refuses none.
+pub(crate) const MIN_WINDOW_SIZE: usize = 16;
+/// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
+const INITIAL_CAPACITY: usize = 384;
+const INITIAL_CAPACITY_BYTES: usize = 1 << 30;
+
+/// A new upload is in the window for this long, since a small one is complete by then. One that
+/// stalls therefore keeps nobody out.
+const ARRIVAL_DURATION: Duration = Duration::from_secs(1);
+/// What a typical device sends in that time. A larger upload counts only with this share of its bytes.
+const ARRIVAL_BYTES: f64 = 1.25e6;
+
+/// The longest time that a refused device is told to wait.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// Ids ascend with time.
+pub(super) type UploadId = u64;
+
+pub(super) struct Window {
+    target: Target,
+    arrival_weight: f64,
+    /// The most verdicts within one target time, since the last late one.
+    capacity: usize,
+    arrival_times: BTreeMap<UploadId, Instant>,
+    pending: BTreeMap<UploadId, PendingUpload>,
+    /// Those within the target time.
+    verdict_times: VecDeque<Instant>,
+    /// The latest verdict before those.
+    expired_verdict_at: Option<Instant>,
+    verdict_count: usize,
+    next_id: UploadId,
+    /// When the last refused device was told to return.
+    last_retry_at: Instant,
+}
+
+struct PendingUpload {
+    completed_at: Instant,
+    earlier_verdict_count: usize,
+}
+
+impl Window {
+    pub fn new(commit_interval: Duration, upload_size: usize) -> Self {
+        Self {
+            target: Target::new(commit_interval),
+            arrival_weight: (ARRIVAL_BYTES / upload_size as f64).min(1.0),
+            capacity: INITIAL_CAPACITY.min(INITIAL_CAPACITY_BYTES / upload_size),
+            arrival_times: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            verdict_times: VecDeque::new(),
+            expired_verdict_at: None,
+            verdict_count: 0,
+            next_id: 0,
+            last_retry_at: Instant::now(),
+        }
+    }
+
+    /// Returns the most uploads that the window takes now.
+    pub fn compute_size(&mut self) -> usize {
+        let is_stalled = (self.pending.first_key_value())
+            .is_some_and(|(_, oldest)| self.target.is_late(oldest.completed_at.elapsed()));
+        match is_stalled {
+            true => self.count_recent_verdicts(),
+            false => self.capacity,
+        }
+        .max(MIN_WINDOW_SIZE)
+    }
+
+    pub fn is_full(&mut self) -> bool {
+        while let Some(oldest) = self.arrival_times.first_entry()
+            && oldest.get().elapsed() >= ARRIVAL_DURATION
+        {
+            oldest.remove();
+        }
+        let arrival_count = self.arrival_times.len() as f64 * self.arrival_weight;
+        self.pending.len() + arrival_count as usize >= self.compute_size()
+    }
+
+    pub fn add_arrival(&mut self) -> UploadId {
+        self.next_id += 1;
+        self.arrival_times.insert(self.next_id, Instant::now());
+        self.next_id
+    }
+
+    pub fn add_complete_upload(&mut self) -> UploadId {
+        self.next_id += 1;
+        let upload = PendingUpload {
+            completed_at: Instant::now(),
+            earlier_verdict_count: self.verdict_count,
+        };
+        self.pending.insert(self.next_id, upload);
+        self.next_id
+    }
+
+    /// Removes an arrival, or a complete upload that has its verdict.
+    pub fn remove_upload(&mut self, id: UploadId) {
+        self.arrival_times.remove(&id);
+        let Some(upload) = self.pending.remove(&id) else {
+            return;
+        };
+        let latency = upload.completed_at.elapsed();
+        self.verdict_count += 1;
+        let upload_count = self.pending.len() + self.verdict_count - upload.earlier_verdict_count;
+        if let Some(peak_count) = self.target.record_verdict(latency, upload_count) {
+            // The window shrank without need.
+            self.capacity = self.capacity.max(peak_count);
+        }
+        self.verdict_times.push_back(Instant::now());
+        let (recent_count, target) = (self.count_recent_verdicts(), self.target.get_duration());
+        // Verdicts come in batches, and the work on the oldest began after the batch before it.
+        let work_time =
+            (self.expired_verdict_at).map_or(target, |time| time.elapsed().min(target + latency));
+        let capacity = (recent_count as f64 * target.div_duration_f64(work_time)) as usize;
+        if self.target.is_late(latency) || capacity > self.capacity {
+            self.capacity = capacity;
+        }
+    }
+
+    /// Returns a refused device's delay. Devices return at the rate of the node's capacity, so
+    /// however many wait, their retries do not become the load.
+    pub fn schedule_retry(&mut self) -> Duration {
+        let now = Instant::now();
+        let delay = (self.last_retry_at.duration_since(now)
+            + self.target.get_duration() / self.capacity.max(MIN_WINDOW_SIZE) as u32)
+            .min(MAX_RETRY_DELAY);
+        self.last_retry_at = now + delay;
+        delay
+    }
+
+    fn count_recent_verdicts(&mut self) -> usize {
+        let target = self.target.get_duration();
+        let old_count = (self.verdict_times).partition_point(|time| time.elapsed() > target);
+        let expired_at = self.verdict_times.drain(..old_count).next_back();
+        self.expired_verdict_at = expired_at.or(self.expired_verdict_at);
+        self.verdict_times.len()
+    }
+}
