@@ -16,6 +16,7 @@ use onesum_protocol::api::{EPOCHS_PATH, WITNESS_PATH};
 use onesum_sim::{Behavior, Recorder};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use url::Url;
 
 use crate::cluster::{Cluster, DirectTransport, parse_aggregator_index};
 use crate::network::{ConnectionError, Host};
@@ -28,11 +29,16 @@ pub fn create_client(
     recorder: Option<&Arc<Recorder>>,
 ) -> Client {
     let transport = PhoneTransport::new(cluster, plan, recorder);
-    create_client_over(cluster, cluster.get_trust(), transport)
+    let url_count = if plan.knows_one_url {
+        1
+    } else {
+        cluster.urls.len()
+    };
+    create_client_over(&cluster.urls[..url_count], cluster.get_trust(), transport)
 }
 
 pub fn create_client_over(
-    cluster: &Cluster,
+    urls: &[Url],
     trust: Arc<Trust>,
     transport: impl Transport + 'static,
 ) -> Client {
@@ -42,7 +48,7 @@ pub fn create_client_over(
         retry_timeout: defaults.outage_timeout,
         ..defaults
     };
-    Client::with_transport(trust, cluster.urls.to_vec(), Arc::new(transport), options)
+    Client::with_transport(trust, urls.to_vec(), Arc::new(transport), options)
         .expect("the cluster's URLs are valid")
 }
 

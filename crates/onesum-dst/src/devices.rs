@@ -125,7 +125,7 @@ impl LongLivedDevice {
             inner: PhoneTransport::new(cluster, PhonePlan::RELIABLE, None),
             delivery: sender,
         };
-        let client = create_client_over(cluster, cluster.trust_file.clone(), transport);
+        let client = create_client_over(&cluster.urls, cluster.trust_file.clone(), transport);
         Self {
             cluster: cluster.clone(),
             client: client.with_device(store.clone()),

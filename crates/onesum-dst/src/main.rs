@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `report`, `trace` | What a seed found, and what happened in it. |
+//! | `processor` | The virtual cost of each host's computation. |
 //! | `network` | Carries calls between hosts, under the active fault rules. |
 //! | `plan` | The deployment, phones and faults of a seed. No I/O. |
 //! | `timeline` | Checks how long each round stayed open. No I/O. |
@@ -25,6 +26,7 @@ mod operator;
 mod phones;
 mod plan;
 mod process;
+mod processor;
 mod report;
 mod simulation;
 mod timeline;
@@ -36,11 +38,12 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{Parser, value_parser};
 
-use crate::plan::Profile;
+use crate::plan::{GroupPlan, Profile};
 use crate::report::Summary;
 
 /// Simulates a onesum deployment under seeded faults, and checks its promises.
@@ -63,6 +66,15 @@ enum Command {
     },
     /// Runs one seed and prints its whole trace. Exits with 1 if it fails.
     Replay { seed: u64 },
+    /// Runs one round without faults on many aggregators, and prints its costs. Exits with 1 if it fails.
+    Scale {
+        #[arg(long, default_value = "128")]
+        aggregators: NonZeroUsize,
+        #[arg(long, default_value_t = 400_000, value_parser = value_parser!(u32).range(1_000..=500_000))]
+        phones: u32,
+        #[arg(long, default_value_t = 180, value_parser = value_parser!(u64).range(1..=3_600))]
+        round_seconds: u64,
+    },
     /// Adds the summaries of disjoint ranges. Exits with 1 if any has a failure.
     Merge {
         #[arg(required = true)]
@@ -94,6 +106,20 @@ fn main() -> Result<ExitCode> {
             summary.has_passed()
         }
         Command::Replay { seed } => process::replay_seed(seed)?,
+        Command::Scale {
+            aggregators,
+            phones,
+            round_seconds,
+        } => {
+            let plan = GroupPlan::for_large_round(
+                aggregators.get(),
+                phones,
+                Duration::from_secs(round_seconds),
+            );
+            let summary = Summary::from(process::run_large_round(plan)?);
+            print!("{summary}");
+            summary.has_passed()
+        }
         Command::Merge { summaries } => {
             let mut total = Summary::default();
             for path in summaries {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_runtime::unwrap_joined;
+use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::processor::{Processor, Work};
 use crate::trace;
 
 /// The latency of a request or a reply, in milliseconds.
@@ -78,6 +80,8 @@ pub enum Rule {
     Hosts(HostFault, Vec<Host>),
     /// Each write of these hosts takes up to this much longer.
     SlowDisks(Duration, Vec<Host>),
+    /// The computation of these hosts takes this many times as long.
+    SlowProcessors(u32, Vec<Host>),
     Links {
         fault: LinkFault,
         sources: Vec<Host>,
@@ -98,9 +102,12 @@ pub struct RuleGuard {
 #[error("the connection failed")]
 pub struct ConnectionError;
 
-/// The network. Clones share their rules.
+/// The network, and the processors of its hosts. Clones share both.
 #[derive(Clone, Default)]
-pub struct Network(Arc<watch::Sender<State>>);
+pub struct Network(
+    Arc<watch::Sender<State>>,
+    Arc<Mutex<BTreeMap<Host, Processor>>>,
+);
 
 #[derive(Default)]
 struct State {
@@ -140,6 +147,17 @@ impl Network {
             }
         }
         sleep(latency).await;
+    }
+
+    /// Waits until the processor of `host` has done its earlier work and `work`.
+    pub async fn run_work(&self, host: Host, work: Work) {
+        let get_factor = |rule: &Rule| match rule {
+            Rule::SlowProcessors(factor, hosts) if hosts.contains(&host) => *factor,
+            _ => 1,
+        };
+        let slowdown: u32 = self.0.borrow().rules.values().map(get_factor).product();
+        let done = (self.1.lock().entry(host).or_default()).add_work(work.get_cost() * slowdown);
+        done.await;
     }
 
     /// Waits until `host` has `fault`.
@@ -229,7 +247,7 @@ impl State {
     fn has_any_fault(&self, host: Host, faults: &[HostFault]) -> bool {
         self.rules.values().any(|rule| match rule {
             Rule::Hosts(fault, hosts) => faults.contains(fault) && hosts.contains(&host),
-            Rule::SlowDisks(..) | Rule::Links { .. } => false,
+            Rule::SlowDisks(..) | Rule::SlowProcessors(..) | Rule::Links { .. } => false,
         })
     }
 
@@ -245,7 +263,7 @@ impl State {
                 let is_affected = sources.contains(&source) && targets.contains(&target);
                 (is_affected && rand::random_bool(*probability)).then_some((*fault, rule_id))
             }
-            Rule::Hosts(..) | Rule::SlowDisks(..) => None,
+            Rule::Hosts(..) | Rule::SlowDisks(..) | Rule::SlowProcessors(..) => None,
         })
     }
 }

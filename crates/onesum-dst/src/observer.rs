@@ -115,9 +115,14 @@ impl Observer {
             !has_fault(HostFault::Crash) && !has_fault(HostFault::Pause)
         };
         for index in (0..self.cluster.urls.len()).filter(is_running) {
-            while self.reader.fetch_result(index, round).await != FetchStatus::Complete {
-                sleep_randomly(REQUEST_INTERVAL_MS).await;
-            }
+            self.wait_for_result_at(index, round).await;
+        }
+    }
+
+    /// Waits until the aggregator with `index` has served the whole result of `round`.
+    pub async fn wait_for_result_at(&self, index: usize, round: RoundNumber) {
+        while self.reader.fetch_result(index, round).await != FetchStatus::Complete {
+            sleep_randomly(REQUEST_INTERVAL_MS).await;
         }
     }
 }

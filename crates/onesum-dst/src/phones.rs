@@ -121,6 +121,11 @@ impl Phones {
         receipt.map(|_| number)
     }
 
+    /// Counts the phones that have started.
+    pub fn count_phones(&self) -> u32 {
+        self.next_index.load(Ordering::Relaxed)
+    }
+
     /// The last round in which a finished phone took part.
     pub fn find_last_round(&self) -> Option<RoundNumber> {
         self.finished
@@ -147,7 +152,8 @@ impl Phones {
             match check_refusal(record, is_refused) {
                 Ok(()) => {}
                 Err(Discrepancy::UnrecordedRefusal(_))
-                    if self.cluster.rollbacks.may_have_lost_log(record.round) => {}
+                    if self.cluster.rollbacks.may_have_lost_log(record.round)
+                        || self.cluster.rollbacks.may_have_lost_result(record.round) => {}
                 Err(discrepancy) => trace::record_violation(discrepancy),
             }
         }

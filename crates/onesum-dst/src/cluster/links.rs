@@ -2,6 +2,7 @@
 
 use std::fmt::{Debug, Display};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,6 +23,7 @@ use super::Cluster;
 use super::process::Process;
 use crate::network::{ConnectionError, Host, HostFault};
 use crate::plan::STORE_COUNT;
+use crate::processor::Work;
 use crate::trace::{self, format_variant_name};
 
 /// The timeout of a ledger call, as in the etcd client.
@@ -30,6 +32,8 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most commits in one message of a watch, as in etcd.
 const MAX_WATCH_BATCH: usize = 1_000;
+/// Only the key of a batch has this.
+const BATCH_KEY_PART: &str = "/log/";
 const FULL_DISK_MESSAGE: &str = "no space left on device";
 
 /// Connects an operator's command to the ledger and the replicas.
@@ -117,6 +121,7 @@ impl LedgerLink {
         request: String,
         effect: impl Future<Output = Result<T, LedgerError>> + Send + 'static,
     ) -> Result<T, LedgerError> {
+        (self.0.cluster.ledger_request_count).fetch_add(1, Ordering::Relaxed);
         (timeout(LEDGER_TIMEOUT, self.0.send_request(request, effect)).await)
             .map_err(|_| LedgerError::Timeout(LEDGER_TIMEOUT))?
             .map_err(|error| LedgerError::Unavailable(error.to_string()))?
@@ -171,6 +176,13 @@ impl Ledger for LedgerLink {
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         let (link, ledger) = (self.0.clone(), self.1.clone());
         let request = format!("commit {}", list_written_keys(&transaction).join(" "));
+        if request.contains(BATCH_KEY_PART) {
+            (link
+                .cluster
+                .network
+                .run_work(link.process.host, Work::Batch))
+            .await;
+        }
         let effect = async move {
             if link.has_fault(HostFault::FullDisk) {
                 return Err(LedgerError::Full(FULL_DISK_MESSAGE.into()));
@@ -219,6 +231,7 @@ impl Backend for StoreLink {
             if link.has_fault(HostFault::FullDisk) {
                 return Err(BackendError::Failed(FULL_DISK_MESSAGE.into()));
             }
+            (link.cluster.network.run_work(link.target, Work::StoreWrite)).await;
             store.put(&name, content).await?;
             link.cluster.network.wait_for_disk(link.target).await;
             Ok(())

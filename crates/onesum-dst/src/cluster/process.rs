@@ -9,6 +9,7 @@ use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
 
 use crate::network::{ConnectionError, Host, HostFault, Network};
+use crate::processor::Work;
 
 #[derive(Clone)]
 pub(super) struct Process {
@@ -61,6 +62,7 @@ impl Process {
     ) -> Result<T, ConnectionError> {
         self.wait_until_running().await;
         let result = self.network.send_request(self.host, target, effect).await;
+        self.network.run_work(self.host, Work::Reply).await;
         self.wait_until_running().await;
         result
     }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Cluster;
 use crate::network::{ConnectionError, Host, HostFault};
+use crate::processor::Work;
 use crate::trace::{self, format_variant_name};
 
 pub struct ReplicaHost {
@@ -122,6 +123,9 @@ impl ReplicaHost {
             _ => &[],
         };
         let wait_for_turn = async {
+            if let Request::ValidateUpload(_) = request {
+                network.run_work(host, Work::Query).await;
+            }
             network.wait_for_recovery(host, delays).await;
             self.queue.lock().await
         };

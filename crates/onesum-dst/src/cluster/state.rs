@@ -1,6 +1,8 @@
 //! The disks, the running processes, and what the simulation has seen of the rounds.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use onesum_aggregator::Admin;
 use onesum_protocol::{
@@ -52,6 +54,10 @@ pub struct Cluster {
     pub rollbacks: Rollbacks,
     /// Those of every acknowledged `revoke` command.
     pub revoked_devices: Mutex<Vec<DeviceId>>,
+    /// From the last byte of each upload to its receipt.
+    pub receipt_waits: Mutex<Vec<Range<Instant>>>,
+    /// Without the messages of watches.
+    pub(super) ledger_request_count: AtomicU64,
     last_round: watch::Sender<RoundNumber>,
 }
 
@@ -60,6 +66,7 @@ impl Cluster {
     pub fn new(plan: GroupPlan, history: EventLog) -> Self {
         let TestReplicas { fixture, replicas } = TestReplicas::without_ratchet(|parameters| {
             parameters.dimension = DIMENSION;
+            parameters.max_clients = plan.max_clients;
             parameters.norm_bound = plan.norm_bound;
         });
         let trust = Trust {
@@ -92,6 +99,8 @@ impl Cluster {
             timeline: Mutex::default(),
             rollbacks: Rollbacks::default(),
             revoked_devices: Mutex::default(),
+            receipt_waits: Mutex::default(),
+            ledger_request_count: AtomicU64::default(),
             last_round: watch::Sender::new(RoundNumber::FIRST),
         }
     }
@@ -121,6 +130,10 @@ impl Cluster {
         *self.latest_trust.lock() = Arc::new(trust);
         self.timeline.lock().forget_rounds();
         self.observe_open_round(&self.get_ledger()).await;
+    }
+
+    pub fn count_ledger_requests(&self) -> u64 {
+        self.ledger_request_count.load(Ordering::Relaxed)
     }
 
     pub fn get_ledger(&self) -> MemoryLedger {

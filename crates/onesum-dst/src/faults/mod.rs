@@ -250,6 +250,7 @@ fn classify_rule(rule: &Rule) -> String {
         }
         Rule::Hosts(fault, hosts) => format!("{fault} {}", hosts[0]),
         Rule::SlowDisks(_, hosts) => format!("slow_disk {}", hosts[0]),
+        Rule::SlowProcessors(_, hosts) => format!("slow_processor {}", hosts[0]),
         Rule::Links { fault, .. } => fault.to_string(),
     }
 }

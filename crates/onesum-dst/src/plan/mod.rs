@@ -5,12 +5,14 @@
 
 mod disaster;
 mod fault;
+mod overload;
 mod phones;
 mod profiles;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
 use onesum_protocol::{MIN_MEMBER_COUNT, REPLICA_COUNT, RoundNumber};
 use onesum_sim::derive_rng;
 use rand::RngExt;
@@ -19,6 +21,7 @@ use rand::seq::IndexedRandom;
 
 pub use self::disaster::{Disaster, DisasterKind, EpochStart};
 pub use self::fault::{Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
+pub use self::overload::OVERLOAD_START;
 pub use self::phones::{PhonePlan, SecondUpload};
 use crate::network::{Host, draw_log_uniform};
 
@@ -36,6 +39,7 @@ pub struct GroupPlan {
     pub aggregator_count: usize,
     pub round_duration: Duration,
     pub commit_interval: Duration,
+    pub max_clients: u32,
     /// If not, each seed begins with the first start of the deployment.
     pub has_prefix: bool,
     /// The small rounds that the prefix finishes.
@@ -93,6 +97,8 @@ pub enum Profile {
     TotalRestart,
     /// One aggregator restarts repeatedly. Nothing else stops, so all time is intake time.
     CrashLoop,
+    /// Phones arrive at three times the capacity of one aggregator or of the replicas.
+    Overload,
 }
 
 /// When something happens.
@@ -138,6 +144,7 @@ impl GroupPlan {
             [&[(0, 9), (1, 1)][..], &[(0, 1), (1, 12), (2, 7)]]
                 .map(|counts| u64::from(has_prefix) * choose_weighted(rng, counts));
         Self {
+            max_clients: u16::MAX.into(),
             has_prefix,
             finished_round_count,
             pending_round_count,
@@ -147,6 +154,26 @@ impl GroupPlan {
             initial_member_count: choose_weighted(rng, &member_counts),
             has_models: rng.random_bool(0.5),
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
+        }
+    }
+
+    /// Describes a deployment without a prefix, for one large round.
+    pub fn for_large_round(
+        aggregator_count: usize,
+        max_clients: u32,
+        round_duration: Duration,
+    ) -> Self {
+        Self {
+            aggregator_count,
+            round_duration,
+            commit_interval: Duration::from_millis(DEFAULT_COMMIT_INTERVAL_MS),
+            max_clients,
+            has_prefix: false,
+            finished_round_count: 0,
+            pending_round_count: 0,
+            initial_member_count: 0,
+            has_models: false,
+            norm_bound: None,
         }
     }
 
@@ -199,6 +226,7 @@ impl SeedPlan {
                 Profile::CrashLoop,
                 u32::from(group.aggregator_count > 1 && group.has_prefix),
             ),
+            (Profile::Overload, u32::from(group.has_prefix)),
         ];
         let profile = choose_weighted(&mut rng, &profiles);
         let mut planner = Planner { group, rng };
@@ -212,14 +240,19 @@ impl SeedPlan {
                 .draw_list(BURSTS_PER_SEED, Planner::draw_burst)
                 .concat(),
         );
-        // The fault model allows one such replica.
-        faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
+        // The fault model allows one such replica. It would change the capacity of the replicas.
+        if profile != Profile::Overload {
+            faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
+        }
         let mut assignments = planner.draw_list(0..5, |planner| {
             (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
         });
         if profile == Profile::LostAssignment {
             assignments.push((planner.draw_close_delay(20..60), 0));
             phones.push((planner.draw_close_delay(200..260), PhonePlan::RELIABLE));
+        }
+        if profile == Profile::Overload {
+            phones.extend(overload::list_crowd());
         }
         for fault in &faults {
             if let FaultKind::SiteLoss(_) | FaultKind::ForkedLedger { .. } = fault.kind {

@@ -19,6 +19,8 @@ pub struct PhonePlan {
     /// The time between the two halves of each upload.
     pub upload_duration: Duration,
     pub fetches_result: bool,
+    /// Whether it uses only the first aggregator.
+    pub knows_one_url: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,7 @@ impl PhonePlan {
         second_upload: None,
         upload_duration: Duration::ZERO,
         fetches_result: false,
+        knows_one_url: false,
     };
 }
 
@@ -52,6 +55,7 @@ impl Planner {
             second_upload: self.draw_second_upload(behavior),
             upload_duration: self.draw_upload_duration(),
             fetches_result: self.rng.random_bool(0.1) && keeps_results,
+            knows_one_url: false,
         }
     }
 
@@ -71,7 +75,7 @@ impl Planner {
                 behavior,
                 second_upload: planner.draw_second_upload(behavior),
                 upload_duration,
-                fetches_result: false,
+                ..PhonePlan::RELIABLE
             };
             (start, phone)
         })

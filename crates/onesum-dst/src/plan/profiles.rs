@@ -30,6 +30,7 @@ impl Planner {
             Profile::UnseenRestore => return vec![self.draw_unseen_restore()],
             Profile::LostRevocation => return vec![self.draw_revocation_rollback()],
             Profile::TotalRestart => return self.draw_total_restart(),
+            Profile::Overload => return vec![self.draw_slowdown()],
             Profile::CrashLoop => return vec![self.draw_crash_loop()],
         };
         faults.extend(self.draw_list(transient_counts, |planner| {

@@ -5,4 +5,4 @@ mod interposition;
 mod worker;
 
 pub use coordinator::run_seeds;
-pub use worker::{replay_seed, run_worker};
+pub use worker::{replay_seed, run_large_round, run_worker};

@@ -70,6 +70,18 @@ pub fn replay_seed(seed: u64) -> Result<bool> {
     Ok(report.violations.is_empty())
 }
 
+/// Runs one full round on the deployment of `plan`, without a CPU limit.
+pub fn run_large_round(plan: GroupPlan) -> Result<SeedReport> {
+    let prefix = Prefix::run_plan(0, plan)?;
+    if let Some(simulation) = &prefix.simulation {
+        block_on(&prefix.runtime, simulation.run_large_round());
+    }
+    Ok(SeedReport {
+        cpu_time: read_cpu_time()?,
+        ..trace::build_report(0)
+    })
+}
+
 /// A simulation that is suspended where the seeds of its group diverge.
 struct Prefix {
     runtime: Runtime,
@@ -79,7 +91,6 @@ struct Prefix {
 
 impl Prefix {
     fn run(group_index: u64) -> Result<Self> {
-        set_generator(derive_rng(group_index, "group process", &[]));
         let limit = Some(CPU_LIMIT_SECONDS);
         setrlimit(
             Resource::Cpu,
@@ -88,6 +99,11 @@ impl Prefix {
                 maximum: limit,
             },
         )?;
+        Self::run_plan(group_index, GroupPlan::draw(group_index))
+    }
+
+    fn run_plan(group_index: u64, plan: GroupPlan) -> Result<Self> {
+        set_generator(derive_rng(group_index, "group process", &[]));
         // The product asks for huge pages, of which a simulated upload would use a thirtieth.
         rustix::thread::disable_transparent_huge_pages(true)?;
         onesum_runtime::enable_inline_blocking();
@@ -105,7 +121,7 @@ impl Prefix {
                 )
             })
             .build()?;
-        let simulation = block_on(&runtime, Simulation::start(GroupPlan::draw(group_index)));
+        let simulation = block_on(&runtime, Simulation::start(plan));
         Ok(Self {
             runtime,
             simulation,

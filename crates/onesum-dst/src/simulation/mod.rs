@@ -2,6 +2,7 @@
 
 mod disaster;
 mod gap_checker;
+mod load;
 mod prefix;
 mod seal_checker;
 mod verdict;
@@ -25,12 +26,12 @@ use crate::network::{HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
 use crate::operator::run_operator;
 use crate::phones::Phones;
-use crate::plan::{GroupPlan, PhonePlan, SeedPlan, Trigger, list_replicas};
+use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, Trigger, list_replicas};
 use crate::trace;
 use crate::trainer::Trainer;
 
 /// Determines the devices and their updates. A round may end under the floor.
-const SCENARIO: &str = "phone_count = 3200\nexpected_outcome = 'aborted'";
+const SCENARIO: &str = "phone_count = 1\nexpected_outcome = 'aborted'";
 
 /// Bounds each step that waits for no deadline, once the faults have ended. It covers a call that
 /// was lost just before, its timeout, and the takeover by another node.
@@ -87,6 +88,9 @@ impl Simulation {
         match &plan.disaster {
             None => self.run_last_epoch(&plan, async {}).await,
             Some(disaster) => self.run_disaster(&plan, disaster).await,
+        }
+        if plan.profile == Profile::Overload {
+            self.check_receipt_waits(start);
         }
         let elapsed_seconds = start.elapsed().as_secs();
         trace::add_count("virtual seconds after the prefix", elapsed_seconds);

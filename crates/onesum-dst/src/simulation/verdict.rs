@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_protocol::{Certificate, Document, Outcome, RoundNumber};
-use onesum_sim::Shard;
 use onesum_sim::checker::Checker;
 use onesum_sim::history::{DocumentKind, Event, RunEnd};
+use onesum_sim::{Scenario, Shard};
 use tokio::time::{Instant, sleep};
 
 use super::Simulation;
@@ -39,7 +39,11 @@ impl Simulation {
 
     pub(super) fn check_history(&self, last_round: RoundNumber) {
         self.phones.flush_records();
-        let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &self.scenario);
+        let scenario = Scenario {
+            phone_count: self.phones.count_phones(),
+            ..self.scenario.clone()
+        };
+        let mut checker = Checker::new(self.cluster.get_trust().task.clone(), &scenario);
         let (mut outcomes, mut seals) = (BTreeMap::new(), SealChecker::default());
         while let Ok(event) = self.events.lock().try_recv() {
             // The checker reports a certificate that is invalid, or that differs from another.
