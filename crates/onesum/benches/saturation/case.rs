@@ -45,31 +45,31 @@ impl Case {
             median_uplink_mbit_s: 10.0,
             saturating_phone_count: 300,
             aggregator_count: 1,
-            staging_memory_bytes: 4 << 30,
+            staging_memory_bytes: 3 << 30,
             core_shares: None,
             link_bytes_per_second: f64::INFINITY,
         };
         match self {
             Self::Link => Settings {
-                dimension: 200_000,
-                saturating_phone_count: 130,
-                link_bytes_per_second: 80e6,
+                dimension: 500_000,
+                saturating_phone_count: 250,
+                link_bytes_per_second: 150e6,
                 ..defaults
             },
             Self::Cpu => Settings {
                 dimension: 2_000_000,
-                median_uplink_mbit_s: 100.0,
-                saturating_phone_count: 100,
-                core_shares: Some((Role::Aggregator, &[0.5])),
+                median_uplink_mbit_s: 50.0,
+                saturating_phone_count: 130,
+                core_shares: Some((Role::Aggregator, &[0.4])),
                 ..defaults
             },
             Self::Staging => Settings {
-                saturating_phone_count: 100,
-                staging_memory_bytes: 16 << 20,
+                median_uplink_mbit_s: 2.0,
+                staging_memory_bytes: 48 << 20,
                 ..defaults
             },
             Self::Replicas => Settings {
-                core_shares: Some((Role::Enclave, &[0.06; 4])),
+                core_shares: Some((Role::Enclave, &[0.07; 4])),
                 ..defaults
             },
             Self::Storage => Settings {
@@ -79,8 +79,9 @@ impl Case {
             Self::SlowNode | Self::SlowNodeHaproxy => Settings {
                 dimension: 200_000,
                 median_uplink_mbit_s: 20.0,
-                saturating_phone_count: 200,
+                saturating_phone_count: 280,
                 aggregator_count: 3,
+                staging_memory_bytes: 400 << 20,
                 core_shares: Some((Role::Aggregator, &[0.1, 0.2, 0.2])),
                 ..defaults
             },

@@ -28,7 +28,6 @@ pub struct Deployment {
     binary: PathBuf,
     /// Those that phones use.
     urls: Vec<Url>,
-    cpu_throttles: Vec<CpuThrottle>,
     cluster: Cluster,
     _haproxy: Option<(Child, PortReservation)>,
     _link: SlowLink,
@@ -38,6 +37,7 @@ pub struct Deployment {
 impl Deployment {
     pub async fn start(binary: &Path, case: Case) -> anyhow::Result<Self> {
         let (settings, directory) = (case.get_settings(), tempfile::tempdir()?);
+        let is_throttled = matches!(settings.core_shares, Some((Role::Aggregator, _)));
         let options = InitOptions {
             dimension: settings.dimension,
             round_seconds: 3_600,
@@ -45,6 +45,8 @@ impl Deployment {
             backend: Backend::Cluster,
             aggregator_count: settings.aggregator_count,
             staging_memory_bytes: Some(settings.staging_memory_bytes),
+            // A throttled node would spend most of its first round on page faults.
+            staging_resident_bytes: is_throttled.then_some(settings.staging_memory_bytes),
             staging_spill_bytes: Some(0),
             ..InitOptions::default()
         };
@@ -59,10 +61,11 @@ impl Deployment {
         let mut cluster =
             Cluster::create_with_routes(directory.path(), binary, options, route_link)?;
         // A throttled process with many threads would run in long bursts.
+        let thread_count = if is_throttled { 1 } else { 4 };
         for index in 0..settings.aggregator_count {
             let path = cluster.get_config_path(&format!("aggregator-{index}"));
             let config = std::fs::read_to_string(&path)?;
-            std::fs::write(path, format!("thread_count = 1\n{config}"))?;
+            std::fs::write(path, format!("thread_count = {thread_count}\n{config}"))?;
         }
         cluster.start_all()?;
         cluster.wait_until_ready(START_TIMEOUT).await?;
@@ -81,27 +84,22 @@ impl Deployment {
             let child = Command::from(command).kill_on_drop(true).spawn();
             haproxy = Some((child.context("cannot start haproxy")?, ports));
         }
-        let mut deployment = Self {
+        Ok(Self {
             settings,
             binary: binary.to_owned(),
             urls,
-            cpu_throttles: Vec::new(),
             cluster,
             _haproxy: haproxy,
             _link: link,
             _directory: directory,
-        };
-        deployment.throttle_processes()?;
-        Ok(deployment)
+        })
     }
 
     /// Makes the first aggregator forget what it has learned about its capacity.
     pub async fn restart_aggregator(&mut self) -> anyhow::Result<()> {
-        self.cpu_throttles.clear();
         self.cluster.kill(FIRST_AGGREGATOR)?;
         self.cluster.start(FIRST_AGGREGATOR)?;
-        self.cluster.wait_until_ready(START_TIMEOUT).await?;
-        self.throttle_processes()
+        Ok(self.cluster.wait_until_ready(START_TIMEOUT).await?)
     }
 
     /// Fills the open round, closes it, and checks that its sum is exactly that of the receipts.
@@ -126,6 +124,7 @@ impl Deployment {
             refusal_count: 0.into(),
             sent_bytes: 0.into(),
         };
+        let _throttles = self.throttle_processes()?;
         let report = offer_load(fleet.into(), arrivals, min_duration, is_carried).await?;
         let values = report.members.iter().map(|member| i64::from(member.value));
         (self.check_sum(&client, round.number(), values.sum())).await?;
@@ -149,16 +148,20 @@ impl Deployment {
         Ok(())
     }
 
-    fn throttle_processes(&mut self) -> anyhow::Result<()> {
+    fn throttle_processes(&self) -> anyhow::Result<Vec<CpuThrottle>> {
         let Some((role, core_shares)) = self.settings.core_shares else {
-            return Ok(());
+            return Ok(Vec::new());
         };
-        for (index, &core_share) in core_shares.iter().enumerate() {
+        let throttle_process = |(index, &core_share)| {
             let name = format!("{role}-{index}");
             let pid =
                 (self.cluster.get_pid(&name)).with_context(|| format!("{name} has exited"))?;
-            (self.cpu_throttles).push(CpuThrottle::start(pid, core_share)?);
-        }
-        Ok(())
+            CpuThrottle::start(pid, core_share)
+        };
+        core_shares
+            .iter()
+            .enumerate()
+            .map(throttle_process)
+            .collect()
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::phone::{Fleet, Member};
 
 /// The receipts of this first part of a round are left out of its rate, but not of its latencies.
-const FILL_DURATION: Duration = Duration::from_secs(4);
+const FILL_DURATION: Duration = Duration::from_secs(10);
 /// How long admitted phones may take after the last arrival.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(240);
 

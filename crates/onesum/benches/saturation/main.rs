@@ -59,7 +59,7 @@ enum Load {
     Fivefold,
     /// No phone may be refused.
     Normal,
-    /// An equal share of it is a third more than the slow node can take.
+    /// An equal share of it is 40% more than the slow node can take.
     Carried,
 }
 
@@ -69,7 +69,7 @@ impl Load {
             Self::Double => 2.0,
             Self::Fivefold => 5.0,
             Self::Normal => 0.6,
-            Self::Carried => 0.8,
+            Self::Carried => 0.85,
         }
     }
 }

@@ -86,7 +86,12 @@ impl Fleet {
             phase: phase_sender,
         });
         let (trust, urls) = (self.trust.clone(), self.urls.clone());
-        let client = Client::with_transport(trust, urls, transport, ClientOptions::default())?;
+        let defaults = ClientOptions::default();
+        let options = ClientOptions {
+            retry_timeout: defaults.outage_timeout,
+            ..defaults
+        };
+        let client = Client::with_transport(trust, urls, transport, options)?;
         let submit = async {
             client.fetch_open_round().await?;
             client.upload(&self.placeholder).await.map(drop)

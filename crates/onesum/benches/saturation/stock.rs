@@ -11,7 +11,7 @@ use onesum_protocol::Round;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-const MAX_STOCK_BYTES: usize = 3 << 30;
+const MAX_STOCK_BYTES: usize = 3 << 29;
 const MAX_STOCK_COUNT: usize = 1_500;
 const THREAD_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);

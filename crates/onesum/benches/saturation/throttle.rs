@@ -19,7 +19,7 @@ const CPU_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest idle time for which a process or a link is credited.
 const MAX_CREDIT: Duration = Duration::from_millis(20);
 /// The most bytes of one connection in a link's queue, which stands for its TCP window.
-const WINDOW_BYTES: usize = 256 << 10;
+const WINDOW_BYTES: usize = 128 << 10;
 
 /// Stops a process whenever it has used more than its share of a core, until it is dropped.
 pub struct CpuThrottle(Option<(Sender<()>, JoinHandle<()>)>);
@@ -122,6 +122,8 @@ impl SlowLink {
     /// Returns the address of a new proxy for `target`.
     pub fn add_proxy(&mut self, target: SocketAddr, direction: Direction) -> SocketAddr {
         let socket = tokio::net::TcpSocket::new_v4().and_then(|socket| {
+            // Linux doubles this. A larger buffer would take whole bodies ahead of the link.
+            socket.set_recv_buffer_size(WINDOW_BYTES as u32 / 2)?;
             socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
             socket.listen(4_096)
         });
