@@ -59,7 +59,8 @@ enum Load {
     Fivefold,
     /// No phone may be refused.
     Normal,
-    /// An equal share of it is 40% more than the slow node can take.
+    /// The capacity of a slow node's cluster is measured with equal shares, so it is three times that
+    /// node's. The others must take this load's excess, and the cluster could carry 1.67 times it.
     Carried,
 }
 
@@ -69,7 +70,7 @@ impl Load {
             Self::Double => 2.0,
             Self::Fivefold => 5.0,
             Self::Normal => 0.6,
-            Self::Carried => 0.85,
+            Self::Carried => 1.3,
         }
     }
 }
@@ -115,8 +116,9 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
             deployment.restart_aggregator().await?;
         }
         let factor = load.get_capacity_factor();
+        let is_carried = matches!(load, Load::Normal | Load::Carried);
         let arrivals = Arrivals::Open(capacity * factor);
-        let report = (deployment.run_round(arrivals, min_duration, factor < 1.0)).await?;
+        let report = (deployment.run_round(arrivals, min_duration, is_carried)).await?;
         let capacity_share = report.receipt_rate / capacity;
         let receipt_seconds = report.compute_p99_seconds(|member| member.receipt_latency);
         let excess_seconds = report.compute_p99_seconds(|member| member.excess_wait);
