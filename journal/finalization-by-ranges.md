@@ -35,6 +35,18 @@ Ranges, one for every four checkpoints and at most 32. With up to four checkpoin
   commitments before the release anyway. If it is wrong or unreadable, the one second computation reads whole checkpoints with their digests. A corrupt copy
   therefore costs seconds at 128 nodes, and no round.
 
+## Work that grows with the members
+
+With 284,000 members of 20,000 values on separate machines, finalization took 1.0 s at 3 aggregators and 2.7 s at 128, in single runs, although the sums were tiny.
+Two costs are visible in the code. Both changes follow from counts, and neither was timed by itself.
+
+| Cost | Change |
+|---|---|
+| The 77 MB member list went to all stores of the archive at once, through one link: 231 MB for three, and 385 MB for five | A large blob goes to a majority first: 154 and 231 MB before the outcome |
+| The outcome's transaction deleted the round's log. With 128 nodes that is about 20,000 keys, and every watcher got all those events with the outcome. | Maintenance deletes the log right after the outcome |
+
+Not built: each of several nodes could write one copy of the list, since all hold it. That would leave 77 MB for each link.
+
 ## One lease
 
 Finalizing, fetching announcements and maintaining the stores each had their own rule for who does it. They now share one: the leader holds every duty, and a

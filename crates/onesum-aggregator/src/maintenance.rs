@@ -85,7 +85,7 @@ impl Maintenance {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
             self.repeat_step(|head, pass_index| self.maintain_blobs(head, pass_index)),
-            self.repeat_step(|_, _| async { Ok(self.ledger.maintain().await?) }),
+            self.repeat_step(|head, _| self.maintain_ledger(head)),
             self.run_checkpoint_repair(),
             self.run_scrubber(),
         )
@@ -178,6 +178,16 @@ impl Maintenance {
             }
         }
         Ok(())
+    }
+
+    /// A full ledger refuses the deletion, and must still be compacted.
+    async fn maintain_ledger(&self, head: Arc<Head>) -> Result<()> {
+        let deletion = match head.build_log_deletion() {
+            // A conflict means that the next outcome has deleted them.
+            Some(deletion) => self.ledger.commit(deletion).await.map(drop),
+            None => Ok(()),
+        };
+        Ok(self.ledger.maintain().await.and(deletion)?)
     }
 
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {

@@ -147,7 +147,7 @@ async fn run_commit_scenario((kind, fragment): Step, fault: Fault, continuation:
             (!is_member).then_some(ErrorCode::RoundClosed)
         );
     }
-    assert_eq!(cluster.ledger.scan("rounds/1/", "").await.unwrap(), []);
+    wait_for_log_deletion(&cluster).await;
 }
 
 /// A successor that finds `round` open extends it, as after any restart of all nodes. The clock is
@@ -213,6 +213,18 @@ async fn run_finalization_scenario(
             outcome.certificate()
         );
     }
-    assert_eq!(cluster.ledger.scan("rounds/1/", "").await.unwrap(), []);
+    wait_for_log_deletion(&cluster).await;
     wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
+}
+
+async fn wait_for_log_deletion(cluster: &Cluster) {
+    let is_deleted = async || {
+        cluster
+            .ledger
+            .scan("rounds/1/", "")
+            .await
+            .unwrap()
+            .is_empty()
+    };
+    onesum_testing::wait_until_async("the records of round 1 are deleted", is_deleted).await;
 }

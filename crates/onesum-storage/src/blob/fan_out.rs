@@ -126,6 +126,11 @@ where
         }
     }
 
+    /// Starts the call on every spare.
+    pub fn start_remaining(&mut self) {
+        (0..self.unstarted.len()).for_each(|_| self.start_next_call());
+    }
+
     /// Lists the replicas on which the call has started.
     pub fn list_started_ids(&self) -> Vec<StoreId> {
         (self.successes.iter().map(|(replica, _)| replica.id))

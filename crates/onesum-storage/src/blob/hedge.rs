@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The delay as a multiple of the mean write duration.
 const DELAY_FACTOR: u32 = 3;
 /// Each sample has this weight in the mean.

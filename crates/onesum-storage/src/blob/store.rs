@@ -10,13 +10,18 @@ use bytes::Bytes;
 use onesum_transport::ClientTls;
 
 use super::fan_out::{FanOut, read_intact_copy};
+use super::hedge::MAX_HEDGE_DELAY;
 use super::name::{is_health_blob, name_content, parse_list_directory, validate_directory};
 use super::{Backend, BackendConfig, BlobError, BlobName, StoreSet};
+
+/// A blob of this many bytes goes to a majority first. The other copies would share the writer's link,
+/// and delay that majority by more than a slow store is likely to.
+const MIN_STAGGERED_SIZE: usize = 32 << 20;
 
 /// Immutable blobs on a majority of the archive's stores. Clones share their connections.
 ///
 /// Every call has a bounded timeout. A minority of slow or dead backends delays a call by at most
-/// half a second, or by one second while healthy transfers are slow, and retains bounded memory.
+/// half a second, or by one second if its transfers are slow or large, and retains bounded memory.
 #[derive(Clone)]
 pub struct BlobStore {
     stores: StoreSet,
@@ -63,12 +68,18 @@ impl BlobStore {
     pub async fn put(&self, directory: &str, content: Bytes) -> Result<BlobName, BlobError> {
         let name = name_content(directory, &content).await?;
         let members = self.stores.get_members();
-        let mut writes = FanOut::start_all(members.archive().to_vec(), |replica| {
+        let (mut targets, majority_count) =
+            (members.archive().to_vec(), members.get_majority_count());
+        let initial_count = match content.len() {
+            ..MIN_STAGGERED_SIZE => targets.len(),
+            _ => majority_count,
+        };
+        targets.sort_by_cached_key(|replica| replica.is_degraded());
+        let mut writes = FanOut::start(targets, initial_count, MAX_HEDGE_DELAY, |replica| {
             replica.put(name.clone(), content.clone())
         });
-        writes
-            .wait_for_successes(members.get_majority_count())
-            .await?;
+        writes.wait_for_successes(majority_count).await?;
+        writes.start_remaining();
         writes.detach_remaining(content.len());
         Ok(name)
     }

@@ -323,3 +323,18 @@ async fn readers_of_one_blob_start_at_different_backends() {
         [2; 3]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_blob_reaches_a_majority_before_its_last_copy_starts() {
+    let (fixture, content) = (Fixture::new(), Bytes::from(vec![0; 32 << 20]));
+    let delay = fixture.faults[0].inject_once(Fault::BlockBefore, |_| true);
+    let release = async {
+        delay.wait_until_triggered().await;
+        sleep(Duration::from_millis(500)).await;
+        assert!(fixture.faults[2].take_calls().is_empty());
+        delay.release().await;
+    };
+    let (name, ()) = tokio::join!(fixture.store.put("results", content.clone()), release);
+    sleep(Duration::from_millis(1)).await;
+    assert!(fixture.backends[2].get(&name.unwrap()).await == Ok(content));
+}
