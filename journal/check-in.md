@@ -27,18 +27,18 @@ A model for several rounds is stored once for each: 8 MB beside a round's 390 GB
 
 ## Receipts while the fleet checks in
 
-`cargo bench -p onesum --bench check_in -- --seconds 4 --repeats 4`, twice. One aggregator with TLS takes 52 small uploads a second and commits every 10 ms.
+`cargo bench -p onesum --bench check_in -- --seconds 4 --repeats 4`, three times. One aggregator with TLS takes 52 small uploads a second and commits every 10 ms.
 **The host's 32 cores had a load average of 130 to 340,** so the generator missed its rates of 20,000 and 6,667, and every time includes waits for a core.
 
 | Check-ins | Achieved a second | Aggregator's cores | Receipt p50, ms | p99, ms |
 |---|---|---|---|---|
-| None | 0 | 0.48; 0.47 | 65; 55 | 141; 185 |
-| At the aggregator, open connections | 17,707; 18,289 | 1.40; 1.38 | 156; 110 | 967; 893 |
-| At the aggregator, a handshake each | 2,207; 2,454 | 1.20; 1.20 | 148; 129 | 803; 631 |
-| At nginx, open connections | 12,531; 13,071 | 0.45; 0.44 | 71; 62 | 204; 264 |
-| At nginx, a handshake each | 423; 465 | 0.46; 0.46 | 71; 61 | 277; 281 |
+| None | 0 | 0.48; 0.47; 0.48 | 65; 55; 68 | 141; 185; 144 |
+| At the aggregator, open connections | 17,707; 18,289; 16,862 | 1.40; 1.38; 1.28 | 156; 110; 167 | 967; 893; 461 |
+| At the aggregator, a handshake each | 2,207; 2,454; 1,594 | 1.20; 1.20; 0.94 | 148; 129; 179 | 803; 631; 635 |
+| At nginx, open connections | 12,531; 13,071; 11,526 | 0.45; 0.44; 0.42 | 71; 62; 84 | 204; 264; 573 |
+| At nginx, a handshake each | 423; 465; 402 | 0.46; 0.46; 0.47 | 71; 61; 73 | 277; 281; 184 |
 
-Behind the cache the aggregator does no measurable work for check-ins. Directly, one costs 50 µs, or 310 µs with its handshake, and on this host
+Behind the cache the aggregator does no measurable work for check-ins, though receipts were slower there too, on the cores that nginx and the generator share with it. Directly, one costs 50 µs, or 310 µs with its handshake, and on this host
 receipts were delayed. Whether they are with idle cores is not measured. Nor is the effect of stale models on convergence.
 
 ## Wrong guesses
