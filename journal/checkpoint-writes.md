@@ -113,12 +113,13 @@ The estimate adds the difference of the intervals, as one aggregator showed: 0.9
 One second would meet the target for the stores and miss the one for receipts, so the default became 750.
 
 That estimate was too high: on an idle host, 750 ms gave a p99 of 1.0 s and 35 to 39 MB/s. A store's rate does not depend on the load once every
-commit has an upload, so it was measured with 1,650 phones in a 40 s round on three aggregators, over 22 s, on a host with a load average above 300:
+commit has an upload, so it was measured with 1,650 phones in a 40 s round on three aggregators, over 22 s, on a host with a load average of 140 to 440:
 
 | `commit_interval_ms` | MB/s to each of 3 stores, one run | Mean |
 |---:|---|---:|
 | 750 | 46.3, 31.0, 36.3 | 37.9 |
 | 1,050 | 30.0, 24.4, 27.5 | 27.3 |
+| **1,100** | 29.4, 20.6, 28.1 | 26.0 |
 
 Hashing spreads the 40 writes of so short a window unevenly. The default is now 1,100 ms. That should give a p99 of 1.35 s, which the loaded host could not show.
 
