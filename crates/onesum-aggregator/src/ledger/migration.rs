@@ -163,6 +163,8 @@ impl From<Refusals> for Batch {
 
 #[cfg(test)]
 mod tests {
+    use onesum_protocol::testing::Fixture;
+
     use super::*;
 
     #[test]
@@ -181,5 +183,28 @@ mod tests {
             grid_phase_ms: None,
         };
         assert_eq!(Clock::from(stored), expected);
+    }
+
+    #[test]
+    fn a_batch_of_format_version_1_keeps_its_checkpoint_and_entries() {
+        let fixture = Fixture::new(1);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let entries = vec![fixture.prepare(&round, 0, &[1]).entry];
+        let fields = borsh::to_vec(&(7_u128, 3_u64, [9_u8; 32], &entries)).unwrap();
+        let stored = BatchV1::from_bytes(&[b"1SLB\x01", &fields[..]].concat()).unwrap();
+        let batch = Batch::from(stored);
+        let members = batch.members.unwrap();
+        assert_eq!((batch.process, batch.refusals), (ProcessId(7), Vec::new()));
+        assert_eq!(members.entries, entries);
+        let Checkpoint {
+            process,
+            attempt,
+            digest,
+            ..
+        } = members.checkpoint;
+        assert_eq!(
+            (process, attempt, digest),
+            (ProcessId(7), 3, Digest([9; 32]))
+        );
     }
 }
