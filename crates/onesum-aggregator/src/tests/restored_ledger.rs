@@ -314,7 +314,7 @@ async fn a_batch_without_a_watermark_has_no_receipt_and_spares_the_previous_chec
     let phones = cluster.fill_round(&node, 1_000).await;
     let backup = cluster.ledger.create_snapshot();
     let late_phone = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
-    let append = node.faults.inject_once(Fault::BlockAfter, is_append);
+    let append = node.faults.inject_once(Fault::BlockBefore, is_append);
     let upload = node.spawn_upload(&late_phone[0]);
     append.wait_until_triggered().await;
     cluster
