@@ -9,10 +9,10 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `http` | Parses a request, calls `status`, `submission` or `results`, and replies. |
+//! | `http` | Parses a request, calls `status`, `ingest` or `results`, and replies. |
 //! | `status` | The status and the metrics. |
 //! | `memory` | Divides the memory budget. |
-//! | `submission` | A device's calls: the open round, its upload and its receipt. |
+//! | `ingest` | A submitting device's calls: admission, staging within a fixed budget, and the check of each proof. |
 //! | `check_in` | The coming rounds, for devices that have none yet. |
 //! | `models`, `model_files` | The trainer's calls, and the files that it publishes. |
 //! | `round` | The leader, the intake time and the deadline. |
@@ -21,7 +21,6 @@
 //! | `recovery` | Brings a restored ledger up to what the replicas hold. |
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
-//! | `ingest` | Admission, staging within a fixed budget, and the check of each proof. |
 //! | `lease` | Lets one node at a time do a duty. |
 //! | `ledger` | The ledger's records, and this process's view of them. |
 //!
@@ -63,7 +62,6 @@ mod service;
 mod status;
 mod storage_admin;
 mod stores;
-mod submission;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]

@@ -15,11 +15,11 @@ use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
 
 use crate::check_in::CheckIns;
+use crate::ingest::Submissions;
 use crate::models::Models;
 use crate::recovery::WitnessChecker;
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
-use crate::submission::Submissions;
 pub(crate) use reply::ErrorReplies;
 
 /// The parts that answer requests.

@@ -14,8 +14,8 @@ use onesum_protocol::{DeviceId, Document, Entry, ModelDigest};
 use onesum_transport::BodyReader;
 
 use super::reply::{DevicePath, NO_STORE, reject_request};
+use crate::ingest::Submissions;
 use crate::request_error::{RequestError, RequestResult};
-use crate::submission::Submissions;
 
 pub(super) fn build_routes(submissions: Submissions) -> Router {
     Router::new()

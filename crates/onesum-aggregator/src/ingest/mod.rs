@@ -1,18 +1,21 @@
-//! Takes uploads in: admission, staging and validation.
+//! Takes uploads in: admission, staging, validation, and the calls of a submitting device.
 
 mod admission;
-mod losses;
 mod pending;
 mod staging;
+mod submission;
 mod validation;
 
+pub(crate) use admission::Admission;
 #[cfg(test)]
 pub(crate) use admission::MIN_WINDOW_SIZE;
-pub(crate) use admission::{Admission, WindowGuard};
-pub(crate) use losses::UploadLosses;
-pub(crate) use pending::PendingVerdicts;
+pub(crate) use staging::Staging;
 pub(crate) use staging::compute_slot_size;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
-pub(crate) use staging::{CompleteUpload, StagedBody, Staging, StagingError};
-pub(crate) use validation::{ProofCheck, Validation};
+#[cfg(test)]
+pub(crate) use staging::{CompleteUpload, StagingError};
+#[cfg(test)]
+pub(crate) use submission::ProvenBody;
+pub(crate) use submission::Submissions;
+pub(crate) use validation::Validation;

@@ -7,6 +7,7 @@ mod deadline;
 mod grid;
 mod intake_time;
 mod lease;
+mod losses;
 mod machine;
 mod scheduler;
 #[cfg(test)]
@@ -14,5 +15,6 @@ mod tests;
 mod timer;
 
 pub(crate) use grid::estimate_intake_times_ms;
+pub(crate) use losses::UploadLosses;
 pub(crate) use scheduler::Scheduler;
 pub(crate) use timer::{RoundTimer, get_deadline_ms};

@@ -13,10 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
 use crate::commit::BodyLost;
-use crate::ingest::CompleteUpload;
+use crate::ingest::{CompleteUpload, ProvenBody};
 use crate::ledger::{Clock, CoveredPrefix, Extent};
 use crate::parts::Parts;
-use crate::submission::ProvenBody;
 
 struct TestCommitter {
     node: Arc<Parts>,

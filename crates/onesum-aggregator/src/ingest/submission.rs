@@ -13,23 +13,23 @@ use onesum_transport::BodyReader;
 use prometheus::Histogram;
 use tokio::time::Instant;
 
+use super::admission::{Admission, WindowGuard};
+use super::pending::PendingVerdicts;
+use super::staging::{CompleteUpload, StagedBody, Staging, StagingError};
+use super::validation::{ProofCheck, Validation};
 use crate::announcements::Announcements;
 use crate::commit::{BodyLost, CommitQueue, Membership, Receipts};
 use crate::error::AggregatorError;
-use crate::ingest::{
-    Admission, CompleteUpload, PendingVerdicts, ProofCheck, StagedBody, Staging, StagingError,
-    UploadLosses, Validation, WindowGuard,
-};
 use crate::ledger::{LedgerView, Revocations};
 use crate::lifecycle::Unready;
-use crate::memory::MemoryBudget;
 use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
-use crate::round::{RoundTimer, get_deadline_ms};
+use crate::round::{RoundTimer, UploadLosses, get_deadline_ms};
 
 pub(crate) struct Submissions {
     pub has_models: bool,
-    pub memory_budget: MemoryBudget,
+    /// Whether the memory budget has room for a member count and a count of revoked devices.
+    pub has_memory_for: Box<dyn Fn(u64, u64) -> bool + Send + Sync>,
     pub view: Arc<LedgerView>,
     pub readiness: Arc<Readiness>,
     pub timer: Arc<RoundTimer>,
@@ -258,9 +258,7 @@ impl Submissions {
         let member_count = self.view.get_log(round)?.count_members();
         let expected_count = u64::from(member_count) + upload_count as u64;
         let revoked_count = self.revocations.count_devices() as u64;
-        if self
-            .memory_budget
-            .has_room_for(expected_count, revoked_count)
+        if (self.has_memory_for)(expected_count, revoked_count)
             || self.staging.has_open_upload(round, device_id)
         {
             return Ok(());
