@@ -52,3 +52,4 @@ It did not recur in a later build, where the launcher stores its state beside th
 Side by side, that build had 1,774 members and a median of 1.5 s, and polling 1,704 and 5.1 s. With less load, both had 0.3 s.
 
 A review then found that this etcd can skip the events of a slow watcher without an error: see [skipped-watch-events.md](skipped-watch-events.md).
+[log-distribution.md](log-distribution.md) continues with 128 nodes and the alternatives to a plain watch.
