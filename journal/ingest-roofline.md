@@ -74,3 +74,35 @@ and 0.87 and 1.32 after, with AVX-512; 1.04 and 1.10 against 0.87 and 0.93 with 
 - [Non-temporal stores lost](ingest.md#hashing-at-completion) on Zen 5 behind hyper, and I expected the fence to cancel their gain here too. It moved only 0.4 of the 1 ms to other symbols.
 - I expected most of the pool's cost to be spinning. The addition itself also got faster on fewer threads, from 1.80 to 1.41, since 32 of them wait for the same memory.
 - I expected the sizes of the thread pools to be worth 2 ms. Wake-ups come one at a time, so their number barely depends on the pool.
+
+## The whole service
+
+f86b687 and 9d43c06 alternated by [the method of the earlier series](full-size-cost.md#method), in run order. **The host was oversubscribed:** the vCPUs waited 880 to 1,490 s
+for it in each run, against at most 23 s in that series, and f86b687 itself took 49 ms in place of 33. Both versions lost on-time phones, whose bytes then count against fewer updates.
+A pair is the first round, then the second. All 12 sums were exact.
+
+| Measure | f86b687 | 9d43c06 | f86b687 | 9d43c06 | f86b687 | 9d43c06 |
+|---|---|---|---|---|---|---|
+| Server CPU per update, ms | 78.2; 49.4 | 46.6; 50.0 | 53.2; 49.1 | 48.6; 53.4 | 51.2; 45.3 | 43.5; 42.2 |
+| Aggregators | 68.6; 40.0 | 37.0; 39.5 | 44.0; 40.4 | 38.6; 42.5 | 42.6; 37.1 | 34.2; 33.0 |
+| Replicas and launchers | 1.0; 1.0 | 6.2; 6.5 | 1.0; 1.0 | 6.3; 6.5 | 1.0; 1.0 | 6.0; 6.0 |
+| Stores and etcd | 8.6; 8.4 | 3.5; 4.0 | 8.2; 7.6 | 3.7; 4.4 | 7.7; 7.3 | 3.3; 3.2 |
+| On-time phones with a receipt, % | 88.5; 99.9 | 99.5; 88.8 | 96.5; 94.7 | 92.6; 79.6 | 94.8; 99.9 | 98.6; 99.8 |
+| Receipt p99, s | 20.2; 2.7 | 2.5; 3.8 | 7.2; 5.8 | 3.1; 5.7 | 20.2; 2.0 | 2.6; 2.2 |
+| Wait for the host, s | 986 | 880 | 1,323 | 1,486 | 1,328 | 960 |
+
+The second rounds' medians give **1.02 times f86b687, a miss.** The last pair, in which both served 99.8% of the phones, gives 0.93.
+
+## Against the bare server
+
+`cargo bench -p onesum --bench ingest`, in ms per upload. The bare server has the same stream, so it gained too.
+
+| Machine | Bare | Aggregator | With its replicas and launchers | The aggregator before these changes |
+|---|---:|---:|---:|---:|
+| That Zen 3, three runs of 300 uploads | 22.7, 21.9, 20.7 | 23.9, 25.8, 22.6: 1.05x, 1.18x, 1.09x | 28.3, 30.7, 26.9 | |
+| Zen 5 at a load average of 330, one run of 200 | 10.1 | 13.1: **1.30x** | 15.6 | 15.6: 1.54x |
+
+## What remains
+
+Decryption, BLAKE3, the kernel's copy and validation are 13.4 of the aggregator's 24.6 ms, and the protocol needs them.
+About 7.6 ms is wake-ups and cold code, in hundreds of symbols of which none has over 0.6 ms. The replicas and their launchers are 4 to 5 ms above those of 0.1.0.
