@@ -14,7 +14,39 @@ admitted everything until the first one. It needed an estimate of the earlier lo
 | `Retry-After` from a schedule at the node's capacity, and 0 while few wait | Refusals cost a handshake each. Behind a load balancer, a delay of 1 s would be paid although another node is free. |
 | The client waits for `100 Continue` | A refused small body was sent whole. It costs each upload a round trip. |
 
-The rule is not shorter than the one that it replaces. [The architecture](../docs/architecture.md#admission) has it.
+The rule has 444 lines, against 306 for the one that it replaces. [The architecture](../docs/architecture.md#admission) has it.
+
+## Real processes
+
+`cargo bench -p onesum --bench saturation`, on a 32-core host with a load average of 60 to 300, at nice -10. **The host decided much of this table.**
+In the worst replica run the aggregator refused almost nobody and gave most receipts within a second, while the generator lagged.
+Every finished round had an exact sum. Each cell is the share of the measured capacity, and the p99 from last byte to receipt in seconds, for every run of this rule.
+The old rule ran once, not in alternation, and before the commit pipeline; its link and staging cases were smaller.
+
+| Resource; uploads a second | Old rule, 2 times | 5 times | Window, 2 times | 5 times, after a restart |
+|---|---|---|---|---|
+| Link; 42 | 107%, 4.4 | 78%, 12.6 | 101%, 2.6; 96%, 6.9 | 117%, 3.1; 49%, 14.7 |
+| CPU; 18 | not run | not run | 152%, 3.3 | 104%, 5.6 |
+| Staging; 88 to 95 | 81%, 0.9 | 42%, 2.1 | 100%, 0.5; 64%, 2.1 | 118%, 0.4; 58%, 2.7 |
+| Replicas; 117 to 150 | 103%, 2.4 | 48%, 8.7 | 136%, 2.9; 120%, 3.3; 54%, 6.9 | 111%, 3.1; 103%, 3.6; 42%, 11.9 |
+| Storage; 218 | 101%, 3.1 | 79%, 10.0 | 91%, 6.4 | **No receipt for a minute**; stopped |
+
+Each of the eight normal rounds that followed had no refusal and a p99 of at most 1.3 s. In those runs a refusal took no body bytes.
+
+- **Storage collapses.** The ledger's link has 80 kB/s, so a full window's batch takes 2 s. Ledger requests then time out at every member, and do not recover.
+  The etcd client's failover probably sends the batch again behind its first copy. An earlier window collapsed likewise; the old rule's one run did not.
+  A limit on a batch's bytes that follows the ledger's rate was not tried.
+- **CPU misses the p99.** The probe fires when about 1.4 times the saturating uploads are in, and their bytes wait in socket buffers. A threshold of 100 ms over
+  the shortest round trip was not measured.
+
+| One of three aggregators at half speed | Uploads a second | Last byte to receipt; excess wait, p99, s | Refusals |
+|---|---|---|---|
+| Direct | 109 | 2.2; 2.8 | 0 |
+| HAProxy, with an earlier version of the window | 44 | 1.1; 1.2 | 0 |
+| HAProxy | 75; 53 | 5.5; 37.7, and 4.8; 34.2 | 508; 445 |
+
+The last two runs gave only their measured capacity, so their load was probably more than the cluster could carry. The first two refused nobody.
+No run therefore shows both shedding and a short wait.
 
 ## What failed
 
