@@ -20,6 +20,11 @@ The two builds select different Cargo features, so the second compiles many depe
 would pay for both after its own build. It therefore lays the package out from the artifacts of
 `cargo test`, and `scripts/check-installation` covers the wheel.
 
+A wheel that pip builds is tagged `linux_x86_64`, and needs the builder's glibc. `maturin --zig` would fix only the library, since the backend
+runs Cargo itself for the executables. `scripts/build-wheel` therefore makes Zig the compiler and linker of all three builds, with no change to
+the backend. Each of the three files then needs at most `GLIBC_2.28`, on a host with 2.36. The wheel has 26 MB. A cold build took 37 CPU minutes
+(11 minutes with 8 jobs on a loaded host), so it is not part of CI. It was not run on a host with an older glibc.
+
 ## Blocking calls
 
 Each call drives the Rust future in slices of 100 ms without the GIL, and runs Python's signal
