@@ -30,6 +30,14 @@ def device(cluster: onesum.LocalCluster) -> onesum.Device:
     return cluster.enroll_devices(1)[0]
 
 
+@pytest.fixture
+def set_task_identity() -> None:
+    """Flower's runtime sets these before an app creates a message."""
+    from flwr.supercore.task_identity import TaskIdentity
+
+    TaskIdentity.task_id = TaskIdentity.run_id = TaskIdentity.node_id = 1
+
+
 @pytest.fixture(scope="session")
 def published_round(cluster: onesum.LocalCluster) -> PublishedRound:
     """A round of full-range updates in every memory layout, after an aborted round."""

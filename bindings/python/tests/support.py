@@ -17,6 +17,7 @@ DIMENSION = 24
 # Tests close their rounds, so none depends on how fast the machine is.
 ROUND_SECONDS = 3_600
 THREAD_COUNT = 32
+POLL_SECONDS = 0.1
 
 Array = NDArray[Any]
 
@@ -41,6 +42,10 @@ class PublishedRound:
     devices: list[onesum.Device]
     updates: NDArray[np.int32]
     receipts: list[onesum.Receipt]
+
+
+def is_member(client: onesum.Client, device: onesum.Device) -> bool:
+    return client.fetch_receipt(client.fetch_open_round().round_number, device) is not None
 
 
 def submit_all(

@@ -2,6 +2,7 @@
 
 import pickle
 import sys
+import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,7 +22,7 @@ from flwr.server.workflow import DefaultWorkflow
 from flwr.serverapp import Grid, ServerApp
 from flwr.serverapp.strategy import FedAvg, Result
 from flwr.simulation import run_simulation
-from support import ROUND_SECONDS, THREAD_COUNT
+from support import POLL_SECONDS, ROUND_SECONDS, THREAD_COUNT
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
@@ -72,22 +73,35 @@ class Simulation:
     def run(
         self, client_app: ClientApp, main: Callable[[Grid, Context], None], node_count: int
     ) -> None:
-        """Records every reply, and closes the onesum round once all nodes have replied."""
+        """Records every train reply, and closes the onesum round once all nodes have replied."""
         server_app = ServerApp()
 
         @server_app.main()
         def run_server(grid: Grid, context: Context) -> None:
-            pull_messages = grid.pull_messages
+            push_messages, pull_messages = grid.push_messages, grid.pull_messages
+            train_replies: list[Message] = []
 
-            def record_replies(pending_ids: Iterable[str]) -> list[Message]:
-                pending_ids = list(pending_ids)
-                replies = list(pull_messages(pending_ids))
-                self.replies += replies
-                if replies and len(replies) == len(pending_ids):
+            def complete_round(messages: Iterable[Message]) -> list[str]:
+                messages = list(messages)
+                message_ids = list(push_messages(messages))
+                if messages and messages[0].metadata.message_type == "train":
+                    pending_ids = set(message_ids)
+                    while pending_ids:
+                        time.sleep(POLL_SECONDS)
+                        batch = list(pull_messages(pending_ids))
+                        train_replies.extend(batch)
+                        pending_ids -= {reply.metadata.reply_to_message_id for reply in batch}
+                    self.replies += train_replies
                     self.cluster.close_round()
+                return message_ids
+
+            def take_replies(message_ids: Iterable[str]) -> list[Message]:
+                replies = train_replies.copy() or list(pull_messages(message_ids))
+                train_replies.clear()
                 return replies
 
-            grid.pull_messages = record_replies  # type: ignore[method-assign, assignment]
+            grid.push_messages = complete_round  # type: ignore[method-assign]
+            grid.pull_messages = take_replies  # type: ignore[method-assign, assignment]
             main(grid, context)
 
         run_simulation(server_app, client_app, node_count, backend_name="threads")

@@ -41,12 +41,10 @@ from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECOR
 from flwr.serverapp import Grid
 from flwr.serverapp import strategy as strategies
 from flwr.supercore.run import Run
-from flwr.supercore.task_identity import TaskIdentity
-from support import ROUND_SECONDS
+from support import ROUND_SECONDS, is_member
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, OnesumWorkflow, name_tensors
-from onesum.flower._averager import Averager
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
 
@@ -67,6 +65,8 @@ config = { epochs = 2, lr = 0.1 }
 """
 
 Handler = Callable[[Message, Context], Message]
+
+pytestmark = pytest.mark.usefixtures("set_task_identity")
 
 # The arguments that follow the wrapped strategy.
 WRAPPER_ARGUMENTS = {
@@ -89,12 +89,6 @@ def cluster() -> Iterator[onesum.LocalCluster]:
         yield cluster
 
 
-@pytest.fixture(autouse=True)
-def set_task_identity() -> None:
-    """Flower's runtime sets these before an app creates a message."""
-    TaskIdentity.task_id = TaskIdentity.run_id = TaskIdentity.node_id = 1
-
-
 @pytest.fixture
 def context(device: onesum.Device) -> Context:
     return Context(1, 1, {"onesum-device": str(device.path)}, RecordDict(), {})
@@ -106,9 +100,12 @@ def grid() -> Any:
     grid = MagicMock(Grid)
     grid.run = Run.create_empty(1)
     grid.get_node_ids.return_value = [1, 2]
-    # Flower's versions differ in which of the two methods a strategy calls.
-    grid.push_messages = grid.send_and_receive
-    grid.send_and_receive.side_effect = AssertionError("nodes were told to train")
+
+    def refuse_messages(messages: list[Message], **options: Any) -> list[Message]:
+        assert not messages, "nodes were told to train"
+        return []
+
+    grid.push_messages.side_effect = grid.send_and_receive.side_effect = refuse_messages
     return grid
 
 
@@ -126,10 +123,6 @@ def assign_round(cluster: onesum.LocalCluster, content: RecordDict | None = None
     cluster.client.assign_model(round_number, hash_train_message(message, {}))
     message.content[RECORD_KEY] = Instruction(round_number, SCHEMA).to_record()
     return message
-
-
-def is_member(client: onesum.Client, device: onesum.Device) -> bool:
-    return client.fetch_receipt(client.fetch_open_round().round_number, device) is not None
 
 
 def build_app(handler: Handler, *mods: Any) -> ClientApp:
@@ -199,14 +192,15 @@ def test_only_listed_metrics_are_sent_and_never_the_training_weight(
 @pytest.mark.parametrize("message_type", ["train", "evaluate", "query"])
 @pytest.mark.parametrize("handler", [reply_with_error, raise_error])
 def test_error_text_stays_on_the_node(
-    client: onesum.Client,
+    cluster: onesum.LocalCluster,
     context: Context,
     caplog: pytest.LogCaptureFixture,
     handler: Handler,
     message_type: str,
 ) -> None:
-    app = build_app(handler, OnesumMod(client, public_metrics=["num-examples"]))
-    check_fixed_error(app, build_message(message_type), context)
+    app = build_app(handler, OnesumMod(cluster.client, public_metrics=["num-examples"]))
+    message = assign_round(cluster) if message_type == "train" else build_message(message_type)
+    check_fixed_error(app, message, context)
     assert SECRET in caplog.text
 
 
@@ -298,13 +292,6 @@ def test_a_node_with_a_restored_device_file_takes_part(
     assert is_member(client, device)
 
 
-def test_a_round_that_awaits_its_model_is_never_skipped(cluster: onesum.LocalCluster) -> None:
-    round_number, message = cluster.close_round() + 1, build_message("train")
-    del message.content[RECORD_KEY]
-    Averager(cluster.client, SCHEMA, train_seconds=2 * ROUND_SECONDS).assign_round([message], {})
-    assert message.content[RECORD_KEY] == Instruction(round_number, SCHEMA).to_record()
-
-
 def build_instruction() -> RecordDict:
     arrays = ArrayRecord([*MODEL, *TRAINED_MODEL])
     config = ConfigRecord({"lr": 1.0, "seed": b"\x01"})
@@ -392,12 +379,14 @@ def test_the_strategy_binds_the_run_config_and_skips_a_round_with_another_model(
     (app_directory / "pyproject.toml").write_text(PROJECT_FILE)
     context = Context(1, 1, context.node_config, RecordDict(), {"lr": 0.5, "epochs": 2})
 
-    def exchange_messages(messages: list[Message], **options: Any) -> list[Message]:
+    def deliver_messages(messages: list[Message]) -> list[str]:
+        if not messages:
+            return []
         cluster.close_round()
         build_app(reply_with_model, OnesumMod(cluster.client))(messages[0], context)
         raise InterruptedError
 
-    grid.send_and_receive.side_effect = exchange_messages
+    grid.push_messages.side_effect = deliver_messages
     assign_round(cluster, build_instruction())
     with pytest.raises(InterruptedError):
         OnesumStrategy(strategies.FedAvg(), cluster.client, SCHEMA).start(grid, ArrayRecord(MODEL))
@@ -423,7 +412,7 @@ def test_a_strategy_whose_guarantee_would_be_lost_is_refused(
 ) -> None:
     strategy = build_strategy(strategies, name)
     for inner in (strategy, nest_strategy(strategies, strategy)):
-        with pytest.raises(ValueError, match=name):
+        with pytest.raises(ValueError, match=f"{name}.*(noise_multiplier|FedAvg)"):
             OnesumStrategy(inner, client, SCHEMA)
 
 

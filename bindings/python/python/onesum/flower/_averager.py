@@ -1,91 +1,138 @@
 """The server's side of a round, for both of Flower's APIs."""
 
 import logging
+import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from statistics import mode
 from typing import Any
 
 import numpy as np
 from flwr.app import Message, RecordDict
+from flwr.serverapp import Grid
 
-from onesum import (
-    Client,
-    ModelConflictError,
-    RoundClosedError,
-    RoundInGapError,
-    Schema,
-    VerificationError,
-    WeightedMean,
-)
+from onesum import Client, ModelConflictError, RoundClosedError, Schema, VerificationError
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import describe_train_message, hash_train_message
+from onesum.flower._tensors import Tensors, add_baseline, read_baseline
 
 logger = logging.getLogger(__name__)
 
 
+@dataclass(frozen=True)
+class Average:
+    """The mean model of a round, the mean of each metric of the schema, and the replies so far."""
+
+    tensors: Tensors
+    total_weight: int
+    metrics: dict[str, float]
+    replies: list[Message]
+
+
 class Averager:
-    """Assigns each Flower round to a onesum round, and fetches that round's verified mean."""
+    """Runs each Flower round in a onesum round, which starts when it is assigned its model."""
 
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
         schema.check_task(client.trust)
         self._client = client
         self._schema = schema
-        self._train_seconds = train_seconds
+        self._train_seconds = train_seconds or 0
         self._round_number = 0
-        self._model_digest: str | None = None
 
-    def assign_round(self, messages: list[Message], run_config: Mapping[str, object]) -> None:
-        """Assigns the model of `messages` to the first usable round, and directs the nodes to it."""
-        expected = describe_train_message(messages[0], run_config)
-        if any(describe_train_message(message, run_config) != expected for message in messages):
-            raise ValueError(
-                "the strategy sends different arrays or config values to different nodes, but a "
-                "round admits one model; put per-node settings in each node's node_config"
-            )
-        self._model_digest = hash_train_message(messages[0], run_config)
-        self._round_number = self._choose_round()
-        while True:
-            try:
-                self._client.assign_model(self._round_number, self._model_digest)
-                break
-            except RoundInGapError as error:
-                self._round_number = error.next_round_number
-            except (ModelConflictError, RoundClosedError):
-                # An earlier run may have used it. A round too far ahead raises another error.
-                self._round_number += 1
+    def compute_round_seconds(self) -> float:
+        """Returns the time from the train messages to their deadline, without any outage."""
+        return self._compute_start_delay() + self._client.fetch_schedule().round_seconds
+
+    def run_round(
+        self, grid: Grid, messages: Sequence[Message], run_config: Mapping[str, object]
+    ) -> Average | None:
+        """Sends `messages`, and returns the verified mean unless the round has none.
+
+        It waits for the round's result, and never for a node.
+        """
+        model_digest = hash_common_model(messages, run_config)
+        baseline = read_baseline(messages[0].content, self._schema)
+        start_delay = self._compute_start_delay()
+        self._choose_round()
+        while not start_delay and not self._assign_model(model_digest):
+            self._choose_round()
+
         record = Instruction(self._round_number, self._schema).to_record()
         for message in messages:
             message.content = RecordDict({**message.content, RECORD_KEY: record})
+        message_ids = set(filter(None, grid.push_messages(messages)))
+        if start_delay:
+            time.sleep(start_delay)
+            if not self._assign_model(model_digest):
+                logger.warning(
+                    "the model is unchanged: round %d was closed or assigned another model while "
+                    "the nodes trained",
+                    self._round_number,
+                )
+                return None
 
-    def _choose_round(self) -> int:
-        """Returns the open round if it has time left, and otherwise the next."""
-        open_round = self._client.fetch_open_round()
-        required_seconds = self._train_seconds
-        if required_seconds is None:
-            required_seconds = open_round.duration_seconds / 2
-        # A round that awaits its model has all of its time, and would never close if skipped.
-        is_too_late = (
-            not open_round.is_awaiting_model and open_round.remaining_seconds <= required_seconds
-        )
-        # An aggregator that lags can still offer the round that was just fetched.
-        return max(open_round.round_number + is_too_late, self._round_number + 1)
-
-    def fetch_mean(self, replies: Iterable[Message]) -> WeightedMean | None:
-        """Waits for the assigned round, and returns its mean unless it has none."""
-        errors = [reply.error for reply in replies if reply.has_error()]
-        if errors:
-            logger.warning("%d nodes failed, the first with: %r", len(errors), errors[0].reason)
         result = self._client.fetch_result(self._round_number)
-        if result.abort_reason is None and result.model_digest != self._model_digest:
+        replies = self._pull_replies(grid, message_ids)
+        if result.abort_reason is None and result.model_digest != model_digest:
             raise VerificationError(
-                f"{result!r} has the model {result.model_digest}; expected {self._model_digest}"
+                f"{result!r} has the model {result.model_digest}; expected {model_digest}"
             )
         mean = self._schema.decode(result) if result.abort_reason is None else None
         if mean is None or mean.total_weight == 0:
             logger.warning("the model is unchanged after %r, which has no mean", result)
             return None
-        return mean
+        tensors = add_baseline(mean.tensors, baseline)
+        return Average(tensors, mean.total_weight, mean.metrics, replies)
+
+    def _compute_start_delay(self) -> float:
+        """Returns the delay after which training ends by the middle of the round."""
+        return max(0, self._train_seconds - self._client.fetch_schedule().round_seconds / 2)
+
+    def _choose_round(self) -> None:
+        """Advances to the first round that has no model, and so has all of its time."""
+        schedule = self._client.fetch_schedule()
+        # An aggregator that lags can still list the previous round as open.
+        self._round_number = max(schedule.open_round_number, self._round_number + 1)
+        while self._round_number in schedule.model_digests:
+            self._round_number += 1
+
+    def _assign_model(self, model_digest: str) -> bool:
+        """Returns whether the chosen round was still available."""
+        try:
+            self._client.assign_model(self._round_number, model_digest)
+        except (ModelConflictError, RoundClosedError):
+            return False
+        return True
+
+    def _pull_replies(self, grid: Grid, message_ids: set[str]) -> list[Message]:
+        """Returns the replies that have arrived, and logs the failed and the missing ones."""
+        pending_ids, replies = set(message_ids), list[Message]()
+        while pending_ids and (batch := list(grid.pull_messages(pending_ids))):
+            replies += batch
+            pending_ids -= {reply.metadata.reply_to_message_id for reply in batch}
+        if errors := [reply.error for reply in replies if reply.has_error()]:
+            logger.warning("%d nodes failed, the first with: %r", len(errors), errors[0].reason)
+        if pending_ids:
+            logger.warning(
+                "%d of %d nodes did not reply by the deadline of round %d; raise train_seconds if "
+                "they were still training",
+                len(pending_ids),
+                len(message_ids),
+                self._round_number,
+            )
+        return replies
+
+
+def hash_common_model(messages: Sequence[Message], run_config: Mapping[str, object]) -> str:
+    """Returns the model digest of `messages`, which must differ only in their destination."""
+    expected = describe_train_message(messages[0], run_config)
+    if any(describe_train_message(message, run_config) != expected for message in messages):
+        raise ValueError(
+            "the strategy sends different arrays or config values to different nodes, but a "
+            "round admits one model; put per-node settings in each node's node_config"
+        )
+    return hash_train_message(messages[0], run_config)
 
 
 def average_metrics(records: Iterable[Mapping[str, object]]) -> dict[str, Any]:

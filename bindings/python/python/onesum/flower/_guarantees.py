@@ -40,7 +40,8 @@ SINGLE_UPDATE_CLASSES = (
 REFUSAL_REASONS = {
     CENTRAL_PRIVACY_CLASSES: (
         "gives no differential privacy with onesum, which publishes the mean before the server "
-        "adds noise; add noise on the nodes, with LocalDpMod after OnesumMod"
+        "adds noise; give the Schema a noise_multiplier and a clip_norm, so that the nodes clip "
+        "and add the noise"
     ),
     SINGLE_UPDATE_CLASSES: (
         "needs each node's update, but onesum reveals only their mean; use a strategy such as "

@@ -2,23 +2,33 @@
 
 import logging
 import os
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from flwr.app import ArrayRecord, ConfigRecord, Context, Message, MessageType, RecordDict
+from flwr.app import ConfigRecord, Context, Message, MessageType, RecordDict
 from flwr.clientapp.typing import ClientAppCallable
 
-from onesum import Client, Device, InvalidUpdateError, OnesumError
+from onesum import (
+    Client,
+    Device,
+    EncodedUpdate,
+    ModelPendingError,
+    OnesumError,
+    Receipt,
+    UpdateReusedError,
+)
 from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
-from onesum.flower._reply import FIT_STATUS_KEY, check_success, select_public_content
-from onesum.flower._tensors import name_tensors
+from onesum.flower._reply import check_success, select_public_content
+from onesum.flower._tensors import read_baseline
+from onesum.flower._update import LEGACY_WEIGHT_KEY, UpdateEncoder
 
 DEVICE_CONFIG_KEY = "onesum-device"
+SCHEDULE_POLL_SECONDS = 1
 
 # Names in the messages of a `Client` or a `NumPyClient`.
-LEGACY_WEIGHT_KEY = "num_examples"
 LEGACY_EVALUATE_CONFIG_KEY = "evaluateins.config"
 LEGACY_EVALUATE_METRICS = {"loss", LEGACY_WEIGHT_KEY}
 
@@ -36,12 +46,15 @@ def get_configured_device_path(context: Context) -> str:
 
 
 class OnesumMod:
-    """Submits the arrays and the weight of each train reply to onesum, and removes them from it.
+    """Moves the arrays, the weight and the schema's metrics of each train reply to onesum.
 
     No reply of any type reaches the server with arrays, with the app's error text, or with a value
     that `public_metrics` does not name. The mod must be first in `mods`. It stores the latest
     receipt in `context.state["onesum"]["receipt"]`. Any failure raises, and Flower then reports a
     dropout.
+
+    A node that the round does not select replies without training. If the schema has noise, a train
+    reply is always empty, and a failure of the app gives the zero update.
 
     The update is signed with the digest of the train message and the run config. A node that was
     sent other ones than the round's members submits nothing.
@@ -52,7 +65,7 @@ class OnesumMod:
             `onesum-device`.
         weighted_by_key: The metric that holds the weight, in apps on the Message API.
         public_metrics: The names of the metrics and config values that the server may read. The
-            weight of a train reply is never sent.
+            weight and the schema's metrics of a train reply are never sent.
     """
 
     def __init__(
@@ -78,7 +91,11 @@ class OnesumMod:
         if category == MessageType.TRAIN:
             instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
             instruction.schema.check_task(self._client.trust)
-            handle_message = partial(self._train_and_submit, instruction, call_next)
+            device = Device(self._get_device_path(context))
+            if not self._is_selected(device, instruction.round_number):
+                logger.info("round %d does not select this node", instruction.round_number)
+                return Message(RecordDict(), reply_to=message)
+            handle_message = partial(self._train_and_submit, instruction, device, call_next)
         elif category == MessageType.EVALUATE:
             self._check_evaluation_metrics(message)
 
@@ -103,48 +120,80 @@ class OnesumMod:
                 "public_metrics of OnesumMod, or set fraction_evaluate=0"
             )
 
+    def _is_selected(self, device: Device, round_number: int) -> bool:
+        """Waits until the round is announced. Raises if it has closed."""
+        while (schedule := self._client.fetch_schedule()).open_round_number <= round_number:
+            if (is_selected := schedule.is_selected(round_number, device)) is not None:
+                return is_selected
+            time.sleep(SCHEDULE_POLL_SECONDS)
+        raise OnesumError(f"round {round_number} closed before this node began to train")
+
     def _train_and_submit(
-        self, instruction: Instruction, train: ClientAppCallable, message: Message, context: Context
+        self,
+        instruction: Instruction,
+        device: Device,
+        train: ClientAppCallable,
+        message: Message,
+        context: Context,
     ) -> Message:
-        """Returns the app's reply without its arrays and its weight."""
-        device = Device(self._get_device_path(context))
-        training_token = device.begin_training()
+        """Returns what remains of the app's reply."""
+        schema = instruction.schema
+        submit = partial(
+            self._submit_update,
+            device,
+            round_number=instruction.round_number,
+            training_token=device.begin_training(),
+            expiry_time=time.monotonic() + message.metadata.ttl,
+        )
         # Flower's other mods expect a single ConfigRecord.
         message.content = RecordDict(
             {key: record for key, record in message.content.items() if key != RECORD_KEY}
         )
         # The app may modify the message, so this comes first.
-        model = hash_train_message(message, context.run_config)
-        reply = train(message, context)
-        check_success(reply)
-
-        weight_key = LEGACY_WEIGHT_KEY if FIT_STATUS_KEY in reply.content else self._weighted_by_key
-        arrays, weight = remove_arrays(reply.content), remove_weight(reply.content, weight_key)
-        update = instruction.schema.encode(
-            name_tensors(arrays), weight=weight, device=device, model=model
+        encoder = UpdateEncoder(
+            schema,
+            device,
+            hash_train_message(message, context.run_config),
+            read_baseline(message.content, schema),
+            self._weighted_by_key,
         )
-        if update.clipped_counts:
-            logger.warning("values beyond the schema's clip, by tensor: %s", update.clipped_counts)
-        receipt = self._client.submit(
-            device, update, round_number=instruction.round_number, training_token=training_token
-        )
+        if schema.noise_multiplier == 0:
+            reply = train(message, context)
+            receipt = submit(encoder.encode_reply(reply))
+        else:
+            # The guarantee needs both the reply and the membership to be independent of the data.
+            reply = Message(RecordDict(), reply_to=message)
+            try:
+                update = encoder.encode_reply(train(message, context))
+            except Exception:
+                logger.exception("the update is zero, since training failed")
+                update = encoder.encode_zero()
+            try:
+                receipt = submit(update)
+            except UpdateReusedError as error:
+                logger.warning("the update is zero, since it was in round %d", error.round_number)
+                receipt = submit(encoder.encode_zero())
         if receipt.is_clipped:
             logger.warning("the update was scaled down to the schema's clip_norm or the norm_bound")
         context.state[RECORD_KEY] = ConfigRecord({"receipt": bytes(receipt)})
         return reply
 
-
-def remove_arrays(content: RecordDict) -> ArrayRecord:
-    """Removes and returns the only ArrayRecord."""
-    keys = list(content.array_records)
-    if len(keys) != 1:
-        raise InvalidUpdateError(f"the train reply has the ArrayRecords {keys}; expected one")
-    return content.array_records.pop(keys[0])
-
-
-def remove_weight(content: RecordDict, key: str) -> int:
-    """Removes and returns the only metric named `key`."""
-    match [record.pop(key) for record in content.metric_records.values() if key in record]:
-        case [int() | float() as weight] if float(weight).is_integer():
-            return int(weight)
-    raise InvalidUpdateError(f"the train reply must have exactly one integer metric {key!r}")
+    def _submit_update(
+        self,
+        device: Device,
+        update: EncodedUpdate,
+        *,
+        round_number: int,
+        training_token: str,
+        expiry_time: float,
+    ) -> Receipt:
+        """Waits for the round, which the server starts late if training takes long."""
+        while True:
+            try:
+                return self._client.submit(
+                    device, update, round_number=round_number, training_token=training_token
+                )
+            except ModelPendingError:
+                if time.monotonic() >= expiry_time:
+                    raise
+                time.sleep(SCHEDULE_POLL_SECONDS)

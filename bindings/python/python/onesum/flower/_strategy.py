@@ -28,8 +28,8 @@ class OnesumStrategy(Strategy):
         strategy: A strategy that needs only the weighted mean, such as FedAvg or FedAdam.
         client: A client of the task, with its trainer key.
         schema: The schema that the task pins.
-        train_seconds: The time that nodes need to train and upload. A onesum round with less time
-            left is skipped. The default is half a round.
+        train_seconds: The time that nodes need to receive the model and train. If it exceeds half
+            a onesum round, which is the default, the round starts that much after the messages.
         weighted_by_key: The metric in which `strategy` expects the weight.
 
     Raises:
@@ -49,52 +49,70 @@ class OnesumStrategy(Strategy):
         self._strategy = strategy
         self._averager = Averager(client, schema, train_seconds)
         self._weighted_by_key = weighted_by_key
-        self._first_message: Message | None = None
-        self._is_started = False
+        self._train_messages: list[Message] = []
+        self._grid: Grid | None = None
 
-    def start(self, *args: Any, **kwargs: Any) -> Result:
-        """Runs `Strategy.start`, with the same arguments."""
+    def start(
+        self,
+        grid: Grid,
+        initial_arrays: ArrayRecord,
+        num_rounds: int = 3,
+        timeout: float | None = None,
+        *args: Any,
+        **kwargs: Any,
+    ) -> Result:
+        """Runs `Strategy.start`, with the same arguments.
+
+        Training ends at the onesum round's deadline, so `timeout` limits only evaluation. By default
+        that gets as much time as training.
+        """
         check_strategy(self)
-        self._is_started = True
+        if timeout is None:
+            timeout = self._averager.compute_round_seconds()
+        self._grid = grid
         try:
-            return super().start(*args, **kwargs)
+            return super().start(grid, initial_arrays, num_rounds, timeout, *args, **kwargs)
         finally:
-            self._is_started = False
+            self._grid = None
 
     def configure_train(
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
-        if not self._is_started:
+        """Returns no message, since Flower would wait for every reply. `aggregate_train` sends them."""
+        if self._grid is None:
             raise ValueError(
                 "OnesumStrategy must be the outermost strategy, and be run by its own start(): a "
                 "wrapper can neither clip single updates nor add noise before the mean is published"
             )
-        messages = list(self._strategy.configure_train(server_round, arrays, config, grid))
-        self._first_message = next(iter(messages), None)
-        if messages:
-            # A strategy has no Context. This is how Flower computes `context.run_config`.
-            self._averager.assign_round(messages, get_fused_config(grid.run))
-        return messages
+        messages = self._strategy.configure_train(server_round, arrays, config, grid)
+        self._train_messages = list(messages)
+        return []
 
     def aggregate_train(
         self, server_round: int, replies: Iterable[Message]
     ) -> tuple[ArrayRecord | None, MetricRecord | None]:
-        replies = list(replies)
-        if self._first_message is None or (mean := self._averager.fetch_mean(replies)) is None:
+        messages, self._train_messages = self._train_messages, []
+        if self._grid is None or not messages:
+            return None, None
+        # A strategy has no Context. This is how Flower computes `context.run_config`.
+        mean = self._averager.run_round(self._grid, messages, get_fused_config(self._grid.run))
+        if mean is None:
             return None, None
         metrics = average_metrics(
             record
-            for reply in replies
+            for reply in mean.replies
             if reply.has_content()
             for record in reply.content.metric_records.values()
         )
         content = RecordDict(
             {
                 "arrays": build_array_record(mean.tensors),
-                "metrics": MetricRecord({**metrics, self._weighted_by_key: mean.total_weight}),
+                "metrics": MetricRecord(
+                    {**metrics, **mean.metrics, self._weighted_by_key: mean.total_weight}
+                ),
             }
         )
-        reply = Message(content, reply_to=self._first_message)
+        reply = Message(content, reply_to=messages[0])
         arrays, aggregated_metrics = self._strategy.aggregate_train(server_round, [reply])
         if arrays is not None:
             arrays = build_array_record(restore_types(name_tensors(arrays), mean.tensors))

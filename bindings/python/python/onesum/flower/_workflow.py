@@ -27,19 +27,12 @@ class OnesumWorkflow:
         client: A client of the task, with its trainer key.
         schema: The schema that the task pins, from `name_tensors` of the parameter list.
         train_seconds: As for `OnesumStrategy`.
-        timeout: How long to wait for the nodes' replies, in seconds. Replies carry only metrics.
     """
 
     def __init__(
-        self,
-        client: Client,
-        schema: Schema,
-        *,
-        train_seconds: float | None = None,
-        timeout: float = 3600,
+        self, client: Client, schema: Schema, *, train_seconds: float | None = None
     ) -> None:
         self._averager = Averager(client, schema, train_seconds)
-        self._timeout = timeout
 
     def __call__(self, grid: Grid, context: Context) -> None:
         if not isinstance(context, LegacyContext):
@@ -67,25 +60,24 @@ class OnesumWorkflow:
             )
             for proxy, fit_instruction in tasks
         ]
-        self._averager.assign_round(messages, context.run_config)
-        replies = list(grid.send_and_receive(messages, timeout=self._timeout))
-        mean = self._averager.fetch_mean(replies)
+        mean = self._averager.run_round(grid, messages, context.run_config)
         if mean is None:
             return
 
         tensors = [mean.tensors[str(index)] for index in range(len(mean.tensors))]
         metrics = average_metrics(
             reply.content.config_records.get(FIT_METRICS_RECORD_KEY, {})
-            for reply in replies
+            for reply in mean.replies
             if reply.has_content()
         )
+        metrics |= mean.metrics
         result = FitRes(
             Status(Code.OK, ""), ndarrays_to_parameters(tensors), mean.total_weight, metrics
         )
         new_parameters, metrics = context.strategy.aggregate_fit(
             server_round,
             [(tasks[0][0], result)],
-            [Exception(reply.error) for reply in replies if reply.has_error()],
+            [Exception(reply.error) for reply in mean.replies if reply.has_error()],
         )
         if new_parameters is not None:
             new_tensors = name_tensors(parameters_to_ndarrays(new_parameters))

@@ -1,0 +1,188 @@
+"""A node's part in a round: selection, the deadline, and a schema with noise and metrics."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+from unittest.mock import MagicMock
+
+import numpy as np
+import pytest
+from flwr.app import ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
+from flwr.serverapp import Grid
+from flwr.serverapp.strategy import FedAvg
+from flwr.supercore.run import Run
+from support import POLL_SECONDS, ROUND_SECONDS, is_member
+
+import onesum
+from onesum.flower import OnesumMod, OnesumStrategy, _averager, name_tensors
+from onesum.flower._instruction import RECORD_KEY, Instruction
+from onesum.flower._model import hash_train_message
+
+MODEL = [np.full(4, 100, np.float32)]
+SCHEMA = onesum.Schema(
+    name_tensors(MODEL),
+    clip=1,
+    clip_norm=1,
+    max_weight=1,
+    noise_multiplier=0.001,
+    metrics={"loss": 4, "is_clipped": 1},
+)
+METRICS: dict[str, Any] = {"num-examples": 7, "loss": 2.5, "accuracy": 0.5}
+
+Handler = Callable[[Message, Context], Message]
+
+pytestmark = pytest.mark.usefixtures("set_task_identity")
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[onesum.LocalCluster]:
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
+        yield cluster
+
+
+class RecordingClient:
+    """Keeps the last update, whose mean no round of one member would publish."""
+
+    def __init__(self, client: onesum.Client) -> None:
+        self._client = client
+        self.trust, self.fetch_schedule = client.trust, client.fetch_schedule
+
+    def submit(self, device: onesum.Device, update: onesum.EncodedUpdate, **options: Any) -> Any:
+        self.mean = SCHEMA.decode_sum(update.values.astype(np.int64))
+        return self._client.submit(device, update, **options)
+
+
+def open_next_round(cluster: onesum.LocalCluster) -> int:
+    """Returns once the schedule, which can lag, lists the new round as open."""
+    round_number = cluster.close_round() + 1
+    while cluster.client.fetch_schedule().open_round_number < round_number:
+        time.sleep(POLL_SECONDS)
+    return round_number
+
+
+def assign_round(cluster: onesum.LocalCluster) -> Message:
+    """Opens a round that admits the returned train message."""
+    round_number = open_next_round(cluster)
+    message = Message(RecordDict({"arrays": ArrayRecord(MODEL)}), 1, "train")
+    cluster.client.assign_model(round_number, hash_train_message(message, {}))
+    message.content[RECORD_KEY] = Instruction(round_number, SCHEMA).to_record()
+    return message
+
+
+def run_node(client: Any, device: onesum.Device, message: Message, handler: Handler) -> Message:
+    context = Context(1, 1, {"onesum-device": str(device.path)}, RecordDict(), {})
+    return OnesumMod(client, public_metrics=METRICS)(message, context, handler)
+
+
+def build_handler(tensor: Any = MODEL[0] + 0.25, metrics: dict[str, Any] = METRICS) -> Handler:
+    def train(message: Message, context: Context) -> Message:
+        content = RecordDict({"arrays": ArrayRecord([tensor]), "metrics": MetricRecord(metrics)})
+        return Message(content, reply_to=message)
+
+    return train
+
+
+def test_the_update_holds_the_change_and_the_metrics_and_the_reply_holds_nothing(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    client = RecordingClient(cluster.client)
+    assert not run_node(client, device, assign_round(cluster), build_handler()).content
+    assert client.mean.total_weight == 1
+    np.testing.assert_allclose(client.mean.tensors["0"], 0.25, atol=0.01)
+    assert client.mean.metrics == pytest.approx({"loss": 2.5, "is_clipped": 0}, abs=0.05)
+    assert device.compute_spent_privacy().zcdp > 0
+
+    # The same result cannot join a second round, but the node still does.
+    assert not run_node(client, device, assign_round(cluster), build_handler()).content
+    assert client.mean.total_weight == 0
+    assert is_member(cluster.client, device)
+
+
+INVALID_HANDLERS: dict[str, Handler] = {
+    "NaN": build_handler(np.full(4, np.nan, np.float32)),
+    "shape": build_handler(np.ones(1, np.float32)),
+    "type": build_handler(np.ones(4, np.float16)),
+    "negative weight": build_handler(metrics={**METRICS, "num-examples": -1}),
+    "missing metric": build_handler(metrics={"num-examples": 7}),
+    "infinite metric": build_handler(metrics={**METRICS, "loss": np.inf}),
+    "error reply": lambda message, _: Message(Error(2, "no data"), reply_to=message),
+    "exception": MagicMock(side_effect=KeyError("no data")),
+}
+
+
+@pytest.mark.parametrize("name", INVALID_HANDLERS)
+def test_an_invalid_result_becomes_the_zero_update(
+    cluster: onesum.LocalCluster, device: onesum.Device, caplog: pytest.LogCaptureFixture, name: str
+) -> None:
+    client = RecordingClient(cluster.client)
+    assert not run_node(client, device, assign_round(cluster), INVALID_HANDLERS[name]).content
+    assert client.mean.total_weight == 0
+    assert is_member(cluster.client, device)
+    assert "the update is zero" in caplog.text
+
+
+def test_a_node_stops_at_its_privacy_budget(
+    cluster: onesum.LocalCluster, device: onesum.Device, caplog: pytest.LogCaptureFixture
+) -> None:
+    device.set_privacy_budget(1.5 * SCHEMA.compute_guarantee(1).zcdp)
+    run_node(cluster.client, device, assign_round(cluster), build_handler())
+    with pytest.raises(onesum.OnesumError, match="the node's log has the reason"):
+        run_node(cluster.client, device, assign_round(cluster), build_handler(MODEL[0] - 0.25))
+    assert "PrivacyBudgetError" in caplog.text
+    assert not is_member(cluster.client, device)
+
+
+def test_a_node_does_not_train_for_a_closed_round(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    message, handler = assign_round(cluster), MagicMock()
+    assign_round(cluster)
+    with pytest.raises(onesum.OnesumError, match="closed before this node began"):
+        run_node(cluster.client, device, message, handler)
+    handler.assert_not_called()
+
+
+def test_a_round_starts_late_enough_for_training_longer_than_a_round(
+    cluster: onesum.LocalCluster,
+    device: onesum.Device,
+    monkeypatch: pytest.MonkeyPatch,
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    round_number = open_next_round(cluster)
+    node_client = onesum.Client(cluster.client.trust, cluster.client.urls, retry_timeout=0)
+    is_trained, executor, nodes = threading.Event(), ThreadPoolExecutor(), list[Future[int]]()
+
+    def train(message: Message, context: Context) -> Message:
+        is_trained.set()
+        return build_handler()(message, context)
+
+    def run_node_and_close_round(message: Message) -> int:
+        try:
+            run_node(node_client, device, message, train)
+        finally:
+            is_trained.set()
+            closed_round_number = cluster.close_round()
+        return closed_round_number
+
+    def deliver_one_message(messages: list[Message]) -> list[str]:
+        nodes.extend(executor.submit(run_node_and_close_round, message) for message in messages[:1])
+        return [message.object_id for message in messages]
+
+    def wait_for_training(seconds: float) -> None:
+        assert seconds == 2 * ROUND_SECONDS
+        is_trained.wait()
+        assert cluster.client.fetch_open_round().is_awaiting_model
+
+    grid = MagicMock(Grid, run=Run.create_empty(1))
+    grid.get_node_ids.return_value = [1, 2]
+    grid.push_messages.side_effect = deliver_one_message
+    monkeypatch.setattr(_averager, "time", MagicMock(sleep=wait_for_training))
+    strategy = OnesumStrategy(
+        FedAvg(fraction_evaluate=0), cluster.client, SCHEMA, train_seconds=2.5 * ROUND_SECONDS
+    )
+    strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
+    assert [node.result() for node in nodes] == [round_number]
+    assert cluster.client.fetch_result(round_number).member_count == 1
+    assert "2 of 2 nodes did not reply by the deadline" in caplog.text
