@@ -15,8 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-/// The largest read outside a body. The body of a request that is refused stays in the kernel.
-const MAX_HEAD_READ_BYTES: usize = 4 << 10;
+/// The most that a read takes beyond the expected bytes. The body of a request that is refused
+/// stays in the kernel, and so do pipelined requests.
+const MAX_READ_AHEAD_BYTES: usize = 4 << 10;
 
 /// The most that the kernel collects before it wakes the reader.
 const BURST_BYTES: usize = 2 << 20;
@@ -198,10 +199,8 @@ impl AsyncRead for BurstSocket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let max_size = match self.expected_bytes.get() {
-            0 => output.remaining().min(MAX_HEAD_READ_BYTES),
-            _ => output.remaining(),
-        };
+        let expected_size = self.expected_bytes.get().min(output.remaining() as u64) as usize;
+        let max_size = output.remaining().min(expected_size + MAX_READ_AHEAD_BYTES);
         let size = ready!(self.poll_receive(context, output.initialize_unfilled_to(max_size)))?;
         output.advance(size);
         Poll::Ready(Ok(()))
@@ -272,6 +271,15 @@ mod tests {
         };
         tokio::try_join!(biased; socket.read_to_end(&mut received), send).unwrap();
         assert!(received == expected);
+    }
+
+    #[tokio::test]
+    async fn a_small_body_leaves_the_input_after_it_in_the_kernel() {
+        let (mut socket, mut peer) = connect_pair().await;
+        socket.expected_bytes.set(100);
+        peer.write_all(&[7; 32 << 10]).await.unwrap();
+        let read_size = socket.read(&mut [0; 32 << 10]).await.unwrap();
+        assert!(read_size <= 100 + MAX_READ_AHEAD_BYTES, "{read_size}");
     }
 
     #[cfg(target_os = "linux")]
