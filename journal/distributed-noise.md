@@ -15,6 +15,18 @@ phone can read the sum. So each device must add a share, in at most 30 ms for 2,
 The budget is in the device file, and is checked under the lock that records an attempt. An option of `submit` would have needed plumbing
 in four clients, and a call that forgot it would have had no limit.
 
+## Refusals that depend on the data
+
+A review found three ways in which a device's requests depended on its training result.
+
+| Fault | Fix |
+|---|---|
+| An epoch could keep the schema and lower `norm_bound` to the norm of the noise. A larger update was then refused more often, at no cost to the budget. | The update carries its bound, and any other is refused before the norm is checked. |
+| For repeated tensors, `submit` asked for the earlier round's receipt, even if the app then sent zero instead. | With noise and a later round named, it makes no request. |
+| A rerun with an invalid result had new noise and so a new hash. It ended in `ConflictingUpdate`, while a valid result got its receipt. | The attempt records that its tensors were zero. |
+
+The refusal of repeated tensors itself remains, so the app must send zero. `submit` cannot do that for it: it holds only the noisy values.
+
 ## The sampler
 
 | Option | Why not |

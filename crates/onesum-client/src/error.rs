@@ -31,7 +31,7 @@ pub enum ClientError {
     )]
     ForeignCredential,
     #[error(
-        "the update was encoded with another schema than the task's, so the other members would not add the same noise; nothing was sent"
+        "the update's noise was sized for another schema_digest or norm_bound than the task's, so its guarantee would not hold; nothing was sent"
     )]
     ForeignSchema,
     #[error(transparent)]

@@ -46,7 +46,8 @@ impl Client {
     ///
     /// It is safe to call again with the same update after any error, cancellation or crash. In the
     /// same round, that ends with the receipt of whichever attempt was saved. In a later round it
-    /// sends nothing, and [`ClientError::UpdateReused`] carries the receipt if there is one.
+    /// sends nothing, and [`ClientError::UpdateReused`] carries the receipt if there is one. An update
+    /// with noise gets no receipt if [`SubmitOptions::round`] names a later round.
     pub async fn submit(
         &self,
         store: Arc<dyn DeviceStore>,
@@ -92,10 +93,20 @@ impl Client {
         options: &SubmitOptions,
     ) -> Result<Receipt, ClientError> {
         let (device_id, task) = (store.device().id(), &self.get_latest_trust().task);
-        let (update_hash, model_digest) = (checked.hash, checked.model_digest);
-        let round = match history.find_first_attempt(update_hash) {
+        let (source_hash, model_digest) = (checked.source_hash, checked.model_digest);
+        // Zero tensors belong to no round, so only a named round identifies a rerun.
+        let first_attempt = history.find_first_attempt(checked.hash).or_else(|| {
+            let round = options.round.filter(|_| checked.has_zero_source())?;
+            history.find_zero_source(task, round)
+        });
+        // With noise, a lookup of the earlier receipt would tell the server that the tensors repeat.
+        let private_round = options.round.filter(|_| update.noise().is_some());
+        let round = match first_attempt {
             None => self.choose_round(device_id, model_digest, options).await?,
-            Some(first) if first.task_digest != task.for_round(first.round).digest() => {
+            Some(first)
+                if first.task_digest != task.for_round(first.round).digest()
+                    || private_round.is_some_and(|round| round != first.round) =>
+            {
                 return Err(ClientError::UpdateReused {
                     round: first.round,
                     receipt: None,
@@ -109,7 +120,7 @@ impl Client {
                 {
                     let receipt = self.recover_receipt(first.round, device_id).await?;
                     return match receipt
-                        .filter(|receipt| history.is_receipt_for(&receipt.statement, update_hash))
+                        .filter(|receipt| history.is_receipt_for(&receipt.statement, source_hash))
                     {
                         Some(receipt) if requested_round == first.round => Ok(receipt),
                         receipt => Err(ClientError::UpdateReused {
@@ -128,7 +139,7 @@ impl Client {
             && let Some(receipt) = self.fetch_receipt(round.number(), device_id).await?
         {
             let history = run_blocking(move || store.load_history()).await?;
-            return match history.is_receipt_for(&receipt.statement, update_hash) {
+            return match history.is_receipt_for(&receipt.statement, source_hash) {
                 true => Ok(receipt),
                 false => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
             };

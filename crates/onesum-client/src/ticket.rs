@@ -242,8 +242,8 @@ impl UploadTicket {
             return Ok(receipt);
         }
         let history = store.load_history()?;
-        match history.find_update_hash(entry_digest) {
-            Some(update_hash) if history.is_receipt_for(&receipt.statement, update_hash) => {
+        match history.find_source_hash(entry_digest) {
+            Some(source_hash) if history.is_receipt_for(&receipt.statement, source_hash) => {
                 Ok(receipt)
             }
             _ => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
@@ -282,6 +282,7 @@ pub(crate) fn prepare_checked_upload(
         entry_digest: submission.entry.digest(),
         model_digest: round.model_digest(),
         zcdp,
+        has_zero_source: checked.has_zero_source(),
     })?;
     Ok(PreparedUpload {
         is_clipped: checked.is_clipped,

@@ -9,10 +9,20 @@ use crate::ClientError;
 pub(crate) struct CheckedUpdate {
     /// The hash that ties the update to one round: of the caller's values, before noise and clipping.
     pub(crate) hash: Digest,
+    /// The hash that every encoding of the same training result has. It is `hash`, except that it is
+    /// zero for zero tensors with noise.
+    pub(crate) source_hash: Digest,
     /// The hash of the values with their noise.
     pub(crate) values_hash: Digest,
     pub(crate) model_digest: ModelDigest,
     pub(crate) is_clipped: bool,
+}
+
+impl CheckedUpdate {
+    /// See [`Attempt::has_zero_source`](crate::Attempt::has_zero_source).
+    pub(crate) fn has_zero_source(&self) -> bool {
+        self.source_hash != self.hash
+    }
 }
 
 /// Refuses what every round of `task` would refuse. `given` is the model that the caller named.
@@ -26,6 +36,10 @@ pub(crate) fn check_update(
     if given != bound && given != ModelDigest::NONE {
         return Err(ClientError::InconsistentModel { bound, given });
     }
+    // First, since the check of the norm must not fail for only some training results.
+    if let Some(noise) = update.noise() {
+        check_noise(task, noise)?;
+    }
     let is_clipped = ClippedUpdate::check(task.layout(), values, update.exact_ranges())?;
     if !device
         .credential()
@@ -34,8 +48,13 @@ pub(crate) fn check_update(
         return Err(ClientError::ForeignCredential);
     }
     let values_hash = hash_update(device.signing_key(), values);
+    let hash = update.source_hash().unwrap_or(values_hash);
     Ok(CheckedUpdate {
-        hash: update.source_hash().unwrap_or(values_hash),
+        hash,
+        source_hash: match update.noise() {
+            Some(_) => update.source_hash().unwrap_or_default(),
+            None => hash,
+        },
         values_hash,
         model_digest: bound,
         is_clipped: is_clipped | update.is_clipped(),
@@ -44,9 +63,16 @@ pub(crate) fn check_update(
 
 /// Returns the zCDP of a round of `task` whose `min_member_count` members all add `noise`.
 pub(crate) fn compute_round_zcdp(task: &Task, noise: UpdateNoise) -> Result<f64, ClientError> {
-    let parameters = task.parameters();
-    if parameters.schema_digest != Some(noise.schema_digest) {
+    check_noise(task, noise)?;
+    Ok(noise.zcdp_alone / f64::from(task.parameters().min_member_count))
+}
+
+/// Checks that `task` has the schema and the norm bound for which `noise` was sized.
+fn check_noise(task: &Task, noise: UpdateNoise) -> Result<(), ClientError> {
+    if task.parameters().schema_digest != Some(noise.schema_digest)
+        || task.layout().norm_bound() != Some(noise.norm_bound)
+    {
         return Err(ClientError::ForeignSchema);
     }
-    Ok(noise.zcdp_alone / f64::from(parameters.min_member_count))
+    Ok(())
 }

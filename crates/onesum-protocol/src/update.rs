@@ -49,6 +49,8 @@ pub trait Update {
 pub struct UpdateNoise {
     /// The schema, whose task's members all add such noise.
     pub schema_digest: Digest,
+    /// The schema's norm bound. Whether an update meets a lower one depends on its training data.
+    pub norm_bound: u64,
     /// The zCDP of a sum, times the number of its members that add their noise. It is finite.
     pub zcdp_alone: f64,
 }

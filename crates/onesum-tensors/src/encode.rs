@@ -79,10 +79,12 @@ impl Schema {
         let source_hash = (noise_plan.is_some() || !self.metric_steps.is_empty())
             .then(|| hash_update(device_key, &values[self.tensor_range()]))
             .filter(|&hash| hash != Digest::default());
-        let noise = noise_plan.map(|plan| {
+        let noise_with_bound = noise_plan.zip(self.compute_norm_bound());
+        let noise = noise_with_bound.map(|(plan, norm_bound)| {
             plan.add_noise(&mut values);
             UpdateNoise {
                 schema_digest: self.digest(),
+                norm_bound,
                 zcdp_alone: plan.compute_zcdp_alone(),
             }
         });

@@ -122,7 +122,7 @@ impl Schema {
     }
 
     /// Version 1 determines no bound.
-    fn compute_norm_bound(&self) -> Option<u64> {
+    pub(crate) fn compute_norm_bound(&self) -> Option<u64> {
         (self.budget.as_ref()).map(|budget| budget.compute_norm_bound(self.dimension()))
     }
 }

@@ -7,7 +7,7 @@
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
 
-use onesum_protocol::{Digest, ModelDigest, ReceiptStatement, RoundNumber};
+use onesum_protocol::{Digest, ModelDigest, ReceiptStatement, RoundNumber, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -36,9 +36,21 @@ pub struct Attempt {
     /// `None` for an update without noise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zcdp: Option<f64>,
+    /// Whether the update has noise, and its tensors were zero before it. `update_hash` then covers
+    /// the noise, and so differs between two encodings of one training result.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_zero_source: bool,
 }
 
 impl Attempt {
+    /// Returns the hash that every encoding of the same training result has.
+    fn get_source_hash(&self) -> Digest {
+        match self.has_zero_source {
+            true => Digest::default(),
+            false => self.update_hash,
+        }
+    }
+
     pub(crate) fn is_in_round(&self, descriptor_digest: Digest) -> bool {
         self.descriptor_digest == Some(descriptor_digest)
     }
@@ -94,19 +106,27 @@ impl History {
         update_hash != Digest::default() && self.find_first_attempt(update_hash).is_none()
     }
 
-    /// Returns the hash of the update behind an entry.
-    pub(crate) fn find_update_hash(&self, entry_digest: Digest) -> Option<Digest> {
+    /// Returns the source hash of the update behind an entry.
+    pub(crate) fn find_source_hash(&self, entry_digest: Digest) -> Option<Digest> {
         self.find_attempt(entry_digest)
-            .map(|attempt| attempt.update_hash)
+            .map(Attempt::get_source_hash)
     }
 
     pub(crate) fn find_attempt(&self, entry_digest: Digest) -> Option<&Attempt> {
         (self.0.iter()).rfind(|attempt| attempt.entry_digest == entry_digest)
     }
 
-    /// Whether `receipt` is for any entry that was prepared from the given update.
-    pub(crate) fn is_receipt_for(&self, receipt: &ReceiptStatement, update_hash: Digest) -> bool {
-        self.find_update_hash(receipt.entry_digest) == Some(update_hash)
+    /// Whether `receipt` is for any entry that was prepared from the given source.
+    pub(crate) fn is_receipt_for(&self, receipt: &ReceiptStatement, source_hash: Digest) -> bool {
+        self.find_source_hash(receipt.entry_digest) == Some(source_hash)
+    }
+
+    /// Finds an attempt in `round` that [`Attempt::has_zero_source`].
+    pub(crate) fn find_zero_source(&self, task: &Task, round: RoundNumber) -> Option<&Attempt> {
+        let task_digest = task.for_round(round).digest();
+        self.0.iter().find(|attempt| {
+            attempt.has_zero_source && (attempt.task_digest, attempt.round) == (task_digest, round)
+        })
     }
 
     pub(crate) fn has_attempt_in(&self, task_digest: Digest, round: RoundNumber) -> bool {

@@ -28,6 +28,7 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         entry_digest: Digest([round as u8; 32]),
         model_digest: ModelDigest([update_number; 32]),
         zcdp: None,
+        has_zero_source: false,
     }
 }
 

@@ -1,12 +1,18 @@
 //! Updates with noise, and the device's privacy budget.
 
+use std::sync::Arc;
+
+use futures::future::join_all;
 use onesum_client::{
-    BudgetError, ClientError, DeviceFile, DeviceStore, PrivacyBudget, Update, prepare_upload,
+    BudgetError, ClientError, DeviceFile, DeviceStore, PrivacyBudget, SubmitOptions, Update,
+    prepare_upload,
 };
-use onesum_protocol::RoundNumber;
 use onesum_protocol::testing::Fixture;
+use onesum_protocol::{Receipt, RoundNumber};
 use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor};
 use tempfile::TempDir;
+
+use crate::mock::{Mock, NODE_COUNT};
 
 struct Phone {
     schema: Schema,
@@ -61,6 +67,21 @@ impl Phone {
     ) -> Result<(), ClientError> {
         let round = self.fixture.derive_round(RoundNumber(round));
         prepare_upload(&DeviceFile::open(self.file.path()).unwrap(), &round, update).map(drop)
+    }
+
+    async fn submit_update(
+        &self,
+        mock: &Arc<Mock>,
+        round: u64,
+        value: f64,
+    ) -> Result<Receipt, ClientError> {
+        let options = SubmitOptions {
+            round: Some(RoundNumber(round)),
+            ..SubmitOptions::default()
+        };
+        let (device, update) = (Arc::new(self.file.clone()), self.encode_update(value));
+        let client = mock.build_client(NODE_COUNT);
+        client.submit(device, update, &options).await
     }
 }
 
@@ -148,4 +169,57 @@ fn a_device_with_a_budget_refuses_weaker_settings() {
         Err(ClientError::ForeignSchema)
     ));
     assert_eq!(phone.file.load_history().unwrap().attempts(), []);
+}
+
+/// A bound near the norm of the noise would admit a small update more often than a large one.
+#[test]
+fn a_task_with_another_norm_bound_is_refused_whatever_the_update() {
+    let mut phone = Phone::new();
+    let expected = phone.schema.select_norm_bound(None).unwrap();
+    for norm_bound in [expected / 100, expected - 1] {
+        phone.fixture = Fixture::with_parameters(|parameters| {
+            *parameters = phone.fixture.trust.task.parameters().clone();
+            parameters.norm_bound = Some(norm_bound);
+        });
+        for value in [0.0, 1.0] {
+            let result = phone.prepare_update(1, &phone.encode_update(value));
+            assert!(
+                matches!(result, Err(ClientError::ForeignSchema)),
+                "{result:?}"
+            );
+        }
+    }
+}
+
+/// A server that chooses the model can make the tensors repeat only for certain training data.
+#[tokio::test(start_paused = true)]
+async fn repeated_tensors_are_refused_for_a_named_round_without_a_request() {
+    let phone = Phone::new();
+    let mock = Mock::with_fixture(build_fixture(&phone.schema, 4_000));
+    let submit_update = |round, value| phone.submit_update(&mock, round, value);
+    let receipt = submit_update(1, 0.1).await.unwrap();
+    mock.close_round();
+    let request_count = mock.count_requests("");
+    let result = submit_update(2, 0.1).await;
+    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
+    assert_eq!(mock.count_requests(""), request_count);
+    submit_update(2, 0.0).await.unwrap();
+    assert_eq!(submit_update(1, 0.1).await.unwrap(), receipt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_has_the_same_receipt_and_requests_for_a_valid_and_an_invalid_result() {
+    let request_counts = [0.1, f64::NAN].map(async |value| {
+        let phone = Phone::new();
+        let mock = Mock::with_fixture(build_fixture(&phone.schema, 4_000));
+        let receipt = phone.submit_update(&mock, 1, value).await.unwrap();
+        assert_eq!(phone.submit_update(&mock, 1, value).await.unwrap(), receipt);
+        let result = phone.submit_update(&mock, 1, 0.2).await;
+        assert!(matches!(result, Err(ClientError::ConflictingUpdate(_))));
+        mock.close_round();
+        assert_eq!(phone.submit_update(&mock, 1, value).await.unwrap(), receipt);
+        mock.count_requests("")
+    });
+    let request_counts = join_all(request_counts).await;
+    assert_eq!(request_counts[0], request_counts[1]);
 }
