@@ -93,6 +93,15 @@ A pair is the first round, then the second. All 12 sums were exact.
 
 The second rounds' medians give **1.02 times f86b687, a miss.** The last pair, in which both served 99.8% of the phones, gives 0.93.
 
+One more pair ran on an idle host (waits of 1 and 2 s), at e95de4f. It gives **0.94 times, also a miss,** from 1.29. Every sum was exact, and every on-time phone got a receipt.
+
+| Second round | Total, ms | Aggregators | Replicas | Launchers | Stores | etcd | Receipt p99, s | Deadline to result, s | First round's total, ms |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| f86b687 | 34.34 | 27.86 | 0.67 | 0.07 | 2.36 | 3.38 | 0.61 | 0.67 | 48.10, on a new machine |
+| e95de4f | 32.16 | 24.80 | 3.71 | 0.76 | 0.99 | 1.90 | 1.27 | 0.36 | 36.93 |
+
+The target is 3.0 ms away. etcd at its own target of 0.7 ms would give 1.2 of those, and replicas at the 2.4 ms that they take alone another 1.3.
+
 ## Against the bare server
 
 `cargo bench -p onesum --bench ingest`, in ms per upload. The bare server has the same stream, so it gained too.
@@ -101,6 +110,8 @@ The second rounds' medians give **1.02 times f86b687, a miss.** The last pair, i
 |---|---:|---:|---:|---:|
 | That Zen 3, three runs of 300 uploads | 22.7, 21.9, 20.7 | 23.9, 25.8, 22.6: 1.05x, 1.18x, 1.09x | 28.3, 30.7, 26.9 | |
 | Zen 5 at a load average of 330, one run of 200 | 10.1 | 13.1: **1.30x** | 15.6 | 15.6: 1.54x |
+
+Two more runs on that Zen 5 ended early, because an aggregator answered 503.
 
 ## What remains
 
