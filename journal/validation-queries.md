@@ -7,7 +7,7 @@ watermarks. The launcher's one queue refused its 257th call, and a client had 32
 
 | Option | Result |
 |---|---|
-| Worker threads in the enclave | Not built. One thread answers about 300 queries a second on a saturated host, and there are four. Threads would need `clone` in the sandbox and concurrent frames. |
+| Worker threads in the enclave | Not built [then](enclave-threads.md). One thread answers about 300 queries a second on a saturated host, and there are four. Threads would need `clone` in the sandbox and concurrent frames. |
 | Two queues with strict priority | Not built. A replay of entries could starve the queries. |
 | A semaphore of two in front of the one queue | Chosen. During a burst of 4,000 queries to one replica, a status probe took a median of 6 to 11 ms. |
 
