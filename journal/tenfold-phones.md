@@ -10,7 +10,7 @@ p99 of 1.5 s and one replica down, on 3 aggregators and on 128.
 Zen 5 virtual machines on a tunnelled network, which lost 5 to 10% of their CPU time to their hosts. `scenarios/full-size.toml` with `--max-clients 400000` and 1% downloads: 180 s rounds,
 30% dropouts, 1% faulty phones, TLS. Three replicas had 4 cores each, and the fourth was killed before the load. Three 4-core machines each had a store and an etcd member.
 Five 8-core machines were generators. The aggregators had three 8-core machines, or eight with 16 processes of two threads each.
-Every run is below, and none was repeated. Runs 2 and 3 are of f705447 shortly before its rebase, and so is run 4. Runs 5 to 7 are of f7ccbb6, and ran at once on disjoint machines.
+Every run is below, and none was repeated. Runs 2 and 3 are of f705447 shortly before its rebase, and so is run 4. The others are of f7ccbb6. Runs 5 to 7 ran at once on disjoint machines, as did runs 8 and 9.
 
 ## 20,000 values
 
@@ -61,3 +61,15 @@ The sums were exact, but **both runs failed,** since some honest phones got neit
 
 Run 4 was my sizing error, and shows the intended response to overload. Run 7 does not: the tunnel dropped packets, admission let nearly every phone in at once, and
 slow phones then lost their slots. I had expected 400 MB/s a machine from [earlier measurements](separate-machines.md#sizing). The tunnels cost 5 to 8 core-seconds per GB at each end.
+
+Runs 8 and 9 had one round of 10,500 phones on four aggregators of 4 cores with a budget of 14,500 MiB, which is 210 MB/s each. Both passed, with exact sums.
+
+| | Run 8 | Run 9: 80 ms and 0.3% loss |
+|---|---|---|
+| On time with a receipt, %; in the slowest tenth | 100; 100 | **99.2**; 96.7 |
+| Last byte to receipt, p50 and p99, s | 0.87, 1.50 | 1.04, **3.8** |
+| Excess wait, p99, s | 2.0 | 24 |
+| Deadline to result, s | 1.3 | 1.3 |
+| Aggregators, ms per update at the plateau | 33 | 33 |
+
+Run 9 misses its targets of 99.9% and 2.5 s, and I did not find why. Its servers were under half busy. Packets were up to 60,000 bytes, so a loss is rarer and larger than on a real network.
