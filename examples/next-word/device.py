@@ -52,7 +52,12 @@ def join_round(
 
     # A phone now calls client.wait_for_upload_time(check_in). These rounds close early instead.
     if behavior is Behavior.COMPLETES:
-        client.submit(device, update, round_number=check_in.round_number)
+        try:
+            client.submit(device, update, round_number=check_in.round_number)
+        except onesum.UpdateReusedError:
+            # Absence from the round would reveal that the change is a repeated one.
+            update = schema.encode(change, weight=0, device=device, model=model, metrics=metrics)
+            client.submit(device, update, round_number=check_in.round_number)
         return Report(device.id, compute_checksum(update.values))
     open_round = client.fetch_open_round()
     if behavior is Behavior.DISCONNECTS_DURING_UPLOAD:

@@ -13,9 +13,9 @@ Tokens = NDArray[np.int32]
 
 CONTEXT_LENGTH = 3
 BATCH_SIZE = 256
-SERVER_LEARNING_RATE = 0.03
-ADAM_DECAYS = (0.8, 0.99)
-ADAM_EPSILON = 1e-7
+SERVER_LEARNING_RATE = 0.015
+SQUARE_DECAY = 0.99
+MIN_ROOT_MEAN_SQUARE = 1e-7
 
 
 def create_model(vocabulary_size: int, width: int, random: np.random.Generator) -> Tensors:
@@ -58,11 +58,11 @@ def train_on_device(
 
 
 class ServerOptimizer:
-    """Applies the devices' mean change to a model, with Adam's step sizes."""
+    """Applies the devices' mean change to a model, by RMSProp. Momentum oscillates on stale changes."""
 
     def __init__(self, model: Tensors) -> None:
         self.model = {name: tensor.copy() for name, tensor in model.items()}
-        self._moments = {name: np.zeros((2, *tensor.shape)) for name, tensor in model.items()}
+        self._squares = {name: np.zeros(tensor.shape) for name, tensor in model.items()}
         self._step_count = 0
 
     @classmethod
@@ -70,26 +70,24 @@ class ServerOptimizer:
         """Reverses `export_state`."""
         names = [key.removeprefix("model/") for key in state if key.startswith("model/")]
         optimizer = cls({name: state[f"model/{name}"] for name in names})
-        optimizer._moments = {name: state[f"moments/{name}"] for name in names}
+        optimizer._squares = {name: state[f"squares/{name}"] for name in names}
         optimizer._step_count = int(state["step_count"])
         return optimizer
 
     def export_state(self) -> dict[str, NDArray[Any]]:
         return {
             **{f"model/{name}": tensor for name, tensor in self.model.items()},
-            **{f"moments/{name}": moments for name, moments in self._moments.items()},
+            **{f"squares/{name}": squares for name, squares in self._squares.items()},
             "step_count": np.array(self._step_count),
         }
 
     def apply_change(self, mean_change: Tensors) -> None:
         self._step_count += 1
-        first_correction, second_correction = 1 - np.power(ADAM_DECAYS, self._step_count)
+        correction = 1 - SQUARE_DECAY**self._step_count
         for name, change in mean_change.items():
-            first, second = self._moments[name]
-            first += (1 - ADAM_DECAYS[0]) * (change - first)
-            second += (1 - ADAM_DECAYS[1]) * (np.square(change) - second)
-            step = first / first_correction / (np.sqrt(second / second_correction) + ADAM_EPSILON)
-            self.model[name] += SERVER_LEARNING_RATE * step
+            self._squares[name] += (1 - SQUARE_DECAY) * (np.square(change) - self._squares[name])
+            root_mean_square = np.sqrt(self._squares[name] / correction) + MIN_ROOT_MEAN_SQUARE
+            self.model[name] += SERVER_LEARNING_RATE * change / root_mean_square
 
 
 @dataclass(frozen=True)

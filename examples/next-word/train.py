@@ -22,7 +22,7 @@ from plot import save_plot
 from trainer import save_state
 
 DEVICE_COUNT = 1_600
-CLIP_NORM = 0.02
+CLIP_NORM = 0.05
 METRIC_CLIPS = {"loss": 10.0, "example_count": MAX_EXAMPLE_COUNT, "is_clipped": 1.0}
 DELTA = 1e-6
 
