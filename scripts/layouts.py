@@ -135,7 +135,13 @@ class Layout:
             + masked_size
             + share_size
             + 32 * (self.share_row_count + 2)
-            + DEGREE * HASH_BITS // 8
+            + self.compute_hash_length() * HASH_BITS // 8
+        )
+
+    def compute_padded_size(self) -> int:
+        return (
+            self.compute_upload_size()
+            + (DEGREE - self.compute_hash_length()) * HASH_BITS // 8
         )
 
     def compute_hash_length(self) -> int:
@@ -254,7 +260,7 @@ def select_layout(
     return min(
         candidates,
         key=lambda layout: (
-            layout.compute_upload_size(),
+            layout.compute_padded_size(),
             layout.prime_count,
             layout.slot_count,
         ),

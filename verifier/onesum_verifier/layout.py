@@ -97,6 +97,11 @@ class Layout:
     @property
     def upload_size(self) -> int:
         """The size of a body, in bytes."""
+        return self.padded_size - 4 * (N - self.hash_length)
+
+    @property
+    def padded_size(self) -> int:
+        """The size of a body whose hash has `N` values."""
         row_count = (self.slots_per_coefficient + 1) * self.block_count
         return 15 * self.prime_count * self.coefficient_count // 4 + 2080 * row_count + 69_856
 
@@ -125,7 +130,7 @@ def select_layout(parameters: Parameters) -> Layout:
         for slots in range(1, 30 * prime_count // parameters.slot_bits + 1):
             candidates.append(Layout(parameters, slots, prime_count))
     binding = (layout for layout in candidates if layout.is_binding)
-    return min(binding, key=lambda layout: layout.upload_size)
+    return min(binding, key=lambda layout: layout.padded_size)
 
 
 def compute_max_norm(dimension: int, value_bits: int) -> int:

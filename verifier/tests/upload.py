@@ -85,9 +85,11 @@ def prepare_upload(round: Round, seed: bytes, identifier: bytes, update: Sequenc
     proof = (
         encode_unsigned(value_shares + noise_shares, 8)
         + encode_unsigned(value_products + noise_products, 32)
-        + encode_unsigned(hash_values, 4).ljust(4 * N, b"\0")
+        + encode_unsigned(hash_values, 4)
     )
-    digests = masked_digest + compute_digest("proof digest", proof)
+    digests = masked_digest + compute_digest(
+        "proof digest", proof + bytes(4 * (N - len(hash_values)))
+    )
     header = digests + compute_digest("header tag", seed, upload_id, digests)
     body, body_digest = header + tiles + proof, compute_digest("body digest", header)
     commitment = commit_fields(hash_values, layout.hash_field_bits)

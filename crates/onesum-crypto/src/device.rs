@@ -153,13 +153,11 @@ impl<'a> BodyWriter<'a> {
         (digest, open_matrix(&self.id, &digest))
     }
 
-    /// Writes `h` with its padding, and returns the commitment to it.
+    /// Writes `h`, and returns the commitment to it.
     pub fn write_hash(&mut self, hash: &[u32]) -> Commitment {
         let layout = &self.round.layout;
         let output = &mut self.proof[layout.shares_size() + layout.products_size()..];
-        let (output, padding) = output.split_at_mut(size_of_val(hash));
         output.copy_from_slice(bytemuck::cast_slice(hash));
-        padding.fill(0);
         commit_fields(hash, layout.hash_field_bits())
     }
 
@@ -169,7 +167,7 @@ impl<'a> BodyWriter<'a> {
             seed,
             &self.id,
             masked_digest,
-            compute_proof_digest(self.proof),
+            compute_proof_digest(&self.round.layout, self.proof),
         );
         self.header.copy_from_slice(&header.to_bytes());
         header.compute_body_digest()

@@ -67,7 +67,7 @@ pub fn is_body_intact(layout: &Layout, body: &[u8], body_digest: &[u8; 32]) -> b
     let (masked, proof) = rest.split_at(rest.len() - layout.proof_size());
     header.compute_body_digest() == *body_digest
         && create_masked_hasher().update(masked).finalize() == header.masked_digest
-        && compute_proof_digest(proof) == header.proof_digest
+        && compute_proof_digest(layout, proof) == header.proof_digest
 }
 
 /// Starts the digest of `y`. Zeros replace the header, so that a body's aligned chunks are whole
@@ -78,7 +78,8 @@ pub(crate) fn create_masked_hasher() -> blake3::Hasher {
     hasher
 }
 
-/// Returns the digest of `w`, `p` and `h`.
-pub(crate) fn compute_proof_digest(proof: &[u8]) -> [u8; 32] {
-    derive_digest("onesum v2 proof digest", &[proof])
+/// Returns the digest of `w`, `p` and the padded `h`.
+pub(crate) fn compute_proof_digest(layout: &Layout, proof: &[u8]) -> [u8; 32] {
+    let padding = vec![0; layout.hash_padding_size()];
+    derive_digest("onesum v2 proof digest", &[proof, &padding])
 }

@@ -72,7 +72,7 @@ impl Layout {
         });
         // The first minimum has the fewest primes, and then the fewest slots.
         Ok(candidates
-            .min_by_key(Self::upload_size)
+            .min_by_key(|layout| layout.upload_size() + layout.hash_padding_size())
             .expect("one slot is binding with ten primes"))
     }
 
@@ -168,10 +168,15 @@ impl Layout {
         (self.share_row_count() + 2) * SCALAR_SIZE
     }
 
-    /// The size of `w`, `p` and `h`.
-    /// The bytes of an upload that follow the masked values.
+    /// The size of `w`, `p` and `h`, which follow the masked values in an upload.
     pub fn proof_size(&self) -> usize {
-        self.shares_size() + self.products_size() + DEGREE * size_of::<u32>()
+        self.shares_size() + self.products_size() + self.hash_length() * size_of::<u32>()
+    }
+
+    /// The zero bytes that extend `h` to `N` values. The proof's digest covers them, but an upload
+    /// does not carry them.
+    pub fn hash_padding_size(&self) -> usize {
+        (DEGREE - self.hash_length()) * size_of::<u32>()
     }
 
     /// The task's norm bound, or else the default.

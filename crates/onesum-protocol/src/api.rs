@@ -120,7 +120,7 @@ pub struct RefusedUpload {
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum RefusalReason {
-    #[error("the body has a non-canonical residue, scalar or padding")]
+    #[error("the body has a non-canonical residue or scalar")]
     Encoding,
     #[error(
         "the proof does not show that the update is masked with its key and within the norm bound"

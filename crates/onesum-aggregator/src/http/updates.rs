@@ -7,6 +7,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use onesum_crypto::Layout;
 use onesum_protocol::api::{
     CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, decode_base64,
 };
@@ -51,7 +52,7 @@ async fn put_update(
 ) -> RequestResult<Vec<u8>> {
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
-    let offset = parse_offset(&headers, submissions.staging.upload_size())?;
+    let offset = parse_offset(&headers, submissions.staging.layout())?;
     let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, offset, body);
     Ok(receipt.await?.to_bytes())
 }
@@ -82,8 +83,10 @@ fn parse_model(headers: &HeaderMap) -> RequestResult<ModelDigest> {
     })
 }
 
-/// Returns the upload's offset, if `Content-Length` is exactly the rest of the body.
-fn parse_offset(headers: &HeaderMap, upload_size: usize) -> RequestResult<usize> {
+/// Returns the upload's offset, if `Content-Length` is exactly the rest of the body. It may include the
+/// padding of the hash, which is never read.
+fn parse_offset(headers: &HeaderMap, layout: &Layout) -> RequestResult<usize> {
+    let upload_size = layout.upload_size();
     let parse_size = |name: &str| {
         headers.get(name).map(|value| {
             value
@@ -101,8 +104,9 @@ fn parse_offset(headers: &HeaderMap, upload_size: usize) -> RequestResult<usize>
             ))
         })?;
     let expected_length = upload_size - offset;
+    let padded_length = expected_length + layout.hash_padding_size();
     match parse_size(header::CONTENT_LENGTH.as_str()).flatten() {
-        Some(length) if length == expected_length => Ok(offset),
+        Some(length) if length == expected_length || length == padded_length => Ok(offset),
         length => {
             let length = length.map_or_else(|| "missing".into(), |length| length.to_string());
             Err(RequestError::new(

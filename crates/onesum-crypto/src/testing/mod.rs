@@ -74,7 +74,7 @@ pub enum Part<'a> {
     Shares(&'a mut [u8]),
     /// The encoding of `p`.
     Products(&'a mut [u8]),
-    /// The encoding of `h` with its padding, after the commitment is computed.
+    /// The encoding of `h`, after the commitment is computed.
     EncodedHash(&'a mut [u8]),
     /// `C`.
     Commitment(&'a mut Commitment),

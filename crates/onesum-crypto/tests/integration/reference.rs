@@ -130,10 +130,14 @@ impl Model {
             }
         }
         let hash = self.hash_blocks(&blocks);
-        let mut hash_bytes: Vec<u8> = hash.iter().flat_map(|value| value.to_le_bytes()).collect();
-        hash_bytes.resize(4 * DEGREE, 0);
+        let hash_bytes: Vec<u8> = hash.iter().flat_map(|value| value.to_le_bytes()).collect();
+        let padding = vec![0; 4 * DEGREE - hash_bytes.len()];
         let proof = [shares, products, hash_bytes].concat();
-        let digests = [masked_digest, derive_digest("proof digest", &[&proof])].concat();
+        let digests = [
+            masked_digest,
+            derive_digest("proof digest", &[&proof, &padding]),
+        ]
+        .concat();
         let tag = derive_digest("header tag", &[seed, &self.derive_id(id), &digests]);
         (
             [digests, tag.to_vec(), masked, proof].concat(),

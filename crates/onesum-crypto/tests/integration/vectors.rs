@@ -138,7 +138,7 @@ fn describe_round(round: &TestRound) -> Value {
             "key_digest": hex::encode(key.compute_digest()),
             "header": hex::encode(upload.get_header().to_bytes()),
             "y_prefix": hex::encode(&upload.body[Header::SIZE..][..16]),
-            "h_prefix": hex::encode(&upload.body[upload.body.len() - 65_536..][..16]),
+            "h_prefix": hex::encode(&upload.body[upload.body.len() + layout.hash_padding_size() - 65_536..][..16]),
             "body_digest": hex::encode(upload.claim.body_digest),
             "commitment": hex::encode(upload.claim.commitment.to_bytes()),
             "reply_blake3": blake3::hash(&round.query_enclave(upload).unwrap().to_bytes()).to_string(),

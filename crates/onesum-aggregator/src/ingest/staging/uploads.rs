@@ -41,6 +41,7 @@ type UploadKey = (RoundNumber, DeviceId);
 
 pub(crate) struct Staging {
     pub(super) pool: Arc<ChunkPool>,
+    layout: Layout,
     round_duration: Duration,
     devices: Mutex<HashMap<UploadKey, DeviceState>>,
     has_refused_since_sweep: AtomicBool,
@@ -63,10 +64,15 @@ impl Staging {
         let pool = Arc::new(ChunkPool::new(config, memory_bytes, layout)?);
         Ok(Self {
             pool,
+            layout: *layout,
             round_duration,
             devices: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
     }
 
     pub fn upload_size(&self) -> usize {
