@@ -19,7 +19,7 @@ use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
 use crate::lease::Lease;
-use crate::ledger::{Head, LedgerView, delete_refusals};
+use crate::ledger::{Head, LedgerView, delete_finished_round, delete_refusals};
 use crate::results::Archive;
 use crate::retry::FailureLog;
 
@@ -182,12 +182,9 @@ impl Maintenance {
 
     /// A full ledger refuses the deletion, and must still be compacted.
     async fn maintain_ledger(&self, head: Arc<Head>) -> Result<()> {
-        let deletion = match head.build_log_deletion() {
-            // A conflict means that the next outcome has deleted them.
-            Some(deletion) => self.ledger.commit(deletion).await.map(drop),
-            None => Ok(()),
-        };
-        Ok(self.ledger.maintain().await.and(deletion)?)
+        let deletion = delete_finished_round(&*self.ledger, &head).await;
+        self.ledger.maintain().await?;
+        deletion
     }
 
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {

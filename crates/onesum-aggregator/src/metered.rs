@@ -3,6 +3,7 @@
 //! A call counts until it ends, fails or is abandoned, so one that times out shows as slow.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -158,6 +159,17 @@ impl Ledger for Metered<dyn Ledger> {
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
         (self.meter.measure_call(self.inner.scan(prefix, start))).await
+    }
+
+    async fn list_keys(
+        &self,
+        prefix: &str,
+        max_count: NonZeroU16,
+    ) -> Result<Vec<String>, LedgerError> {
+        (self
+            .meter
+            .measure_call(self.inner.list_keys(prefix, max_count)))
+        .await
     }
 
     async fn read_snapshot(&self, prefixes: &[&str]) -> Result<Snapshot, LedgerError> {

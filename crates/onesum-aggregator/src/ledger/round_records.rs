@@ -1,11 +1,14 @@
 //! Reads and writes the records of one round that are outside the head and the log.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
+use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Announcement, Document, RoundNumber};
-use onesum_storage::{Ledger, Transaction};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
+use tokio::time::sleep;
 
 use super::head::Head;
 use super::keys;
@@ -13,6 +16,11 @@ use super::migration::Refusals;
 use super::records::{CoveredPrefix, RangeRecord};
 use super::versioned::Versioned;
 use crate::error::Result;
+
+/// Every node's watch gets an event for each deleted record, ahead of all later commits. These limit
+/// the rate to 1,000 records a second, which is several times the rate at which 150 nodes add them.
+const DELETION_RECORD_COUNT: NonZeroU16 = NonZeroU16::new(100).unwrap();
+const DELETION_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Head {
     /// Builds the transaction that stores the announcement of `round`, unless a round has ended.
@@ -79,6 +87,27 @@ pub(crate) async fn read_refusals(
         uploads.extend(Versioned::<Refusals>::decode(&record)?.value.uploads);
     }
     Ok(uploads)
+}
+
+/// Deletes the records of the round of `head`'s latest outcome, in small transactions.
+pub(crate) async fn delete_finished_round(ledger: &dyn Ledger, head: &Head) -> Result<()> {
+    let Some(certificate) = head.last_certificate() else {
+        return Ok(());
+    };
+    let prefix = keys::build_round_prefix(certificate.statement.round());
+    loop {
+        let keys = ledger.list_keys(&prefix, DELETION_RECORD_COUNT).await?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let is_last = keys.len() < DELETION_RECORD_COUNT.get().into();
+        let deletion = (keys.into_iter()).fold(head.require_pending_round(), Transaction::delete);
+        // A conflict means that the next outcome has deleted the rest.
+        if ledger.commit(deletion).await? == CommitStatus::Conflict || is_last {
+            return Ok(());
+        }
+        sleep(DELETION_INTERVAL).await;
+    }
 }
 
 pub(crate) async fn delete_refusals(ledger: &dyn Ledger, round: RoundNumber) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Document, RoundNumber};
@@ -232,4 +233,28 @@ async fn a_deletion_of_an_unfinished_rounds_log_is_detected() {
     let deletion = Transaction::new().delete_prefix(keys::build_log_prefix(ROUND));
     let _applied = cluster.ledger.commit(deletion).await.unwrap();
     node.assert_rewound().await;
+}
+
+/// Every node's watch delivers a whole commit before the next, so a large one delays all receipts.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_finished_rounds_records_are_deleted_in_small_commits() {
+    const RECORD_COUNT: usize = 250;
+    let cluster = Cluster::new(2);
+    let _node = cluster.start_node().await;
+    let prefix = keys::build_round_prefix(ROUND) + "unused/";
+    for index in 0..RECORD_COUNT {
+        let put = Transaction::new().put(format!("{prefix}{index}"), "");
+        let _applied = cluster.ledger.commit(put).await.unwrap();
+    }
+    let position = cluster.ledger.read_snapshot(&[]).await.unwrap().position;
+    let (mut commits, mut deleted_count) = (cluster.ledger.watch(position), 0);
+    let check_commits = async {
+        while deleted_count < RECORD_COUNT {
+            let mut changes = commits.next().await.unwrap().unwrap().changes;
+            changes.retain(|change| change.key.starts_with(&prefix));
+            assert!(changes.len() <= 100, "{} deletions", changes.len());
+            deleted_count += changes.len();
+        }
+    };
+    tokio::join!(check_commits, cluster.close_round());
 }

@@ -1,6 +1,7 @@
 //! An aggregator's connections to the ledger, the stores and the replicas, over the network.
 
 use std::fmt::{Debug, Display};
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -141,6 +142,18 @@ impl Ledger for LedgerLink {
         let (prefix, start) = (prefix.to_owned(), start.to_owned());
         self.call_ledger(format!("scan {prefix}"), async move {
             ledger.scan(&prefix, &start).await
+        })
+        .await
+    }
+
+    async fn list_keys(
+        &self,
+        prefix: &str,
+        max_count: NonZeroU16,
+    ) -> Result<Vec<String>, LedgerError> {
+        let (ledger, prefix) = (self.1.clone(), prefix.to_owned());
+        self.call_ledger(format!("list {prefix}"), async move {
+            ledger.list_keys(&prefix, max_count).await
         })
         .await
     }

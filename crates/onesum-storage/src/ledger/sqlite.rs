@@ -11,6 +11,7 @@
 //! fails once the path names another file.
 
 use std::io::ErrorKind;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -232,6 +233,27 @@ impl Ledger for SqliteLedger {
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
         let (prefix, start) = (prefix.to_owned(), start.to_owned());
         let query = move |connection: &mut Connection| scan_records(connection, &prefix, &start);
+        self.run_query(|all| &all.scanner, query).await
+    }
+
+    async fn list_keys(
+        &self,
+        prefix: &str,
+        max_count: NonZeroU16,
+    ) -> Result<Vec<String>, LedgerError> {
+        let prefix = prefix.to_owned();
+        let query = move |connection: &mut Connection| {
+            connection
+                .prepare_cached(
+                    "SELECT key FROM records
+                     WHERE key >= ?1 AND key < CAST(?2 AS TEXT) ORDER BY key LIMIT ?3",
+                )?
+                .query_map(
+                    params![prefix, get_prefix_end(&prefix), max_count.get()],
+                    |row| row.get(0),
+                )?
+                .collect()
+        };
         self.run_query(|all| &all.scanner, query).await
     }
 

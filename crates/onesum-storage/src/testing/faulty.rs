@@ -1,5 +1,6 @@
 //! Wrappers that pass every call through a [`FaultInjector`].
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -51,6 +52,19 @@ impl Ledger for Faulty<dyn Ledger> {
         let call = describe_call(CallKind::Scan, prefix);
         let (inner, prefix, start) = (self.inner.clone(), prefix.to_owned(), start.to_owned());
         let effect = async move { inner.scan(&prefix, &start).await };
+        self.faults
+            .run_call(call, LedgerError::Unavailable, effect)
+            .await
+    }
+
+    async fn list_keys(
+        &self,
+        prefix: &str,
+        max_count: NonZeroU16,
+    ) -> Result<Vec<String>, LedgerError> {
+        let call = describe_call(CallKind::Scan, prefix);
+        let (inner, prefix) = (self.inner.clone(), prefix.to_owned());
+        let effect = async move { inner.list_keys(&prefix, max_count).await };
         self.faults
             .run_call(call, LedgerError::Unavailable, effect)
             .await

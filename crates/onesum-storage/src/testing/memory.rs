@@ -1,6 +1,7 @@
 //! A ledger and a blob backend in memory. Clones share their contents.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -155,6 +156,18 @@ impl Ledger for MemoryLedger {
 
     async fn scan(&self, prefix: &str, start: &str) -> Result<Vec<Record>, LedgerError> {
         Ok(self.state.borrow().scan_records(prefix, start))
+    }
+
+    async fn list_keys(
+        &self,
+        prefix: &str,
+        max_count: NonZeroU16,
+    ) -> Result<Vec<String>, LedgerError> {
+        let records = self.state.borrow().scan_records(prefix, "").into_iter();
+        Ok((records
+            .take(max_count.get().into())
+            .map(|record| record.key))
+        .collect())
     }
 
     async fn read_snapshot(&self, prefixes: &[&str]) -> Result<Snapshot, LedgerError> {

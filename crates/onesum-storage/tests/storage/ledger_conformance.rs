@@ -167,6 +167,13 @@ async fn check_key_ranges([ledger, _]: Handles) {
                 "{prefix:?} from {start:?}"
             );
         }
+        let expected: Vec<_> = (keys
+            .into_iter()
+            .filter(|key| key.starts_with(prefix))
+            .take(2))
+        .collect();
+        let listed = ledger.list_keys(prefix, 2.try_into().unwrap()).await;
+        assert_eq!(listed.unwrap(), expected, "{prefix:?}");
     }
     let deletes = Transaction::new()
         .delete_prefix("r/1/")
@@ -295,7 +302,7 @@ async fn check_watch_yields_whole_commits([writer, reader]: Handles) {
     }
 }
 
-/// etcd splits these into fragments, also within a transaction.
+/// etcd sends these in one response, which exceeds its limit on requests.
 async fn check_watch_of_large_commits([writer, reader]: Handles) {
     let start = reader.read_snapshot(&[]).await.unwrap().position;
     let value = generate_content(0, MAX_TRANSACTION_SIZE / 4);

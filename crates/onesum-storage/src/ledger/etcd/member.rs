@@ -64,7 +64,7 @@ impl Member {
             PathAndQuery::from_static(R::METHOD),
         );
         let call = async {
-            let mut client = self.connect_client().await?;
+            let mut client = self.connect_client(MAX_RESPONSE_SIZE).await?;
             client.unary(request, method, ProstCodec::default()).await
         };
         self.unwrap_response(call.await)
@@ -78,7 +78,8 @@ impl Member {
         let requests = require_leader(stream::iter([request]));
         let method = PathAndQuery::from_static(R::METHOD);
         let call = async {
-            let mut client = self.connect_client().await?;
+            // A watch that is behind gets up to 1,000 commits in one response.
+            let mut client = self.connect_client(usize::MAX).await?;
             (client.streaming(requests, method, ProstCodec::default())).await
         };
         self.unwrap_response(call.await)
@@ -95,8 +96,8 @@ impl Member {
         Ok(response?.header)
     }
 
-    async fn connect_client(&self) -> Result<Grpc<Channel>, Status> {
-        let mut client = Grpc::new(self.get_channel()).max_decoding_message_size(MAX_RESPONSE_SIZE);
+    async fn connect_client(&self, max_response_size: usize) -> Result<Grpc<Channel>, Status> {
+        let mut client = Grpc::new(self.get_channel()).max_decoding_message_size(max_response_size);
         (client.ready().await).map_err(|error| Status::from_error(error.into()))?;
         Ok(client)
     }

@@ -3,7 +3,9 @@
 //! Progress notifications are not used: in older releases of 3.4 and 3.5, one can overtake the events that it
 //! claims to follow. The commit id shows how far a watch must get instead.
 //!
-//! Those releases can also skip a slow watch's compacted events without an error, and omit the
+//! Nor are fragments: a member's time to split a response is quadratic in its events, for each watch.
+//!
+//! The older releases can also skip a slow watch's compacted events without an error, and omit the
 //! deletions of the very revision to which they have compacted. So a watch checks that it gets every put
 //! of the commit id, and that no compaction has reached a commit with deletions. See `journal/skipped-watch-events.md`.
 
@@ -63,27 +65,20 @@ impl<'a> Watch<'a> {
 
     /// Waits for further commits. Fails once other requests have left the watch's member.
     pub async fn receive_commits(&mut self) -> Result<Vec<Commit>, LedgerError> {
-        let mut events = Vec::new();
-        loop {
-            let response = tokio::select! {
-                biased;
-                response = receive_response(&mut self.responses) => response?,
-                () = self.cluster.wait_for_other_member(self.member_index) => {
-                    return Err(LedgerError::Unavailable("another member was selected".into()));
-                }
-            };
-            if response.compact_revision != 0 {
-                return Err(LedgerError::PositionLost);
+        let response = tokio::select! {
+            biased;
+            response = receive_response(&mut self.responses) => response?,
+            () = self.cluster.wait_for_other_member(self.member_index) => {
+                return Err(LedgerError::Unavailable("another member was selected".into()));
             }
-            if response.is_canceled {
-                return Err(LedgerError::Unavailable(response.cancel_reason));
-            }
-            events.extend(response.events);
-            // A fragment can end in the middle of a transaction.
-            if !response.is_fragment {
-                break;
-            }
+        };
+        if response.compact_revision != 0 {
+            return Err(LedgerError::PositionLost);
         }
+        if response.is_canceled {
+            return Err(LedgerError::Unavailable(response.cancel_reason));
+        }
+        let mut events = response.events;
         events.retain(|event| Version(event.entry.modification_revision) > self.position.version);
         self.check_continuity(&events)?;
         self.check_deletions(&events).await?;
@@ -140,7 +135,6 @@ async fn create_watch(
         key: key_prefix.into(),
         range_end: get_prefix_end(key_prefix),
         start_revision: version.0,
-        allows_fragments: true,
     };
     let mut responses = member.open_stream(WatchRequest { create }).await?;
     let creation = receive_response(&mut responses).await?;
