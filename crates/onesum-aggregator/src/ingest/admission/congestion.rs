@@ -4,54 +4,63 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-/// A longer round trip means congestion.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
-/// The second peer is asked only while the first takes longer than this.
-const SECOND_PEER_THRESHOLD: Duration = Duration::from_millis(50);
+/// A round trip that exceeds the shortest one by more than this means congestion.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// The second peer is asked if the first takes longer than this, since one slow peer is no congestion.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// A probe also waits this often for the runtime's other tasks. A verdict takes many such turns, so
-/// it is late long before one turn takes [`MAX_ROUND_TRIP`].
+/// it is late long before one turn takes [`MAX_QUEUE_DELAY`].
 const YIELD_COUNT: usize = 4;
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between two probes while the uploads multiply or are limited.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// The time between two probes under a steady load. All nodes ask the same peers.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// After congestion, the limit doubles in this time. It grows slowly at first, since an upload loads
 /// the node only some time after its admission. It then accelerates, so a pause holds back no ramp.
 const DOUBLING_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct CongestionProbe {
-    peers: [PeerProbe; 2],
-    /// The uploads in progress when congestion last refused one, and that time.
-    last_refusal: Mutex<Option<(usize, Instant)>>,
-}
-
-#[derive(Default)]
-struct PeerProbe {
-    /// The last round trip, and the start of the request in flight.
-    times: Mutex<(Duration, Option<Instant>)>,
+    state: Mutex<State>,
     requested: Notify,
 }
 
+#[derive(Default)]
+struct State {
+    last_round_trip: Duration,
+    min_round_trip: Option<Duration>,
+    /// The start of the probe in flight.
+    sent_at: Option<Instant>,
+    /// The uploads in progress when a probe was last requested, and that time.
+    last_request: Option<(usize, Instant)>,
+    /// The uploads in progress when congestion last refused one, and that time.
+    last_refusal: Option<(usize, Instant)>,
+}
+
 impl CongestionProbe {
-    /// Returns whether a new upload may start beside `upload_count` others. One slow peer is no
-    /// congestion.
+    /// Returns whether a new upload may start beside `upload_count` others. It also requests the
+    /// probes, so a node that admits nobody sends none.
     pub fn has_room(&self, upload_count: usize) -> bool {
-        let mut round_trip = self.peers[0].measure_round_trip();
-        if round_trip > SECOND_PEER_THRESHOLD {
-            round_trip = round_trip.min(self.peers[1].measure_round_trip());
-        }
-        let mut last_refusal = self.last_refusal.lock();
-        if round_trip > MAX_ROUND_TRIP {
-            *last_refusal = Some((upload_count, Instant::now()));
+        let mut state = self.state.lock();
+        if state.is_congested() {
+            state.last_refusal = Some((upload_count, Instant::now()));
             return false;
         }
-        last_refusal.is_none_or(|(refused_count, refused_at)| {
+        let has_room = (state.last_refusal).is_none_or(|(refused_count, refused_at)| {
             let age = refused_at.elapsed().div_duration_f64(DOUBLING_TIME);
             (upload_count as f64) < refused_count as f64 * age.powi(2).exp2()
-        })
+        });
+        if !has_room || state.is_probe_due(upload_count) {
+            state.last_request = Some((upload_count, Instant::now()));
+            self.requested.notify_one();
+        }
+        has_room
     }
 
     /// Never returns.
@@ -60,35 +69,44 @@ impl CongestionProbe {
         ask_first_peer: impl Fn() -> F,
         ask_second_peer: impl Fn() -> S,
     ) -> ! {
-        tokio::select! {
-            never = self.peers[0].run(ask_first_peer) => never,
-            never = self.peers[1].run(ask_second_peer) => never,
+        loop {
+            // A long round trip must not be left standing for the next upload.
+            if !self.state.lock().is_congested() {
+                self.requested.notified().await;
+            }
+            let sent_at = Instant::now();
+            self.state.lock().sent_at = Some(sent_at);
+            tokio::select! {
+                biased;
+                _ = ask_first_peer() => {}
+                _ = sleep(HEDGE_DELAY).then(|()| ask_second_peer()) => {}
+            }
+            for _ in 0..YIELD_COUNT {
+                yield_now().await;
+            }
+            self.state.lock().record_round_trip(sent_at.elapsed());
+            sleep(MIN_PROBE_INTERVAL).await;
         }
     }
 }
 
-impl PeerProbe {
-    /// Also requests the next probe, so a node that admits nobody sends none.
-    fn measure_round_trip(&self) -> Duration {
-        self.requested.notify_one();
-        let (last_round_trip, sent_at) = *self.times.lock();
-        last_round_trip.max(sent_at.map_or(Duration::ZERO, |sent_at| sent_at.elapsed()))
+impl State {
+    fn is_probe_due(&self, upload_count: usize) -> bool {
+        self.last_request.is_none_or(|(probed_count, probed_at)| {
+            // Random arrivals rarely exceed their mean by three standard deviations.
+            upload_count > probed_count + 3 * probed_count.isqrt()
+                || probed_at.elapsed() >= MAX_PROBE_INTERVAL
+        })
     }
 
-    async fn run<F: Future>(&self, ask_peer: impl Fn() -> F) -> ! {
-        loop {
-            // A long round trip must not be left standing for the next upload.
-            if self.times.lock().0 <= MAX_ROUND_TRIP {
-                self.requested.notified().await;
-            }
-            let sent_at = Instant::now();
-            self.times.lock().1 = Some(sent_at);
-            ask_peer().await;
-            for _ in 0..YIELD_COUNT {
-                yield_now().await;
-            }
-            *self.times.lock() = (sent_at.elapsed(), None);
-            sleep(PROBE_INTERVAL).await;
-        }
+    fn is_congested(&self) -> bool {
+        let current_wait = (self.sent_at).map_or(Duration::ZERO, |sent_at| sent_at.elapsed());
+        self.last_round_trip.max(current_wait)
+            > self.min_round_trip.unwrap_or_default() + MAX_QUEUE_DELAY
+    }
+
+    fn record_round_trip(&mut self, round_trip: Duration) {
+        (self.last_round_trip, self.sent_at) = (round_trip, None);
+        self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
     }
 }

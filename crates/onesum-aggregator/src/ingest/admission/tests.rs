@@ -1,5 +1,6 @@
 //! Admission in a model of one node, on a paused clock.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::future::pending;
 
@@ -244,7 +245,7 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
     let check_refusals = async {
         for (delay_ms, expected) in [(80, None), (500, Some(Overload::Congestion)), (80, None)] {
             *delay.lock() = Duration::from_millis(delay_ms);
-            for _ in 0..20 {
+            for _ in 0..60 {
                 drop(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE));
                 sleep(Duration::from_millis(50)).await;
             }
@@ -261,6 +262,39 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
     tokio::select! {
         never = admission.run_probe(pending::<()>, || sleep(*delay.lock())) => never,
         () = check_refusals => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steady_load_sends_few_probes() {
+    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let probe_count = Cell::new(0);
+    let ask_peer = || async { probe_count.update(|count| count + 1) };
+    let offer_uploads = async {
+        for upload_count in (90..110).cycle().take(6_000) {
+            assert!(admission.try_admit(DEVICE_ID, upload_count).is_ok());
+            sleep(STEP).await;
+        }
+    };
+    tokio::select! {
+        never = admission.run_probe(ask_peer, ask_peer) => never,
+        () = offer_uploads => assert_eq!(probe_count.get(), 30),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_peers_are_no_congestion() {
+    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let ask_peer = || sleep(Duration::from_millis(300));
+    let offer_uploads = async {
+        for _ in 0..10 {
+            assert!(admission.try_admit(DEVICE_ID, 100).is_ok());
+            sleep(Duration::from_millis(750)).await;
+        }
+    };
+    tokio::select! {
+        never = admission.run_probe(ask_peer, ask_peer) => never,
+        () = offer_uploads => {}
     }
 }
 
