@@ -79,7 +79,7 @@ impl Case {
             Self::SlowNode | Self::SlowNodeHaproxy => Settings {
                 dimension: 200_000,
                 median_uplink_mbit_s: 20.0,
-                saturating_phone_count: 120,
+                saturating_phone_count: 400,
                 aggregator_count: 3,
                 staging_memory_bytes: 400 << 20,
                 core_shares: Some((Role::Aggregator, &[0.1, 0.2, 0.2])),

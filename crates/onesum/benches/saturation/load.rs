@@ -13,6 +13,8 @@ use crate::phone::{Fleet, Member};
 
 /// The receipts of this first part of a round are left out of its rate, but not of its latencies.
 const FILL_DURATION: Duration = Duration::from_secs(10);
+/// A generator that starts a phone later than this is short of CPU.
+const MAX_ARRIVAL_LAG: Duration = Duration::from_millis(500);
 /// How long admitted phones may take after the last arrival.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(240);
 
@@ -31,6 +33,8 @@ pub struct RoundReport {
     pub refusal_count: u64,
     /// The bodies that were sent, per member.
     pub body_ratio: f64,
+    /// The generator ran out of uploads, or started a phone late, so the round did not measure the service.
+    pub has_generator_lagged: bool,
 }
 
 /// Starts phones for at least `min_duration`, and until the round can be published. Phones that
@@ -43,7 +47,7 @@ pub async fn offer_load(
 ) -> anyhow::Result<RoundReport> {
     let started_at = Instant::now();
     let (mut phones, mut members, mut phone_count) = (JoinSet::new(), Vec::new(), 0);
-    let mut arrival_at = started_at;
+    let (mut arrival_at, mut max_lag) = (started_at, Duration::ZERO);
     while started_at.elapsed() < min_duration || members.len() < MIN_MEMBER_COUNT as usize {
         let has_room = !matches!(arrivals, Arrivals::Concurrent(count) if phones.len() >= count);
         tokio::select! {
@@ -52,6 +56,7 @@ pub async fn offer_load(
                 phones.spawn(fleet.clone().run_phone());
                 phone_count += 1;
                 if let Arrivals::Open(rate) = arrivals {
+                    max_lag = max_lag.max(arrival_at.elapsed());
                     let gap_seconds = -(1.0 - rand::random::<f64>()).ln() / rate;
                     arrival_at += Duration::from_secs_f64(gap_seconds);
                 }
@@ -77,6 +82,7 @@ pub async fn offer_load(
         receipt_rate,
         refusal_count: fleet.refusal_count.load(Ordering::Relaxed),
         body_ratio: fleet.sent_bytes.load(Ordering::Relaxed) as f64 / member_bytes as f64,
+        has_generator_lagged: fleet.stock.was_empty() || max_lag > MAX_ARRIVAL_LAG,
     })
 }
 

@@ -59,8 +59,8 @@ enum Load {
     Fivefold,
     /// No phone may be refused.
     Normal,
-    /// The capacity of a slow node's cluster is measured with equal shares, so it is three times that
-    /// node's. The others must take this load's excess, and the cluster could carry 1.67 times it.
+    /// A slow node has a fifth of its cluster's capacity. A third of this load is 1.25 times that, so
+    /// the other nodes must take the excess.
     Carried,
 }
 
@@ -70,7 +70,7 @@ impl Load {
             Self::Double => 2.0,
             Self::Fivefold => 5.0,
             Self::Normal => 0.6,
-            Self::Carried => 1.3,
+            Self::Carried => 0.75,
         }
     }
 }
@@ -105,7 +105,7 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
     let mut deployment = Deployment::start(binary, case).await?;
     let arrivals = Arrivals::Concurrent(case.get_settings().saturating_phone_count);
     let report = deployment.run_round(arrivals, min_duration, false).await?;
-    let capacity = report.receipt_rate;
+    let (mut capacity, has_calibration_lagged) = (report.receipt_rate, report.has_generator_lagged);
     let loads: &[_] = match case.has_slow_node() {
         true => &[Load::Carried],
         false => &[Load::Double, Load::Fivefold, Load::Normal],
@@ -122,6 +122,7 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
         let capacity_share = report.receipt_rate / capacity;
         let receipt_seconds = report.compute_p99_seconds(|member| member.receipt_latency);
         let excess_seconds = report.compute_p99_seconds(|member| member.excess_wait);
+        let has_lagged = has_calibration_lagged || report.has_generator_lagged;
         let is_met = receipt_seconds <= MAX_P99_SECONDS
             && match load {
                 Load::Double | Load::Fivefold => capacity_share >= MIN_CAPACITY_SHARE,
@@ -136,9 +137,15 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
             capacity_share * 100.0,
             report.refusal_count,
             report.body_ratio,
-            if is_met { "met" } else { "MISSED" },
+            match (is_met, has_lagged) {
+                (true, false) => "met",
+                (false, false) => "MISSED",
+                (_, true) => "INVALID: the generator lagged",
+            },
         );
-        has_passed &= is_met;
+        has_passed &= is_met && !has_lagged;
+        // A higher rate shows that the earlier rounds underestimated the capacity.
+        capacity = capacity.max(report.receipt_rate);
     }
     Ok(has_passed)
 }

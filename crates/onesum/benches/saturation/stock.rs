@@ -27,6 +27,7 @@ pub struct Stock {
     uploads: Mutex<VecDeque<Upload>>,
     available: Semaphore,
     is_closed: AtomicBool,
+    was_empty: AtomicBool,
 }
 
 impl Stock {
@@ -38,6 +39,7 @@ impl Stock {
             uploads: Mutex::default(),
             available: Semaphore::new(0),
             is_closed: false.into(),
+            was_empty: false.into(),
         });
         for _ in 0..THREAD_COUNT {
             let (stock, enroller, round) = (stock.clone(), enroller.clone(), round.clone());
@@ -63,8 +65,14 @@ impl Stock {
 
     /// Returns `None` once the stock is closed.
     pub async fn take_upload(&self) -> Option<Upload> {
+        (self.was_empty).fetch_or(self.available.available_permits() == 0, Ordering::Relaxed);
         self.available.acquire().await.ok()?.forget();
         self.uploads.lock().unwrap().pop_front()
+    }
+
+    /// Whether a phone has had to wait for its upload.
+    pub fn was_empty(&self) -> bool {
+        self.was_empty.load(Ordering::Relaxed)
     }
 
     pub fn close(&self) {
