@@ -1,5 +1,6 @@
 //! Offers one round its phones, and summarizes what they got.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use crate::phone::{Fleet, Member};
 const FILL_DURATION: Duration = Duration::from_secs(10);
 /// A generator that starts a phone later than this is short of CPU.
 const MAX_ARRIVAL_LAG: Duration = Duration::from_millis(500);
+const TIMELINE_STEP_SECONDS: u64 = 2;
 /// How long admitted phones may take after the last arrival.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(240);
 
@@ -27,6 +29,7 @@ pub enum Arrivals {
 }
 
 pub struct RoundReport {
+    started_at: Instant,
     pub members: Vec<Member>,
     pub phone_count: usize,
     pub receipt_rate: f64,
@@ -77,6 +80,7 @@ pub async fn offer_load(
     }
     let member_bytes = members.len() * fleet.placeholder.body.len();
     Ok(RoundReport {
+        started_at,
         members,
         phone_count,
         receipt_rate,
@@ -87,6 +91,22 @@ pub async fn offer_load(
 }
 
 impl RoundReport {
+    /// Lists the receipts of each [`TIMELINE_STEP_SECONDS`], with their median and longest latency.
+    pub fn format_timeline(&self) -> String {
+        let mut steps = BTreeMap::<_, Vec<_>>::new();
+        for member in &self.members {
+            let index = (member.receipted_at - self.started_at).as_secs() / TIMELINE_STEP_SECONDS;
+            (steps.entry(index).or_default()).push(member.receipt_latency.as_secs_f64());
+        }
+        let format_step = |(index, mut latencies): (u64, Vec<f64>)| {
+            latencies.sort_by(f64::total_cmp);
+            let (second, count) = (index * TIMELINE_STEP_SECONDS, latencies.len());
+            let (median, max) = (latencies[count / 2], latencies[count - 1]);
+            format!("{second} s: {count} in {median:.1} to {max:.1} s; ")
+        };
+        steps.into_iter().map(format_step).collect()
+    }
+
     pub fn compute_p99_seconds(&self, select_time: impl Fn(&Member) -> Duration) -> f64 {
         let mut times: Vec<_> = self.members.iter().map(select_time).collect();
         times.sort();

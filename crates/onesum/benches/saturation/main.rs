@@ -7,6 +7,7 @@
 //! Each case measures its capacity with a fixed number of concurrent phones. It then offers a round
 //! twice that, restarts the aggregator, offers a round five times that, and ends with a normal
 //! round. A cluster with a slow node is offered a load that exceeds only that node's capacity.
+//! Each round's timeline goes to standard error.
 //! A wrong sum ends the run. It needs `etcd` and `haproxy` on `PATH`, and about four cores.
 
 mod case;
@@ -119,6 +120,7 @@ async fn measure_case(binary: &Path, case: Case, min_duration: Duration) -> anyh
         let is_carried = matches!(load, Load::Normal | Load::Carried);
         let arrivals = Arrivals::Open(capacity * factor);
         let report = (deployment.run_round(arrivals, min_duration, is_carried)).await?;
+        eprintln!("{case} at {factor}x: {}", report.format_timeline());
         let capacity_share = report.receipt_rate / capacity;
         let receipt_seconds = report.compute_p99_seconds(|member| member.receipt_latency);
         let excess_seconds = report.compute_p99_seconds(|member| member.excess_wait);
