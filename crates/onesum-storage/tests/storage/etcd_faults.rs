@@ -9,6 +9,7 @@ use futures::StreamExt;
 use onesum_storage::{Ledger, LedgerError, Transaction, open_ledger};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
+use tokio::task::JoinSet;
 
 use crate::support::etcd::EtcdCluster;
 use crate::support::tls::Certificates;
@@ -281,8 +282,35 @@ async fn a_dropped_watch_ends_at_its_member() {
     .await;
 }
 
-/// The leader usually wins the selection, so this ledger knows only the followers. There is no
-/// election, and only the comparison between members can reveal the fault.
+/// The chance that none of the clients prefers the restarted member is below 1e-7.
+#[tokio::test]
+async fn watches_return_to_a_restarted_member() {
+    const CLIENT_COUNT: usize = 40;
+    let mut cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
+    let index = (cluster.find_leader().await + 1) % 3;
+    set_fault(&mut cluster, index, MemberFault::Kill, true);
+    let mut watches = JoinSet::new();
+    for _ in 0..CLIENT_COUNT {
+        let ledger = cluster.open_ledger("task").await;
+        let position = ledger.read_snapshot(&[]).await.unwrap().position;
+        watches.spawn(async move {
+            loop {
+                ledger.watch(position).next().await;
+            }
+        });
+    }
+    set_fault(&mut cluster, index, MemberFault::Kill, false);
+    wait_until_async("the restarted member serves a watch", async || {
+        cluster
+            .read_metric(index, "etcd_debugging_mvcc_watcher_total")
+            .await
+            >= Some(1.0)
+    })
+    .await;
+}
+
+/// This ledger knows only the followers. So there is no election, and only the comparison between
+/// members can reveal the fault.
 #[tokio::test]
 async fn reads_move_away_from_a_failed_follower() {
     let mut cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;

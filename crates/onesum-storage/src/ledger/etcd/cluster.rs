@@ -4,17 +4,21 @@
 //! small reads probe the cluster, and the request is abandoned only on evidence: another member
 //! answers while the selected one does not, or the Raft term has changed, which may have dropped a
 //! proposal. A lost leader then costs one election, and a large request is never duplicated.
+//!
+//! Each client ranks the members at random, and returns to its first choice once that works again.
+//! Otherwise the leader, which answers first, would serve most watches.
 
 use std::time::Duration;
 
 use futures::future::select_all;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
 use super::member::Member;
-use super::messages::{RangeRequest, RangeResponse, Request};
+use super::messages::{RangeRequest, RangeResponse, Request, ResponseHeader};
 
 /// A selection older than this is probed again before a request uses it.
 const SELECTION_LIFETIME: Duration = Duration::from_secs(1);
@@ -26,12 +30,18 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const SLOWNESS_FACTOR: u32 = 20;
 /// Bounds that second probe, so that a failed member of a slow cluster is left too.
 const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The delay between the first probes of two members of consecutive ranks.
+const RANK_DELAY: Duration = Duration::from_millis(50);
+/// The interval between attempts to return to a member of a better rank.
+const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub members: Vec<Member>,
     /// A key with a small value.
     pub probe_key: String,
+    /// The indices of `members`, in this client's order of preference.
+    ranking: Vec<usize>,
     selection: watch::Sender<Option<Selection>>,
     /// The last failure of each member's probe, for error messages.
     probe_failures: Mutex<Vec<Option<String>>>,
@@ -45,10 +55,23 @@ struct Selection {
     probe_time: Instant,
 }
 
+impl Selection {
+    fn new(member_index: usize, header: ResponseHeader) -> Self {
+        Self {
+            member_index,
+            raft_term: header.raft_term,
+            probe_time: Instant::now(),
+        }
+    }
+}
+
 impl Cluster {
     /// `members` must not be empty.
     pub fn new(members: Vec<Member>, probe_key: String) -> Self {
+        let mut ranking: Vec<_> = (0..members.len()).collect();
+        ranking.shuffle(&mut rand::rng());
         Self {
+            ranking,
             probe_failures: Mutex::new(vec![None; members.len()]),
             selection: watch::Sender::default(),
             members,
@@ -73,16 +96,10 @@ impl Cluster {
         let read = |member_index: usize| async move {
             let request = RangeRequest::for_key(&*self.probe_key);
             let response = self.members[member_index].send_request(request).await?;
-            self.selection.send_if_modified(|selection| {
-                if let Some(selection) = selection
-                    && selection.member_index == member_index
-                {
-                    selection.raft_term = response.header.raft_term;
-                    selection.probe_time = Instant::now();
-                }
-                // Receivers wait only for another member.
-                false
-            });
+            self.replace_selection(
+                member_index,
+                Some(Selection::new(member_index, response.header)),
+            );
             Ok(response)
         };
         self.call_with_retries(read).await
@@ -110,6 +127,34 @@ impl Cluster {
         let _ = self.selection.subscribe().wait_for(is_other).await;
     }
 
+    /// Regularly selects the member of the best rank that answers promptly. Pending requests stay
+    /// with their member. Never returns.
+    pub async fn run_rebalancer(&self) {
+        loop {
+            sleep(REBALANCE_INTERVAL).await;
+            let Some(current) = *self.selection.borrow() else {
+                continue;
+            };
+            for &member_index in self
+                .ranking
+                .iter()
+                .take_while(|&&index| index != current.member_index)
+            {
+                let probe = || self.members[member_index].probe_quorum(&self.probe_key);
+                // The first probe may have to connect.
+                if probe().await.is_ok()
+                    && let Ok(Ok(header)) = timeout(HEDGE_DELAY, probe()).await
+                {
+                    self.replace_selection(
+                        current.member_index,
+                        Some(Selection::new(member_index, header)),
+                    );
+                    break;
+                }
+            }
+        }
+    }
+
     /// Returns why the members that failed their last probe did so.
     pub fn get_probe_failures(&self) -> Vec<String> {
         self.probe_failures
@@ -133,7 +178,7 @@ impl Cluster {
             biased;
             response = call(selection.member_index) => response.inspect_err(|status| {
                 if is_transient(status) {
-                    self.selection.send_replace(None);
+                    self.replace_selection(selection.member_index, None);
                 }
             }),
             cause = self.wait_for_failover(selection) => {
@@ -147,7 +192,17 @@ impl Cluster {
     async fn wait_for_failover(&self, selection: Selection) -> &'static str {
         loop {
             sleep(PROBE_INTERVAL).await;
-            let current = self.select_member(Some(selection)).await;
+            let latest = *self.selection.borrow();
+            let current = match latest {
+                // Concurrent requests share their probes.
+                Some(latest)
+                    if latest.member_index == selection.member_index
+                        && latest.probe_time.elapsed() < PROBE_INTERVAL =>
+                {
+                    latest
+                }
+                _ => self.select_member(Some(selection)).await,
+            };
             if current.raft_term != selection.raft_term {
                 return "the leader changed";
             }
@@ -159,10 +214,15 @@ impl Cluster {
 
     /// Probes the members, `previous` first, until one reaches a quorum, and records it for later requests.
     async fn select_member(&self, previous: Option<Selection>) -> Selection {
-        let probes = (0..self.members.len()).map(|member_index| {
+        let probes = self.ranking.iter().zip(0..).map(|(&member_index, rank)| {
+            let delay = match previous {
+                Some(previous) if previous.member_index == member_index => Duration::ZERO,
+                Some(_) => HEDGE_DELAY + rank * RANK_DELAY,
+                None => rank * RANK_DELAY,
+            };
             Box::pin(async move {
-                if previous.is_some_and(|previous| previous.member_index != member_index) {
-                    sleep(HEDGE_DELAY).await;
+                if !delay.is_zero() {
+                    sleep(delay).await;
                 }
                 let start_time = Instant::now();
                 (
@@ -184,8 +244,19 @@ impl Cluster {
         {
             selection = confirmed;
         }
-        self.selection.send_replace(Some(selection));
+        self.replace_selection(previous.unwrap_or(selection).member_index, Some(selection));
         selection
+    }
+
+    /// Records `replacement`, unless a member other than that at `member_index` has been selected meanwhile.
+    fn replace_selection(&self, member_index: usize, replacement: Option<Selection>) {
+        self.selection.send_if_modified(|selection| {
+            let is_replaced = selection.is_none_or(|current| current.member_index == member_index);
+            if is_replaced {
+                *selection = replacement;
+            }
+            is_replaced
+        });
     }
 
     async fn wait_for_quorum(&self, member_index: usize) -> Selection {
@@ -199,11 +270,7 @@ impl Cluster {
                 .map(|status| status.message().to_owned());
             self.probe_failures.lock()[member_index] = failure;
             if let Ok(header) = result {
-                return Selection {
-                    member_index,
-                    raft_term: header.raft_term,
-                    probe_time: Instant::now(),
-                };
+                return Selection::new(member_index, header);
             }
             sleep(RETRY_DELAY).await;
         }
