@@ -14,8 +14,9 @@ old downloads. The default task therefore refused to start under 1,196 MiB, alth
 | **Reserve for the load that the budget holds, and refuse a greater one** | Chosen |
 
 One function gives the memory of a load: members per round, revocations and old files. At start-up it sizes the reserved share, between twice `min_member_count`
-and the task's worst case. Before each upload it tests the open round's members, the uploads in progress and the present revocations. So the shares are still
-fixed, and only the pages in use follow the load.
+and the task's worst case. Before and after each body it tests the open round's members, the complete uploads and the present revocations. So the shares are still
+fixed, and only the pages in use follow the load. The first version also counted incomplete uploads, to refuse no body after its last byte. Stalled devices then held
+the members' memory, and nothing evicted them while staging had free slots.
 
 The model's size alone still took over 512 MiB. The finalizer now reads four whole checkpoints at once instead of eight, which is all that it has before it
 adds by ranges. The least share for traffic fell from 64 to 32 MiB.

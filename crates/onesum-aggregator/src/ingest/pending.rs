@@ -46,6 +46,10 @@ impl PendingVerdicts {
     pub fn find_upload(&self, round: RoundNumber, device_id: DeviceId) -> Option<PendingVerdict> {
         self.0.lock().get(&(round, device_id)).cloned()
     }
+
+    pub fn count_uploads(&self) -> usize {
+        self.0.lock().len()
+    }
 }
 
 impl Drop for PendingGuard {

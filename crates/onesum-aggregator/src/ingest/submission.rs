@@ -161,7 +161,7 @@ impl Submissions {
         }
         self.check_model(round, model)?;
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
-        self.check_member_memory(round, entry.device_id())?;
+        self.check_member_memory(round)?;
         // This precedes the entry's signatures, which would be most of the cost of a refusal.
         let arrival = self.check_admission(round, entry.device_id())?;
         let valid_entry = self.validate_entry(&announced.round.clone().with_model(model), entry)?;
@@ -193,6 +193,7 @@ impl Submissions {
             Err(error) => return Err(error.into()),
         };
         drop(arrival);
+        self.check_member_memory(round)?;
         let received_at = Instant::now();
         self.readiness
             .apply_timeout(self.validate_and_commit(round, &valid_entry, upload, check))
@@ -250,17 +251,20 @@ impl Submissions {
         })
     }
 
-    /// A member cannot be dropped, so the room for it and for the uploads in progress is checked first.
-    /// Every other node is taken to have as many of those as this one.
-    fn check_member_memory(&self, round: RoundNumber, device_id: DeviceId) -> RequestResult<()> {
+    /// A member cannot be dropped, so the room for it and for the uploads that await their verdict is
+    /// checked first. Every other node is taken to have as many of those as this one. Incomplete
+    /// uploads do not count, since stalled ones would exclude all others.
+    fn check_member_memory(&self, round: RoundNumber) -> RequestResult<()> {
+        // Only a finished round has no log, and it gains no member.
+        let Ok(log) = self.view.get_log(round) else {
+            return Ok(());
+        };
         let node_count = self.view.head().map_or(1, |head| head.nodes.len().max(1));
-        let upload_count = (self.staging.measure_usage().slot_count + 1) * node_count;
-        let member_count = self.view.get_log(round)?.count_members();
+        let upload_count = (self.pending_verdicts.count_uploads() + 1) * node_count;
+        let member_count = log.count_members();
         let expected_count = u64::from(member_count) + upload_count as u64;
         let revoked_count = self.revocations.count_devices() as u64;
-        if (self.has_memory_for)(expected_count, revoked_count)
-            || self.staging.has_open_upload(round, device_id)
-        {
+        if (self.has_memory_for)(expected_count, revoked_count) {
             return Ok(());
         }
         self.losses.record_loss();

@@ -5,8 +5,10 @@ use futures::stream::FuturesUnordered;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Task, TaskParameters};
 use onesum_transport::CONNECTION_MEMORY_BYTES;
+use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, get_code};
+use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
 use crate::MemoryLimit::{Budget, HostShare};
 use crate::{INITIAL_MAX_CONNECTIONS, MemoryBudget};
 
@@ -94,7 +96,15 @@ async fn members_beyond_a_small_budget_are_refused_and_every_receipt_is_publishe
     let round = cluster.fetch_open_round(&node).await;
     let phones = cluster.prepare_phones(&round, member_count + 1);
     let (members, excess) = phones.split_at(member_count);
-    cluster.upload_all(&node, members).await;
+    let (last_member, earlier_members) = members.split_last().unwrap();
+    cluster.upload_all(&node, earlier_members).await;
+
+    // An incomplete upload reserves no member's memory, or stalled devices could exclude all others.
+    let mut stalled = send_prefix(&node, &excess[0], 1).await;
+    wait_for_prefix(&node, &excess[0], 1).await;
+    cluster.assert_receipt(last_member, &node.upload(last_member).await.unwrap());
+    stalled.write_all(&excess[0].body[1..]).await.unwrap();
+    assert!(read_reply(stalled).await.contains("no room for more"));
     assert_eq!(
         get_code(node.upload(&excess[0]).await),
         Some(ErrorCode::Overloaded)
