@@ -79,6 +79,14 @@ pub enum AggregatorError {
     UnknownStore(StoreId),
     #[error("the removal of {0} is unfinished; run `onesum remove-store {0}` first")]
     RemovalUnfinished(StoreId),
+    #[error(
+        "{failed} takes no write ({reason}), and the removal of {removed} needs it for the archive; start or replace it first"
+    )]
+    ArchiveIncomplete {
+        removed: StoreId,
+        failed: StoreId,
+        reason: String,
+    },
     #[error("the ledger is empty; start an aggregator first")]
     EmptyLedger,
     #[error("cannot use the backup at {path}: {reason}")]

@@ -193,6 +193,14 @@ impl StorageAdmin {
                 .then_some(())
                 .ok_or(AggregatorError::UnknownStore(id))
         };
+        // A drain cannot be undone, and enlarges the archive's majority. So it is first made only locally.
+        let head = self.admin.read_head().await?;
+        start_draining(
+            &mut head
+                .ok_or(AggregatorError::EmptyLedger)?
+                .get_store_changes(),
+        )?;
+        self.check_archive_without(id).await?;
         self.admin.change_stores(start_draining).await?;
         tokio::time::sleep(DRAIN_DURATION).await;
         let report = self.repair_stores(RepairMode::List).await?;
@@ -206,6 +214,23 @@ impl StorageAdmin {
             self.admin.change_stores(remove).await?;
         }
         Ok(report)
+    }
+
+    /// Requires every store of the archive other than `removed` to take a write.
+    async fn check_archive_without(&self, removed: StoreId) -> Result<()> {
+        let stores = self.blobs.stores();
+        let (ids, archive_length) = stores.list_ids();
+        let is_needed = |id| id != removed && ids[..archive_length].contains(&id);
+        for backend in stores.check_backends(is_needed).await {
+            if let Some(reason) = backend.error {
+                return Err(AggregatorError::ArchiveIncomplete {
+                    removed,
+                    failed: backend.id,
+                    reason,
+                });
+            }
+        }
+        Ok(())
     }
 
     async fn repair_checkpoints(&self, mode: RepairMode) -> Result<RepairReport> {

@@ -79,6 +79,10 @@ async fn stores_are_added_and_removed_while_phones_upload() {
     for name in ["store-3", "store-4"] {
         service.workspace.expect_success("add-store task");
         service.cluster.load_added_nodes().unwrap();
+        if name == "store-3" {
+            // A drain cannot be undone, and would put the stopped store in the archive.
+            service.expect_operator_failure("remove-store store-2", "store-3 takes no write");
+        }
         service.start_node(name).await;
     }
     service.run_operator_command("remove-store store-0");
