@@ -214,6 +214,7 @@ impl Target {
             aggregator_count: settings
                 .aggregator_count
                 .unwrap_or(defaults.aggregator_count),
+            store_count: settings.store_count.unwrap_or(defaults.store_count),
             retained_rounds: settings.retained_rounds.unwrap_or(defaults.retained_rounds),
             backend: settings.backend,
             tls: settings.tls,

@@ -50,6 +50,8 @@ pub(crate) struct Injector {
     transport: HttpTransport,
     etcd: EtcdAdmin,
     components: Vec<Component>,
+    /// The default is all stores.
+    archive_store_count: Option<usize>,
     /// Held from before a component's fault to its end. Taken in the order of their names.
     component_locks: BTreeMap<String, Mutex<()>>,
     /// Held from before a role loses a disk until it has recovered. Taken before the others.
@@ -90,7 +92,8 @@ impl Injector {
             return Err(ClusterError::UnknownNode(name.clone()).into());
         }
         let config_path = cluster.get_aggregator_config_path();
-        let tls = resolve_tls(&onesum_cluster::read_toml(&config_path)?, &config_path);
+        let config = onesum_cluster::read_toml(&config_path)?;
+        let tls = resolve_tls(&config, &config_path);
         Ok(Self {
             poller: RoundPoller::new(fleet.trust.clone(), &fleet.urls)?,
             transport: HttpTransport::new(fleet.trust.tls_authority.as_deref(), &fleet.urls)?,
@@ -101,6 +104,7 @@ impl Injector {
             .collect(),
             component_locks,
             components,
+            archive_store_count: config.archive_store_count,
             cluster,
             network,
             fleet,

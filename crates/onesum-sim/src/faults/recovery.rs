@@ -21,11 +21,13 @@ use super::schedule::Component;
 use super::{FaultError, Injector, list_files};
 use crate::phone::collect_body;
 
+/// The copies that `docs/storage.md` promises, after which another store may be lost.
+const CHECKPOINT_COPY_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Injector {
-    /// Waits until each blob that exists now is on every store, or deleted.
+    /// Waits until each blob that exists now has all its copies, or is deleted.
     pub(super) async fn wait_for_repair(&self) -> Result<(), FaultError> {
         let stores = self.list_components(Role::Store);
         let directories: Vec<_> = stores.map(|store| self.get_disk(store)).collect();
@@ -35,12 +37,17 @@ impl Injector {
         let mut paths: BTreeSet<_> = files.map(|(path, _)| path).collect();
         // Other names are staging files.
         paths.retain(|path| path.file_name().is_some_and(|name| name.len() == 64));
+        let archive_copy_count = self.archive_store_count.unwrap_or(directories.len());
         let repair = self.wait_until("the stores' repair", async || {
             paths.retain(|path| {
                 let copies = directories
                     .iter()
                     .filter(|directory| directory.join(path).exists());
-                (1..directories.len()).contains(&copies.count())
+                let expected_count = match path.starts_with("checkpoints") {
+                    true => CHECKPOINT_COPY_COUNT,
+                    false => archive_copy_count,
+                };
+                (1..expected_count).contains(&copies.count())
             });
             paths.is_empty().then_some(())
         });

@@ -36,6 +36,8 @@ pub struct ClusterSettings {
     pub retained_rounds: Option<u64>,
     /// The number of aggregator processes.
     pub aggregator_count: Option<usize>,
+    /// The number of store servers of the cluster backend.
+    pub store_count: Option<usize>,
     /// The ledger and blob stores.
     pub backend: Backend,
     /// Whether the public API uses TLS.
