@@ -3,6 +3,7 @@
 use onesum_protocol::api::ErrorCode;
 use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, get_code, is_append};
 
@@ -117,13 +118,16 @@ async fn racing_nodes_never_exceed_max_clients() {
     let nodes = [cluster.start_node().await, cluster.start_node().await];
     let mut members = cluster.fill_round(&nodes[0], 950).await;
     let contenders = cluster.prepare_phones(&cluster.fetch_open_round(&nodes[1]).await, 150);
-    let uploads: Vec<_> = contenders
-        .iter()
-        .zip(nodes.iter().cycle())
-        .map(|(phone, node)| node.spawn_upload(phone))
-        .collect();
-    for (phone, upload) in contenders.into_iter().zip(uploads) {
-        match upload.await.unwrap() {
+    // A node on a busy machine may refuse part of the burst, which is no verdict.
+    let uploads = (contenders.iter().zip(nodes.iter().cycle())).map(|(phone, node)| {
+        wait_for_value(async || {
+            let reply = node.upload(phone).await;
+            (get_code(reply.clone()) != Some(ErrorCode::Overloaded)).then_some(reply)
+        })
+    });
+    let replies = futures::future::join_all(uploads).await;
+    for (phone, reply) in contenders.into_iter().zip(replies) {
+        match reply {
             Ok(_) => members.push(phone),
             Err(problem) => assert_eq!(problem.code, ErrorCode::RoundFull),
         }

@@ -3,7 +3,7 @@
 use onesum_protocol::{RoundNumber, api};
 use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault};
-use onesum_testing::wait_for_value;
+use onesum_testing::{apply_timeout, wait_for_value};
 
 use super::harness::{Cluster, Phone, TestNode, crash, is_outcome_write};
 use crate::blobs::locate_checkpoint;
@@ -89,14 +89,15 @@ async fn a_node_proves_inclusion_without_reading_the_member_list() {
     let cluster = Cluster::new(2);
     let leader = cluster.start_node().await;
     let node = cluster.start_node().await;
-    let phones = cluster.fill_round(&leader, 3).await;
+    // The second start can count as a loss, which extends a round under the floor.
+    let phones = cluster.fill_round(&leader, 1_000).await;
     (node.faults).inject_always(Fault::FailBefore, |call| {
-        call.matches(CallKind::GetBlob, "results/")
+        call.matches(CallKind::GetBlob, "results/") || is_outcome_write(call)
     });
     // The outcome waits until the node has seen the close.
     let outcome_write = (leader.faults).inject_once(Fault::BlockBefore, is_outcome_write);
     cluster.pass_deadline().await;
-    outcome_write.wait_until_triggered().await;
+    apply_timeout(outcome_write.wait_until_triggered()).await;
     cluster.fetch_open_round(&node).await;
     outcome_write.release().await;
     cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
