@@ -1,0 +1,71 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: enclave
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {onesum/role: enclave}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: enclave
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {onesum/role: enclave}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: enclave
+spec:
+  serviceName: enclave
+  replicas: 4
+  # An open port does not show that a replica has caught up. Delete one pod at a time, and wait until `onesum status` shows it as up.
+  updateStrategy:
+    type: OnDelete
+  selector:
+    matchLabels: {onesum/role: enclave}
+  template:
+    metadata:
+      labels: {onesum/role: enclave}
+    spec:
+      # These machines run nothing else, and have no swap.
+      nodeSelector: {onesum/role: enclave}
+      tolerations:
+        - {key: onesum/role, value: enclave, effect: NoSchedule}
+      affinity:
+        # One replica's secret exposes every later update, so it shares its machine with no pod of any role.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchExpressions:
+                  - {key: onesum/role, operator: Exists}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {onesum/role: enclave}
+      containers:
+        - name: node
+          args: [enclave, --config, "/var/lib/onesum/host/$(POD_NAME)/config.toml"]
+          # The launcher caps the enclave at 64 MB. This limit also covers the launcher and its connections.
+          resources:
+            requests: {cpu: "2", memory: 512Mi}
+            limits: {memory: 512Mi}
+          # The port requires a client certificate, which the kubelet lacks.
+          readinessProbe:
+            tcpSocket: {port: 7400}
+            periodSeconds: 5
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOncePod]
+        resources:
+          # It needs ext4, XFS or another file system with birth times, and must never be snapshotted or cloned.
+          requests: {storage: 1Gi}
