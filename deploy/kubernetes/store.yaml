@@ -58,5 +58,5 @@ spec:
       spec:
         accessModes: [ReadWriteOncePod]
         resources:
-          # The retained rounds of the default task take about 10 GB.
+          # The retained rounds of the default task take about 14 GB with their models.
           requests: {storage: 50Gi}
