@@ -1,11 +1,11 @@
 # CPU per upload
 
-The baseline is the tag `baseline-v1`, commit 802d3252137f15c49c9b5781bd31cdb554c44828: the first commit
+The baseline is 802d325: the first commit
 that ran a round from start to finish.
 
 ## Problem
 
-Under simulated phones at 2M values, `baseline-v1` spent 25.6 ms of aggregator CPU per receipted update in
+Under simulated phones at 2M values, 802d325 spent 25.6 ms of aggregator CPU per receipted update in
 its second round, against a target of 20 for all components (32-vCPU AMD EPYC guest, load average above 100).
 `perf` put a third of that in work that has to be done, and the rest in moving bytes and waking threads.
 
@@ -31,7 +31,7 @@ changes behind an `XBITS` switch. The machine was loaded, so only figures of one
 | Change | Added in this order, ms | All but this one, ms (two runs) |
 |---|---|---|
 | Bare TLS receive, hash and add | 12.4 | 17.1, 17.3 |
-| `baseline-v1` | 22.8 | |
+| 802d325 | 22.8 | |
 | Running sums in huge pages | 22.7 | not run |
 | A 128 KiB read buffer under rustls | 23.2 | not run; the mark below lives in it |
 | Fill hyper's buffer before each wake of the handler | 23.4 | 20.4, 20.0 |
@@ -62,7 +62,7 @@ parser of our own and could save at most the 12% that copies still take.
 
 ## Overload
 
-With the arrival rate of `full-size.toml` on a saturated host, `baseline-v1` answered `unavailable` and ran its deadline 14 s
+With the arrival rate of `full-size.toml` on a saturated host, 802d325 answered `unavailable` and ran its deadline 14 s
 late. The scheduler and the committer were tasks among thousands of runnable connections, so each of their
 awaits cost a whole pass over the run queue, and the node concluded that it had lost the ledger.
 
@@ -78,12 +78,12 @@ offered 2,600 phones in a 30 s round (one run, load average about 150):
 
 ## The whole service, on an idle host
 
-`baseline-v1` and 5647b22 alternated three times under the full-size rate in two 60 s rounds (32 vCPUs of
+802d325 and 5647b22 alternated three times under the full-size rate in two 60 s rounds (32 vCPUs of
 AMD EPYC Zen 3). Figures are server CPU per update in ms, in run order.
 
 | | Round 1 | Round 2, without downloads | Round 2, kernel, with downloads |
 |---|---|---|---|
-| `baseline-v1` | 60.3, 42.8, 48.1 | 42.9, 41.7, 45.6 | 12.7, 12.1, 13.3 |
+| 802d325 | 60.3, 42.8, 48.1 | 42.9, 41.7, 45.6 | 12.7, 12.1, 13.3 |
 | With the changes | 38.4, 40.2, 38.2 | 38.8, 42.1, 39.6 | 10.5, 11.2, 10.6 |
 
 The first round gains 20% at the median. The second gains 8%, and the ranges overlap, against 28% in the
@@ -92,7 +92,7 @@ has a quarter as many wake-ups to remove. That explanation was not tested separa
 
 ## Larger, exact bursts
 
-The tags `experiment-bursts` and `experiment-threads` have the variants of this section and the next behind switches.
+The variants of this section and the next were built behind switches, in two commits that never reached `main`. That code is gone.
 
 At full size on Zen 5 the service still took 24.5 ms, and the benchmark gave 1.6 to 1.75 times the bare server, against 1.4 on
 Zen 3. The profile had the necessary work at a third of the samples. Zen 5 does that work faster than Zen 3, but not a
@@ -136,7 +136,7 @@ The bare server now uses the same socket. Otherwise the aggregator would have be
 
 With those changes, the full-size run on an idle Zen 5 fell from 24.5 to 21.6 ms. On an idle Zen 3, alternating three times with
 0.1.0, it fell from 39.5, 39.6 and 40.1 ms to 33.6, 32.2 and 33.0, and the benchmark from 27.4, 26.4 and 28.3 to 19.6, 20.0 and 18.8.
-In one run on Zen 5, `baseline-v1` took 38.8 ms, 0.1.0 took 31.0, and this took 19.1, beside a bare server's 12.7.
+In one run on Zen 5, 802d325 took 38.8 ms, 0.1.0 took 31.0, and this took 19.1, beside a bare server's 12.7.
 
 Seven variants then ran side by side on all 32 vCPUs, twice:
 

@@ -1,7 +1,7 @@
 # Refusing a faulty upload before its receipt
 
 **Verdict: not shipped.** The best construction that we found is sound only up to a factor of 7,590 on each value, and it costs
-the enclave 165 times its budget. The prototype is `crates/onesum-protocol/examples/input_validation`.
+the enclave 165 times its budget. The prototype is `crates/onesum-protocol/examples/input_validation` at f86b687; 707e836 deleted it.
 
 ## The problem
 

@@ -12,7 +12,7 @@ All were on 32 vCPUs of AMD EPYC Zen 3, at commit d08ee9a unless noted. `docs/pe
 
 | Question | Result |
 |---|---|
-| Were those symptoms the service's? | Not on an idle host. Twelve rounds at the full-size rate (`baseline-v1` and 5647b22) had no `unavailable` reply, and 400,000 members had their result in 1.35 s. |
+| Were those symptoms the service's? | Not on an idle host. Twelve rounds at the full-size rate (802d325 and 5647b22) had no `unavailable` reply, and 400,000 members had their result in 1.35 s. |
 | Does an update cost more in a larger round? | No: 2.48 ms at 400,000 members and 2.49 ms at 40,000 (6533c71), at the same rate. |
 | Does the enclave grow with the dimension? | No: 3.2 MB at 20,000,000 values. It grows by about 33 bytes a member. |
 | Is 500 ms the right commit interval? | 100 ms costs 32% more CPU for a p99 of 0.39 s. 2,000 ms saves 9% and misses the receipt target, at 2.29 s. It stays. |

@@ -64,7 +64,7 @@ poll and won a `select!` that real calls always lose. The fault injector now yie
 ## S3
 
 Read for this section: the `PutObject`, `GetObject`, `DeleteObject` and `ListObjectsV2` texts of the API model in
-botocore 1.45.14; the user guide's source (awsdocs/amazon-s3-userguide at 1b918e0, June 2023, after which it was archived), in
+botocore 1.45.14; the user guide's source (the repository awsdocs/amazon-s3-userguide as of June 2023, after which it was archived), in
 the relevant parts of the pages named below; and `object_store` 0.14.2. Nothing ran against AWS. The tests use MinIO, and a scripted
 server for the responses that MinIO does not give on demand.
 
