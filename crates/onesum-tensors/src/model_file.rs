@@ -6,6 +6,7 @@
 //!
 //! Either way the digest determines every byte, so a server cannot vary even the order of the tensors.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::io::{self, Read};
 
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use onesum_protocol::ModelDigest;
 use safetensors::SafeTensors;
 
-use crate::safetensors::format_with_metadata;
+use crate::safetensors::{format_header, format_with_metadata};
 use crate::{RawTensor, SafetensorsError, hash_safetensors, parse_safetensors};
 
 /// The size of the little-endian header length that opens a safetensors file.
@@ -56,7 +57,7 @@ impl ModelFile {
         tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
         settings: &str,
     ) -> Result<Self, ModelFileError> {
-        let bytes = format_tensor_file(tensors, settings)?;
+        let bytes = format_with_metadata(tensors, Some(build_metadata(settings)))?;
         Ok(Self {
             digest: hash_safetensors(&bytes, settings.as_bytes())?,
             bytes: bytes.into(),
@@ -140,7 +141,9 @@ fn inspect_file(bytes: &[u8]) -> Result<(ModelDigest, Option<String>), ModelFile
         return Ok((ModelDigest::hash_model(bytes), None));
     }
     let settings = read_settings(bytes)?;
-    if format_tensor_file(parse_safetensors(bytes)?, &settings)? != bytes {
+    // Parsing checks that the header accounts for every later byte, so it determines the encoding.
+    let header = format_header(parse_safetensors(bytes)?, Some(build_metadata(&settings)))?;
+    if !bytes.starts_with(&header) {
         return Err(ModelFileError::NotCanonical);
     }
     Ok((
@@ -149,14 +152,8 @@ fn inspect_file(bytes: &[u8]) -> Result<(ModelDigest, Option<String>), ModelFile
     ))
 }
 
-fn format_tensor_file<'a>(
-    tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
-    settings: &str,
-) -> Result<Vec<u8>, SafetensorsError> {
-    format_with_metadata(
-        tensors,
-        Some([(SETTINGS_KEY.into(), settings.into())].into()),
-    )
+fn build_metadata(settings: &str) -> HashMap<String, String> {
+    [(SETTINGS_KEY.into(), settings.into())].into()
 }
 
 /// A safetensors file without settings has empty ones.

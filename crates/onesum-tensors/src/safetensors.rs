@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use bytemuck::Pod;
 use onesum_protocol::ModelDigest;
 use safetensors::tensor::TensorView;
-use safetensors::{Dtype, SafeTensors};
+use safetensors::{Dtype, SafeTensors, View};
 
 use crate::{DataType, ModelHasher, SafetensorsError, Tensor, Values};
 
@@ -108,6 +108,42 @@ pub(crate) fn format_with_metadata<'a>(
     tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
     metadata: Option<HashMap<String, String>>,
 ) -> Result<Vec<u8>, SafetensorsError> {
+    Ok(safetensors::serialize(collect_views(tensors)?, metadata)?)
+}
+
+/// Returns the part of [`format_with_metadata`] that precedes the elements, without reading them.
+pub(crate) fn format_header(
+    tensors: Vec<RawTensor<'_>>,
+    metadata: Option<HashMap<String, String>>,
+) -> Result<Vec<u8>, SafetensorsError> {
+    let views = (collect_views(tensors)?.into_iter()).map(|(name, view)| (name, HeaderView(view)));
+    Ok(safetensors::serialize(views, metadata)?)
+}
+
+/// A tensor that has its true size in the header, and contributes no elements.
+struct HeaderView<'a>(TensorView<'a>);
+
+impl View for HeaderView<'_> {
+    fn dtype(&self) -> Dtype {
+        self.0.dtype()
+    }
+
+    fn shape(&self) -> &[usize] {
+        self.0.shape()
+    }
+
+    fn data(&self) -> Cow<'_, [u8]> {
+        Cow::default()
+    }
+
+    fn data_len(&self) -> usize {
+        self.0.data_len()
+    }
+}
+
+fn collect_views<'a>(
+    tensors: impl IntoIterator<Item = impl Into<RawTensor<'a>>>,
+) -> Result<BTreeMap<String, TensorView<'a>>, SafetensorsError> {
     let mut views = BTreeMap::new();
     for tensor in tensors.into_iter().map(Into::into) {
         let entry = TYPE_NAMES.iter().find(|(_, name)| *name == tensor.dtype);
@@ -117,7 +153,7 @@ pub(crate) fn format_with_metadata<'a>(
             return Err(SafetensorsError::Duplicate(tensor.name));
         }
     }
-    Ok(safetensors::serialize(views, metadata)?)
+    Ok(views)
 }
 
 /// Returns the digest of [`Model::Tensors`](crate::Model::Tensors) for the tensors of a safetensors
