@@ -273,8 +273,7 @@ pub(crate) fn prepare_checked_upload(
         checked.values_hash,
         system_rng,
     )?;
-    store.update_witness(round.task(), &|known| upload_round.add_to_witness(known))?;
-    store.record_attempt(Attempt {
+    let attempt = Attempt {
         task_digest: round.task().digest(),
         round: round.number(),
         descriptor_digest: Some(round.descriptor_digest()),
@@ -283,7 +282,12 @@ pub(crate) fn prepare_checked_upload(
         model_digest: round.model_digest(),
         zcdp,
         has_zero_source: checked.has_zero_source(),
-    })?;
+    };
+    store.record_upload(
+        round.task(),
+        &|known| upload_round.add_to_witness(known),
+        attempt,
+    )?;
     Ok(PreparedUpload {
         is_clipped: checked.is_clipped,
         ..PreparedUpload::from_submission(round, submission)

@@ -196,24 +196,18 @@ impl DeviceStore for DeviceFile {
     }
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
+        (self.lock_contents()?).record_attempt(attempt, &self.training_token)
+    }
+
+    fn record_upload(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        attempt: Attempt,
+    ) -> Result<(), ClientError> {
         let mut file = self.lock_contents()?;
-        let Contents {
-            history,
-            generation,
-            privacy_budget,
-            ..
-        } = &mut file.contents;
-        if let Some(budget) = privacy_budget {
-            budget.admit_attempt(history, &attempt)?;
-        }
-        if history.is_new_update(attempt.update_hash)
-            && let Err(error) = generation.admit_update(attempt.update_hash, &self.training_token)
-        {
-            file.save_contents()?;
-            return Err(error);
-        }
-        history.push(attempt)?;
-        Ok(file.save_contents()?)
+        file.contents.witnesses.update_witness(task, update)?;
+        file.record_attempt(attempt, &self.training_token)
     }
 }
 
@@ -288,6 +282,30 @@ impl<'a> LockedFile<'a> {
             self.save_contents()?;
         }
         Ok(())
+    }
+
+    fn record_attempt(
+        mut self,
+        attempt: Attempt,
+        training_token: &TrainingToken,
+    ) -> Result<(), ClientError> {
+        let Contents {
+            history,
+            generation,
+            privacy_budget,
+            ..
+        } = &mut self.contents;
+        if let Some(budget) = privacy_budget {
+            budget.admit_attempt(history, &attempt)?;
+        }
+        if history.is_new_update(attempt.update_hash)
+            && let Err(error) = generation.admit_update(attempt.update_hash, training_token)
+        {
+            self.save_contents()?;
+            return Err(error);
+        }
+        history.push(attempt)?;
+        Ok(self.save_contents()?)
     }
 
     /// Replaces the file, and binds it. Other processes can lock the new file at once.

@@ -40,6 +40,18 @@ pub trait DeviceStore: WitnessStore {
 
     /// Applies [`History::push`] atomically. The attempt is durable when this returns `Ok`.
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError>;
+
+    /// [`WitnessStore::update_witness`], then [`Self::record_attempt`]. A store may save both in one
+    /// write, and neither after an error.
+    fn record_upload(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        attempt: Attempt,
+    ) -> Result<(), ClientError> {
+        self.update_witness(task, update)?;
+        self.record_attempt(attempt)
+    }
 }
 
 /// A device whose history ends with the process, for simulations and tests. A real device that

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use std::{fs, thread};
 
 use onesum_client::{
-    Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, lock_file, prepare_upload,
+    Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, WitnessStore, lock_file,
+    prepare_upload,
 };
 use onesum_protocol::testing::{Fixture, generate_mutants};
-use onesum_protocol::{Credential, Digest, ModelDigest, RoundNumber};
+use onesum_protocol::{Credential, Digest, ModelDigest, RoundNumber, Witness};
 use rustix::fs::{OFlags, fcntl_getfl};
 use tempfile::TempDir;
 
@@ -154,6 +155,30 @@ fn a_device_enrols_its_own_key_and_keeps_its_history_when_enrolled_again() {
         enrol_and_prepare(2),
         Err(ClientError::UpdateReused { .. })
     ));
+}
+
+#[test]
+fn an_upload_saves_its_witness_and_its_attempt_together() {
+    let ((_directory, path), fixture) = (create_file(), Fixture::new(1));
+    let record_upload = |number| {
+        let round = fixture.derive_round(RoundNumber(number));
+        let update = |witness: &mut Witness| {
+            witness.descriptor = Some(fixture.certify(round.descriptor().clone()));
+            Ok(())
+        };
+        let file = DeviceFile::open(&path).unwrap();
+        file.record_upload(round.task(), &update, build_attempt(1, number))
+    };
+    record_upload(1).unwrap();
+    assert!(matches!(
+        record_upload(2),
+        Err(ClientError::UpdateReused { .. })
+    ));
+
+    let file = DeviceFile::open(&path).unwrap();
+    let witness = file.load_witness(&fixture.trust.task).unwrap();
+    assert_eq!(witness.descriptor.unwrap().statement.round, RoundNumber(1));
+    assert_eq!(file.load_history().unwrap().attempts().len(), 1);
 }
 
 #[test]
