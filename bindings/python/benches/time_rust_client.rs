@@ -3,15 +3,16 @@
 //! Each input line is `OPERATION DEVICE_FILE`, and each output line has that operation's wall and
 //! CPU seconds. `verify` checks the result of the first round, which has the device.
 
+mod timing;
+
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use onesum_client::{
     Client, DeviceFile, DeviceStore, SubmitOptions, Wait, npy, prepare_upload, read_trust_file,
 };
 use onesum_protocol::RoundNumber;
-use rustix::time::{ClockId, clock_gettime};
+use timing::print_times;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
@@ -37,27 +38,24 @@ async fn main() -> anyhow::Result<()> {
         let receipt = client
             .fetch_receipt(RoundNumber::FIRST, device.device().id())
             .await?;
-        let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time()?);
         match operation {
-            "prepare" => drop(prepare_upload(&*device, &open_round.round, &update)?),
+            "prepare" => {
+                print_times(async { prepare_upload(&*device, &open_round.round, &update) }).await?
+            }
             "submit" => {
-                client
-                    .submit(device, Arc::clone(&update), &SubmitOptions::default())
-                    .await?;
+                print_times(client.submit(device, Arc::clone(&update), &SubmitOptions::default()))
+                    .await?
             }
             "verify" => {
-                client
-                    .fetch_result(RoundNumber::FIRST, receipt.as_ref(), Wait::UntilFinal)
-                    .await?;
+                print_times(client.fetch_result(
+                    RoundNumber::FIRST,
+                    receipt.as_ref(),
+                    Wait::UntilFinal,
+                ))
+                .await?
             }
             _ => bail!("the operation is {operation}; expected prepare, submit or verify"),
         }
-        let (wall_time, cpu_time) = (start_time.elapsed(), read_cpu_time()? - start_cpu_time);
-        println!("{} {}", wall_time.as_secs_f64(), cpu_time.as_secs_f64());
     }
     Ok(())
-}
-
-fn read_cpu_time() -> anyhow::Result<Duration> {
-    Ok(clock_gettime(ClockId::ProcessCPUTime).try_into()?)
 }
