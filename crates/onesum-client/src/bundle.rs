@@ -170,11 +170,7 @@ impl Bundle {
             .sum
             .as_ref()
             .map(|bytes| split_result(bytes, task.layout().dimension()));
-        let (sum, opening) = result
-            .transpose()
-            .map_err(VerificationError::from)?
-            .map(|(values, opening)| (npy::encode_sum(&values), opening))
-            .unzip();
+        let (sum, opening) = result.transpose().map_err(VerificationError::from)?.unzip();
         let manifest = Manifest {
             version: task.for_round(self.round).version() as u32,
             round: self.round,
@@ -191,13 +187,12 @@ impl Bundle {
                 self.files.previous_outcome.as_deref(),
             ),
             (MEMBERS_FILE, self.files.members.as_deref()),
-            (SUM_FILE, sum.as_deref()),
             (OPENING_FILE, opening.filter(|bytes| !bytes.is_empty())),
         ];
         let files = files
             .into_iter()
             .filter_map(|(name, contents)| Some((name, contents?)));
-        Ok(replace_directory(directory, files)
+        Ok(replace_directory(directory, files, sum.as_deref())
             .map_err(|cause| FileError::new("write", directory, cause))?)
     }
 }
@@ -215,6 +210,7 @@ fn check_first_link(task: &Task, encoded_chain: &[u8]) -> Result<(), ClientError
 fn replace_directory<'a>(
     directory: &Path,
     files: impl Iterator<Item = (&'a str, &'a [u8])>,
+    sum: Option<&[i64]>,
 ) -> io::Result<()> {
     // A rename needs the real directory, not a link to it or a path that ends in `.`.
     let directory = fs::canonicalize(directory).unwrap_or_else(|_| directory.into());
@@ -226,6 +222,11 @@ fn replace_directory<'a>(
     for (name, contents) in files {
         let mut file = File::create_new(staged.join(name))?;
         file.write_all(contents)?;
+        file.sync_all()?;
+    }
+    if let Some(values) = sum {
+        let file = File::create_new(staged.join(SUM_FILE))?;
+        npy::write_sum(&file, values)?;
         file.sync_all()?;
     }
     sync_directory(&staged)?;

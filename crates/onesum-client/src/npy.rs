@@ -1,10 +1,10 @@
 //! Updates and sums as NumPy `.npy` files.
 
 use std::fmt::Display;
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 
-use npyz::{DType, NpyFile, NpyHeader, Order, TypeChar, WriterBuilder};
+use npyz::{AutoSerialize, DType, NpyFile, NpyHeader, Order, TypeChar, WriterBuilder};
 use onesum_crypto::Layout;
 use onesum_crypto::UpdateError;
 
@@ -18,6 +18,9 @@ const MAX_HEADER_BRACKETS: usize = 6;
 
 /// The limit that NumPy's own reader applies.
 const MAX_HEADER_BYTES: usize = 10_000;
+
+/// The values in one write. Their 256 KiB stay in the level 2 cache.
+const WRITE_CHUNK_LENGTH: usize = 1 << 15;
 
 /// Reads an update of any integer type, byte order, memory order and shape, flattened in C order.
 /// It must have the layout's dimension, and values within its `value_bits`.
@@ -77,16 +80,19 @@ pub fn read_sum(path: &Path, dimension: usize) -> Result<Vec<i64>, FileError> {
 /// Encodes a one-dimensional `int64` array.
 pub fn encode_sum(values: &[i64]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES + size_of_val(values));
-    let mut write = || {
-        let options = npyz::WriteOptions::new()
-            .default_dtype()
-            .shape(&[values.len() as u64]);
-        let mut writer = options.writer(&mut bytes).begin_nd()?;
-        writer.extend(values.iter().copied())?;
-        writer.finish()
-    };
-    write().expect("writing to memory succeeds");
+    write_sum(&mut bytes, values).expect("writing to memory succeeds");
     bytes
+}
+
+/// Writes [`encode_sum`] of `values`, without holding all of it in memory.
+pub(crate) fn write_sum(mut writer: impl Write, values: &[i64]) -> io::Result<()> {
+    let options = npyz::WriteOptions::new_header_only().dtype(i64::default_dtype());
+    (options.shape(&[values.len() as u64]).writer(&mut writer)).write_header_only()?;
+    for chunk in values.chunks(WRITE_CHUNK_LENGTH) {
+        let encoded: Vec<_> = chunk.iter().map(|value| value.to_ne_bytes()).collect();
+        writer.write_all(encoded.as_flattened())?;
+    }
+    Ok(())
 }
 
 /// Checks the value count and the file's length, so that `convert` allocates a bounded amount.
