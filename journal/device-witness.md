@@ -23,7 +23,7 @@ requests. The witness is in the device file, under the history's lock. A separat
 `prepare_upload` would then have checked another witness than the one that `findRound` wrote.
 
 A submission now replaces the device file up to three times instead of once: for a new outcome, for the descriptor, and for the attempt. One
-combined write needs a wider `DeviceStore` interface, and was not built or measured.
+combined write needs a wider `DeviceStore` interface, and [came later](interface-timings.md#the-gaps).
 
 ## What is refused
 

@@ -163,7 +163,7 @@ fn an_upload_saves_its_witness_and_its_attempt_together() {
     let record_upload = |number| {
         let round = fixture.derive_round(RoundNumber(number));
         let update = |witness: &mut Witness| {
-            witness.descriptor = Some(fixture.certify(round.descriptor().clone()));
+            witness.descriptor = Some(fixture.certify(*round.descriptor()));
             Ok(())
         };
         let file = DeviceFile::open(&path).unwrap();
