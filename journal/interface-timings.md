@@ -88,7 +88,8 @@ makes them one. A device that sees a new outcome still saves that first, since i
 
 - **The commit interval.** It counts from the start of the node's last commit, so an idle node commits at once, and it shrinks with the sum. curl had
   its receipt for 20,000,000 values after 393 ms, transfer included. Uploads that follow each other closely do wait for it.
-- **The noise.** Encoding 2,000,000 values takes 6.7 ms of CPU without it and 27.9 ms with it, so it costs 21 ms against the target of 30. The sampler alone takes
+- **The noise.** Encoding 2,000,000 values takes 6.7 ms of CPU without it and 27.9 ms with it, so it costs 21 ms against the target of 30.
+  `cargo bench -p onesum-tensors` gave 9.1 and 33.9 ms of elapsed time, at a load average of 130. The sampler alone takes
   14 to 19 ms, of which ChaCha12 takes 7. Drawing its words in blocks of 512 gave 12 to 16 ms. That was not worth a second path in code that the privacy guarantee rests on.
 
 ## What remains
