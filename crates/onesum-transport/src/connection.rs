@@ -44,7 +44,7 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// TLS delivers records of at most 16 KiB, so a larger buffer saves no work.
 const MAX_BUFFER_BYTES_WITH_TLS: usize = 17 << 10;
-/// Long enough to receive a 12.8 MB body at 1 Mbit/s.
+/// Long enough to receive a 14 MB body at 1 Mbit/s.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(120);
 const LINGER_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const LINGER_TIMEOUT_ON_SHUTDOWN: Duration = Duration::from_secs(1);
