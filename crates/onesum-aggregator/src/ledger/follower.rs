@@ -25,7 +25,8 @@ const MIN_READ_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A watch that is behind a read, and delivers nothing for this long plus that read's duration, is
 /// opened again. The timeout doubles with each attempt, so that a slow link still makes progress.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// A busy ledger delays all watches at once, and a shorter timeout would make it send everything twice.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) struct LedgerFollower {

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use onesum_storage::{Ledger, LedgerError, Transaction, open_ledger};
+use futures::future::join_all;
+use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, open_ledger};
 use onesum_testing::wait_until_async;
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 
 use crate::support::etcd::EtcdCluster;
+use crate::support::proxy::start_slow_proxy;
 use crate::support::tls::Certificates;
 use crate::support::{append_to_log, apply_transaction, generate_content, read_log};
 
@@ -85,7 +87,7 @@ async fn check_appends_under_fault(fault: MemberFault) {
     };
     tokio::select! {
         () = faults => {}
-        _ = futures::future::join_all(ledgers.iter().map(|ledger| append_forever(&**ledger, &history))) => {}
+        _ = join_all(ledgers.iter().map(|ledger| append_forever(&**ledger, &history))) => {}
     }
 
     let log = read_log(&*ledgers[0]).await;
@@ -331,6 +333,27 @@ async fn reads_move_away_from_a_failed_follower() {
             .await;
         }
     }
+}
+
+/// The commit takes 4 s to send, and delays all later requests of its connection.
+#[tokio::test]
+async fn a_commit_on_a_slow_link_is_not_abandoned() {
+    let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
+    let proxies = (cluster.members.iter()).map(|member| start_slow_proxy(&member.url, 80_000));
+    let (endpoints, _tasks): (_, Vec<_>) = join_all(proxies).await.into_iter().unzip();
+    let config = LedgerConfig::Etcd {
+        endpoints,
+        key_prefix: "task".into(),
+    };
+    let ledger = (open_ledger(&config, Some(&cluster.certificates.client)).await).unwrap();
+    let put = Transaction::new().put("key", generate_content(0, 320_000));
+    // A loaded machine can cause a failover of its own.
+    for _ in 0..2 {
+        if ledger.commit(put.clone()).await.is_ok() {
+            return;
+        }
+    }
+    apply_transaction(&*ledger, put).await;
 }
 
 #[tokio::test]

@@ -155,6 +155,11 @@ impl Cluster {
         }
     }
 
+    /// Call it after a timeout: the connection for requests can fail while probes succeed.
+    pub fn reset_connections(&self) {
+        self.members.iter().for_each(Member::reset_connection);
+    }
+
     /// Returns why the members that failed their last probe did so.
     pub fn get_probe_failures(&self) -> Vec<String> {
         self.probe_failures
@@ -182,8 +187,9 @@ impl Cluster {
                 }
             }),
             cause = self.wait_for_failover(selection) => {
-                let url = &self.members[selection.member_index].url;
-                Err(Status::unavailable(format!("{url}: {cause}")))
+                let member = &self.members[selection.member_index];
+                member.reset_connection();
+                Err(Status::unavailable(format!("{}: {cause}", member.url)))
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The gRPC connection to one etcd member.
+//! The gRPC connections to one etcd member.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,8 +32,12 @@ pub struct Member {
     endpoint: Endpoint,
     /// Present if and only if the URL's scheme is `https`.
     tls: Option<Arc<rustls::ClientConfig>>,
-    channel: Mutex<Option<Channel>>,
+    request_channel: LazyChannel,
+    /// Behind a large request or a watch's backlog, a probe would measure that transfer, not the member.
+    probe_channel: LazyChannel,
 }
+
+type LazyChannel = Mutex<Option<Channel>>;
 
 impl Member {
     /// Checks `url`. The first request connects.
@@ -53,21 +57,14 @@ impl Member {
             url: url.clone(),
             endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
             tls,
-            channel: Mutex::default(),
+            request_channel: Mutex::default(),
+            probe_channel: Mutex::default(),
         })
     }
 
     /// Sends `request` once, without a timeout.
     pub async fn send_request<R: Request>(&self, request: R) -> Result<R::Response, Status> {
-        let (request, method) = (
-            require_leader(request),
-            PathAndQuery::from_static(R::METHOD),
-        );
-        let call = async {
-            let mut client = self.connect_client(MAX_RESPONSE_SIZE).await?;
-            client.unary(request, method, ProstCodec::default()).await
-        };
-        self.unwrap_response(call.await)
+        self.send_on_channel(&self.request_channel, request).await
     }
 
     /// Sends `request` as the only message of a stream, which stays open until the result is dropped.
@@ -79,7 +76,9 @@ impl Member {
         let method = PathAndQuery::from_static(R::METHOD);
         let call = async {
             // A watch that is behind gets up to 1,000 commits in one response.
-            let mut client = self.connect_client(usize::MAX).await?;
+            let mut client = self
+                .connect_client(&self.request_channel, usize::MAX)
+                .await?;
             (client.streaming(requests, method, ProstCodec::default())).await
         };
         self.unwrap_response(call.await)
@@ -87,17 +86,44 @@ impl Member {
 
     /// Makes a small linearizable read, which succeeds only if this member can reach a quorum.
     pub async fn probe_quorum(&self, key: &str) -> Result<ResponseHeader, Status> {
-        let read = self.send_request(RangeRequest::for_key(key));
+        let read = self.send_on_channel(&self.probe_channel, RangeRequest::for_key(key));
         let Ok(response) = tokio::time::timeout(PROBE_TIMEOUT, read).await else {
-            // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
-            self.channel.lock().take();
+            self.probe_channel.lock().take();
+            self.reset_connection();
             return Err(self.describe_failure(tonic::Code::Unavailable, "no response"));
         };
         Ok(response?.header)
     }
 
-    async fn connect_client(&self, max_response_size: usize) -> Result<Grpc<Channel>, Status> {
-        let mut client = Grpc::new(self.get_channel()).max_decoding_message_size(max_response_size);
+    /// Makes later requests use a new connection. After a partition, that recovers sooner than TCP's
+    /// retransmission backoff. Pending requests and streams keep theirs.
+    pub fn reset_connection(&self) {
+        self.request_channel.lock().take();
+    }
+
+    async fn send_on_channel<R: Request>(
+        &self,
+        channel: &LazyChannel,
+        request: R,
+    ) -> Result<R::Response, Status> {
+        let (request, method) = (
+            require_leader(request),
+            PathAndQuery::from_static(R::METHOD),
+        );
+        let call = async {
+            let mut client = self.connect_client(channel, MAX_RESPONSE_SIZE).await?;
+            client.unary(request, method, ProstCodec::default()).await
+        };
+        self.unwrap_response(call.await)
+    }
+
+    async fn connect_client(
+        &self,
+        channel: &LazyChannel,
+        max_response_size: usize,
+    ) -> Result<Grpc<Channel>, Status> {
+        let mut client =
+            Grpc::new(self.get_channel(channel)).max_decoding_message_size(max_response_size);
         (client.ready().await).map_err(|error| Status::from_error(error.into()))?;
         Ok(client)
     }
@@ -113,8 +139,8 @@ impl Member {
         Status::new(code, format!("{}: {message}", self.url))
     }
 
-    fn get_channel(&self) -> Channel {
-        self.channel
+    fn get_channel(&self, channel: &LazyChannel) -> Channel {
+        channel
             .lock()
             .get_or_insert_with(|| self.create_channel())
             .clone()
