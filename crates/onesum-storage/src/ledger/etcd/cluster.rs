@@ -28,8 +28,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// A member is left only if its second probe takes this many times as long as another's probe.
 const SLOWNESS_FACTOR: u32 = 20;
-/// Bounds that second probe, so that a failed member of a slow cluster is left too.
+/// Bounds that second probe, so that a failed member of a slow cluster is left too. On a saturated
+/// link, every probe takes about as long as the other's, so a multiple of that is allowed in any case.
 const MAX_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_SLOWNESS_FACTOR: u32 = 4;
+/// Limits that allowance after an outage, whose duration is part of the other probe's latency.
+const MAX_LINK_LATENCY: Duration = Duration::from_secs(2);
 /// The delay between the first probes of two members of consecutive ranks.
 const RANK_DELAY: Duration = Duration::from_millis(50);
 /// The interval between attempts to return to a member of a better rank.
@@ -241,7 +245,9 @@ impl Cluster {
         // A stall of the whole cluster, or of this process, ends for all members at once. Within one
         // term, losing that race is no evidence against the previous member: it gets another probe.
         // On loaded machines that probe gets longer, since a slow member still applies its request.
-        let time_limit = (SLOWNESS_FACTOR * latency).clamp(HEDGE_DELAY, MAX_CONFIRMATION_TIMEOUT);
+        let time_limit = (SLOWNESS_FACTOR * latency)
+            .clamp(HEDGE_DELAY, MAX_CONFIRMATION_TIMEOUT)
+            .max(MIN_SLOWNESS_FACTOR * latency.min(MAX_LINK_LATENCY));
         if let Some(previous) = previous
             && previous.member_index != selection.member_index
             && previous.raft_term == selection.raft_term

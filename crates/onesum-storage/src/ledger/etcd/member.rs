@@ -9,6 +9,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use onesum_transport::format_error_chain;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint};
@@ -18,11 +19,9 @@ use url::Url;
 
 use super::PAGE_RECORD_COUNT;
 use super::messages::{RangeRequest, Request, ResponseHeader};
+use super::probe_timeout::ProbeTimeout;
 use crate::{LedgerError, MAX_TRANSACTION_SIZE};
 
-/// Bounds the TCP and TLS handshakes together.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A page of the largest records, with room for their encoding.
 const MAX_RESPONSE_SIZE: usize = (PAGE_RECORD_COUNT + 1) * MAX_TRANSACTION_SIZE;
@@ -35,13 +34,19 @@ pub struct Member {
     request_channel: LazyChannel,
     /// Behind a large request or a watch's backlog, a probe would measure that transfer, not the member.
     probe_channel: LazyChannel,
+    /// Shared by the members of a cluster.
+    probe_timeout: Arc<ProbeTimeout>,
 }
 
 type LazyChannel = Mutex<Option<Channel>>;
 
 impl Member {
     /// Checks `url`. The first request connects.
-    pub fn new(url: &Url, tls: Option<&Arc<rustls::ClientConfig>>) -> Result<Self, LedgerError> {
+    pub fn new(
+        url: &Url,
+        tls: Option<&Arc<rustls::ClientConfig>>,
+        probe_timeout: Arc<ProbeTimeout>,
+    ) -> Result<Self, LedgerError> {
         let reject =
             |reason: &str| LedgerError::Configuration(format!("etcd endpoint {url} {reason}"));
         let tls = match url.scheme() {
@@ -55,10 +60,11 @@ impl Member {
         let endpoint = Endpoint::from_shared(url.to_string()).map_err(|_| reject("is invalid"))?;
         Ok(Self {
             url: url.clone(),
-            endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
+            endpoint,
             tls,
             request_channel: Mutex::default(),
             probe_channel: Mutex::default(),
+            probe_timeout,
         })
     }
 
@@ -86,13 +92,16 @@ impl Member {
 
     /// Makes a small linearizable read, which succeeds only if this member can reach a quorum.
     pub async fn probe_quorum(&self, key: &str) -> Result<ResponseHeader, Status> {
+        let start_time = Instant::now();
         let read = self.send_on_channel(&self.probe_channel, RangeRequest::for_key(key));
-        let Ok(response) = tokio::time::timeout(PROBE_TIMEOUT, read).await else {
+        let Ok(response) = timeout(self.probe_timeout.get_timeout(), read).await else {
             self.probe_channel.lock().take();
             self.reset_connection();
             return Err(self.describe_failure(tonic::Code::Unavailable, "no response"));
         };
-        Ok(response?.header)
+        let header = response?.header;
+        self.probe_timeout.record_latency(start_time.elapsed());
+        Ok(header)
     }
 
     /// Makes later requests use a new connection. After a partition, that recovers sooner than TCP's
@@ -152,11 +161,11 @@ impl Member {
         tcp.set_nodelay(true);
         tcp.set_keepalive(Some(TCP_KEEPALIVE_INTERVAL));
         tcp.set_keepalive_interval(Some(TCP_KEEPALIVE_INTERVAL));
+        // This bounds the TCP and TLS handshakes together.
+        let endpoint = (self.endpoint.clone()).connect_timeout(self.probe_timeout.get_timeout());
         match self.tls.clone() {
-            Some(tls) => self
-                .endpoint
-                .connect_with_connector_lazy(HttpsConnector::from((tcp, tls))),
-            None => self.endpoint.connect_with_connector_lazy(tcp),
+            Some(tls) => endpoint.connect_with_connector_lazy(HttpsConnector::from((tcp, tls))),
+            None => endpoint.connect_with_connector_lazy(tcp),
         }
     }
 }
