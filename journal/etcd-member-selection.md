@@ -24,5 +24,6 @@ One client committed in a loop for 40 s, beside reads and small commits, through
 
 **The saturation benchmark's storage case can still collapse.** At a load average of 95 to 135 it did so at five times the capacity in two of two runs
 with both changes. Its generator lagged in those runs, and the link's proxy shares that process, so the cause is open. At twice the capacity and a load
-average near 70, side by side, the old client got 93% of the capacity and the new one 112%. A call still fails after 8 s, whatever its size,
+average near 70, side by side, the old client got 93% of the capacity and the new one 112%. At five times, neither logged a failed step, but both
+missed the target, with 30% and 18%: some phones arrived up to a minute late, which lengthens the measured span. A call still fails after 8 s, whatever its size,
 and no limit on a batch follows the link's rate.
