@@ -39,7 +39,7 @@ pub(super) struct CheckedBatch {
 }
 
 pub(super) struct Checker<'a> {
-    pub pacing: Pacing,
+    pub pacing: &'a Pacing,
     pub view: &'a LedgerView,
     pub announcements: &'a Announcements,
     pub queue: &'a CommitQueue,

@@ -14,6 +14,7 @@ mod watermarks;
 
 pub(crate) use checker::BATCH_SUM_COUNT;
 pub(crate) use committer::Committer;
+pub(crate) use pacing::Pacing;
 pub(crate) use progress::CommitProgress;
 pub(crate) use publisher::CoveragePublisher;
 pub(crate) use queue::{BodyLost, CommitQueue};

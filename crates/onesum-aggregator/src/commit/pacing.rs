@@ -14,7 +14,7 @@ const FULL_INTERVAL_SUM_SIZE: usize = 8 << 20;
 /// However small the sum is, the whole cluster commits once in this time, on average.
 const MIN_CLUSTER_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(super) struct Pacing {
+pub(crate) struct Pacing {
     max_interval: Duration,
     /// The mean time between two commits of the cluster, unless `max_interval` requires a shorter one.
     cluster_interval: Duration,

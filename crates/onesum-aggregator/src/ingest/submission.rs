@@ -18,7 +18,7 @@ use super::pending::PendingVerdicts;
 use super::staging::{CompleteUpload, StagedBody, Staging, StagingError};
 use super::validation::{ProofCheck, Validation};
 use crate::announcements::Announcements;
-use crate::commit::{BodyLost, CommitQueue, Membership, Receipts};
+use crate::commit::{BodyLost, CommitQueue, Membership, Pacing, Receipts};
 use crate::error::AggregatorError;
 use crate::ledger::{LedgerView, Revocations};
 use crate::lifecycle::Unready;
@@ -41,6 +41,7 @@ pub(crate) struct Submissions {
     pub pending_verdicts: Arc<PendingVerdicts>,
     pub losses: Arc<UploadLosses>,
     pub commit_queue: Arc<CommitQueue>,
+    pub pacing: Pacing,
     pub receipts: Receipts,
     pub receipt_seconds: Histogram,
 }
@@ -216,7 +217,8 @@ impl Submissions {
     ) -> impl Future<Output = Result<(), BodyLost>> + use<> {
         let (pending, done) = self.commit_queue.register_upload(round, entry);
         let guard = self.pending_verdicts.register_upload(round, *entry.entry());
-        let window_guard = self.admission.track_verdict();
+        let commit_interval = self.pacing.compute_interval(self.count_nodes());
+        let window_guard = self.admission.track_verdict(commit_interval);
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
         let CompleteUpload { body, received } = upload;
         let losses = Arc::clone(&self.losses);
@@ -259,8 +261,7 @@ impl Submissions {
         let Ok(log) = self.view.get_log(round) else {
             return Ok(());
         };
-        let node_count = self.view.head().map_or(1, |head| head.nodes.len().max(1));
-        let upload_count = (self.pending_verdicts.count_uploads() + 1) * node_count;
+        let upload_count = (self.pending_verdicts.count_uploads() + 1) * self.count_nodes();
         let member_count = log.count_members();
         let expected_count = u64::from(member_count) + upload_count as u64;
         let revoked_count = self.revocations.count_devices() as u64;
@@ -272,6 +273,10 @@ impl Submissions {
             "the aggregator's memory budget has no room for more than the {member_count} members of round {round}"
         );
         Err(RequestError::new(ErrorCode::Overloaded, detail))
+    }
+
+    fn count_nodes(&self) -> usize {
+        self.view.head().map_or(1, |head| head.nodes.len().max(1))
     }
 
     fn refuse_upload(&self, cause: impl ToString) -> RequestError {

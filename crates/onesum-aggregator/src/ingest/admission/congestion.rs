@@ -11,9 +11,9 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 /// A round trip that exceeds the shortest one by more than this means congestion.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// The second peer is asked if the first takes longer than this, since one slow peer is no congestion.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
+const HEDGE_DELAY: Duration = Duration::from_millis(30);
 /// A probe also waits this often for the runtime's other tasks. A verdict takes many such turns, so
 /// it is late long before one turn takes [`MAX_QUEUE_DELAY`].
 const YIELD_COUNT: usize = 4;

@@ -40,9 +40,9 @@ pub(crate) enum Overload {
 }
 
 impl Admission {
-    pub fn new(commit_interval: Duration, upload_size: usize) -> Self {
+    pub fn new(upload_size: usize) -> Self {
         Self {
-            window: Window::new(commit_interval, upload_size).into(),
+            window: Window::new(upload_size).into(),
             congestion: CongestionProbe::default(),
             failed_devices: (RoundNumber::FIRST, HashSet::new()).into(),
         }
@@ -76,9 +76,10 @@ impl Admission {
         failed_devices.1.insert(device_id);
     }
 
-    /// Adds an upload that has become complete. Drop the guard when it has its verdict.
-    pub fn track_verdict(self: &Arc<Self>) -> WindowGuard {
-        self.build_guard(self.window.lock().add_complete_upload())
+    /// Adds an upload that has become complete, and may wait `commit_interval` for its commit to start.
+    /// Drop the guard when it has its verdict.
+    pub fn track_verdict(self: &Arc<Self>, commit_interval: Duration) -> WindowGuard {
+        self.build_guard(self.window.lock().add_complete_upload(commit_interval))
     }
 
     /// Returns when a device that is refused now, for any lack of room, should retry.

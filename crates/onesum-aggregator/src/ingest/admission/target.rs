@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The least target, besides the wait for the next commit.
-const MIN_TARGET: Duration = Duration::from_millis(1_250);
+/// Half of the p99 that a saturated node is to keep, since its capacity varies.
+const MIN_TARGET: Duration = Duration::from_millis(1_500);
+/// The target leaves this much for a verdict, besides the wait for the next commit.
+const MIN_WORK_TIME: Duration = Duration::from_millis(1_250);
 /// A verdict is late after this multiple of the target, since a full window takes the target itself.
 const LATE_FACTOR: f64 = 1.25;
 /// An upload waits for up to two commits, and a third leaves the window room to grow.
@@ -16,8 +18,9 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 /// So few uploads explain no late verdict.
 const MAX_UNQUEUED_COUNT: usize = 32;
 
+#[derive(Default)]
 pub(super) struct Target {
-    min_target: Duration,
+    pub commit_interval: Duration,
     base: Option<Sample>,
     /// The highest latency and the most uploads of the recent late verdicts.
     peak: Option<Sample>,
@@ -31,17 +34,11 @@ struct Sample {
 }
 
 impl Target {
-    pub fn new(commit_interval: Duration) -> Self {
-        Self {
-            min_target: MIN_TARGET + commit_interval,
-            base: None,
-            peak: None,
-        }
-    }
-
     pub fn get_duration(&self) -> Duration {
         let base_latency = (self.base.filter(Sample::is_current)).map(|base| base.latency);
-        (base_latency.unwrap_or_default() * BASE_LATENCY_FACTOR).max(self.min_target)
+        (base_latency.unwrap_or_default() * BASE_LATENCY_FACTOR)
+            .max(self.commit_interval + MIN_WORK_TIME)
+            .max(MIN_TARGET)
     }
 
     pub fn is_late(&self, latency: Duration) -> bool {

@@ -9,7 +9,6 @@ use tokio::time::{Instant, advance, sleep};
 use super::*;
 
 const STEP: Duration = Duration::from_millis(10);
-const COMMIT_INTERVAL: Duration = Duration::from_millis(750);
 const DEVICE_ID: DeviceId = DeviceId([0; 16]);
 const SMALL_UPLOAD_SIZE: usize = 234_000;
 const LARGE_UPLOAD_SIZE: usize = 14_000_000;
@@ -20,6 +19,7 @@ const DEVICE_RATES: [f64; 5] = [0.4e6, 0.8e6, 1.25e6, 2e6, 4e6];
 struct Node {
     admission: Arc<Admission>,
     upload_size: usize,
+    commit_interval: Duration,
     /// Uploads per second. Refused devices go elsewhere.
     offered_rate: f64,
     /// The uploads per second that the CPU or the replicas validate.
@@ -47,8 +47,9 @@ impl Node {
     /// Is offered `load_factor` times the small uploads that it can validate.
     fn new(load_factor: f64) -> Self {
         Self {
-            admission: Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE).into(),
+            admission: Admission::new(SMALL_UPLOAD_SIZE).into(),
             upload_size: SMALL_UPLOAD_SIZE,
+            commit_interval: Duration::from_millis(50),
             offered_rate: 400.0 * load_factor,
             validation_rate: 400.0,
             commit_seconds: 0.1,
@@ -64,8 +65,9 @@ impl Node {
 
     fn with_large_uploads() -> Self {
         Self {
-            admission: Admission::new(COMMIT_INTERVAL, LARGE_UPLOAD_SIZE).into(),
+            admission: Admission::new(LARGE_UPLOAD_SIZE).into(),
             upload_size: LARGE_UPLOAD_SIZE,
+            commit_interval: Duration::from_millis(750),
             offered_rate: 90.0,
             commit_seconds: 0.6,
             ..Self::new(0.0)
@@ -81,7 +83,8 @@ impl Node {
             advance(STEP).await;
             let now = Instant::now();
             for _arrival in self.arriving.extract_if(.., |(end, _)| *end <= now) {
-                (self.validating).push_back((now, self.admission.track_verdict()));
+                let guard = self.admission.track_verdict(self.commit_interval);
+                self.validating.push_back((now, guard));
             }
             let valid_count = count_events(self.validation_rate, step_index);
             let valid = (self.validating).drain(..valid_count.min(self.validating.len()));
@@ -122,7 +125,7 @@ fn count_events(rate: f64, step_index: u32) -> usize {
 fn assert_busy_with_short_queue(node: &Node, totals: &Totals) {
     let min_rate = 0.9 * node.validation_rate;
     assert!(totals.verdict_rate > min_rate, "{totals:?}");
-    assert!(totals.p99_seconds < 3.0, "{totals:?}");
+    assert!(totals.p99_seconds < 2.0, "{totals:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -228,11 +231,11 @@ async fn a_stall_under_light_load_does_not_hold_back_a_later_ramp() {
 
 #[tokio::test(start_paused = true)]
 async fn refused_devices_return_at_the_rate_of_the_capacity() {
-    let admission = Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE);
+    let admission = Admission::new(SMALL_UPLOAD_SIZE);
     let refuse_devices = |count| (0..count).map(|_| admission.schedule_retry()).last();
     let to_seconds = |delay: Option<Duration>| delay.unwrap().as_secs();
     assert_eq!(to_seconds(refuse_devices(1)), 0);
-    assert_eq!(to_seconds(refuse_devices(5 * 192)), 5);
+    assert_eq!(to_seconds(refuse_devices(5 * 200)), 5);
     assert_eq!(to_seconds(refuse_devices(100_000)), 30);
     advance(Duration::from_secs(30)).await;
     assert_eq!(to_seconds(refuse_devices(1)), 0);
@@ -240,7 +243,7 @@ async fn refused_devices_return_at_the_rate_of_the_capacity() {
 
 #[tokio::test(start_paused = true)]
 async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
-    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let delay = Mutex::new(Duration::from_millis(80));
     let check_refusals = async {
         for (delay_ms, expected) in [(80, None), (500, Some(Overload::Congestion)), (80, None)] {
@@ -267,7 +270,7 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
 
 #[tokio::test(start_paused = true)]
 async fn a_steady_load_sends_few_probes() {
-    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let probe_count = Cell::new(0);
     let ask_peer = || async { probe_count.update(|count| count + 1) };
     let offer_uploads = async {
@@ -284,7 +287,7 @@ async fn a_steady_load_sends_few_probes() {
 
 #[tokio::test(start_paused = true)]
 async fn distant_peers_are_no_congestion() {
-    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let ask_peer = || sleep(Duration::from_millis(300));
     let offer_uploads = async {
         for _ in 0..10 {
@@ -300,7 +303,7 @@ async fn distant_peers_are_no_congestion() {
 
 #[tokio::test(start_paused = true)]
 async fn repeated_failing_uploads_do_not_fill_the_window() {
-    let admission = Arc::new(Admission::new(COMMIT_INTERVAL, SMALL_UPLOAD_SIZE));
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     admission.record_failed_upload(RoundNumber::FIRST, DEVICE_ID);
     let attempts =
         (0..2 * admission.compute_window_size()).map(|_| admission.try_admit(DEVICE_ID, 0));

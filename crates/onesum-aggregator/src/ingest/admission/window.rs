@@ -11,14 +11,14 @@ use super::target::Target;
 /// A node with fewer uploads refuses none.
 pub(crate) const MIN_WINDOW_SIZE: usize = 16;
 /// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
-const INITIAL_CAPACITY: usize = 384;
+const INITIAL_CAPACITY: usize = 300;
 const INITIAL_CAPACITY_BYTES: usize = 1 << 30;
 
 /// A new upload is in the window for this long, since a small one is complete by then. One that
 /// stalls therefore keeps nobody out.
-const ARRIVAL_DURATION: Duration = Duration::from_secs(1);
+const ARRIVAL_DURATION: Duration = Duration::from_millis(750);
 /// What a typical device sends in that time. A larger upload counts only with this share of its bytes.
-const ARRIVAL_BYTES: f64 = 1.25e6;
+const ARRIVAL_BYTES: f64 = 1e6;
 
 /// The longest time that a refused device is told to wait.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -49,9 +49,9 @@ struct PendingUpload {
 }
 
 impl Window {
-    pub fn new(commit_interval: Duration, upload_size: usize) -> Self {
+    pub fn new(upload_size: usize) -> Self {
         Self {
-            target: Target::new(commit_interval),
+            target: Target::default(),
             arrival_weight: (ARRIVAL_BYTES / upload_size as f64).min(1.0),
             capacity: INITIAL_CAPACITY.min(INITIAL_CAPACITY_BYTES / upload_size),
             arrival_times: BTreeMap::new(),
@@ -91,7 +91,8 @@ impl Window {
         self.next_id
     }
 
-    pub fn add_complete_upload(&mut self) -> UploadId {
+    pub fn add_complete_upload(&mut self, commit_interval: Duration) -> UploadId {
+        self.target.commit_interval = commit_interval;
         self.next_id += 1;
         let upload = PendingUpload {
             completed_at: Instant::now(),
