@@ -24,7 +24,7 @@ pub enum Case {
 pub struct Settings {
     pub dimension: u32,
     pub median_uplink_mbit_s: f64,
-    /// The concurrent phones that keep the resource busy.
+    /// The concurrent phones that keep the resource busy, or the slow node.
     pub saturating_phone_count: usize,
     pub aggregator_count: usize,
     pub staging_memory_bytes: u64,
@@ -79,7 +79,7 @@ impl Case {
             Self::SlowNode | Self::SlowNodeHaproxy => Settings {
                 dimension: 200_000,
                 median_uplink_mbit_s: 20.0,
-                saturating_phone_count: 400,
+                saturating_phone_count: 50,
                 aggregator_count: 3,
                 staging_memory_bytes: 400 << 20,
                 core_shares: Some((Role::Aggregator, &[0.1, 0.2, 0.2])),

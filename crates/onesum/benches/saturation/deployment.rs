@@ -28,6 +28,8 @@ pub struct Deployment {
     binary: PathBuf,
     /// Those that phones use.
     urls: Vec<Url>,
+    /// Those at which the capacity is measured: a slow node's own, or else `urls`.
+    capacity_urls: Vec<Url>,
     cluster: Cluster,
     _haproxy: Option<(Child, PortReservation)>,
     _link: SlowLink,
@@ -84,8 +86,13 @@ impl Deployment {
             let child = Command::from(command).kill_on_drop(true).spawn();
             haproxy = Some((child.context("cannot start haproxy")?, ports));
         }
+        let capacity_urls = match case.has_slow_node() {
+            true => cluster.get_aggregator_urls()[..1].to_vec(),
+            false => urls.clone(),
+        };
         Ok(Self {
             settings,
+            capacity_urls,
             binary: binary.to_owned(),
             urls,
             cluster,
@@ -116,7 +123,10 @@ impl Deployment {
         let placeholder = stock.take_upload().await.context("the stock is closed")?;
         let fleet = Fleet {
             trust,
-            urls: self.urls.clone(),
+            urls: match arrivals {
+                Arrivals::Concurrent(_) => self.capacity_urls.clone(),
+                Arrivals::Open(_) => self.urls.clone(),
+            },
             median_bytes_per_second: self.settings.median_uplink_mbit_s * 1e6 / 8.0,
             placeholder: placeholder.prepared,
             stock,

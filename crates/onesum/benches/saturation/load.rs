@@ -14,8 +14,8 @@ use crate::phone::{Fleet, Member};
 
 /// The receipts of this first part of a round are left out of its rate, but not of its latencies.
 const FILL_DURATION: Duration = Duration::from_secs(10);
-/// A generator that starts a phone later than this is short of CPU.
-const MAX_ARRIVAL_LAG: Duration = Duration::from_millis(500);
+/// A generator that delays a phone or its upload by more than this is short of CPU.
+const MAX_GENERATOR_LAG: Duration = Duration::from_millis(500);
 const TIMELINE_STEP_SECONDS: u64 = 2;
 /// How long admitted phones may take after the last arrival.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(240);
@@ -36,7 +36,7 @@ pub struct RoundReport {
     pub refusal_count: u64,
     /// The bodies that were sent, per member.
     pub body_ratio: f64,
-    /// The generator ran out of uploads, or started a phone late, so the round did not measure the service.
+    /// If so, the round did not measure the service alone.
     pub has_generator_lagged: bool,
 }
 
@@ -86,7 +86,7 @@ pub async fn offer_load(
         receipt_rate,
         refusal_count: fleet.refusal_count.load(Ordering::Relaxed),
         body_ratio: fleet.sent_bytes.load(Ordering::Relaxed) as f64 / member_bytes as f64,
-        has_generator_lagged: fleet.stock.was_empty() || max_lag > MAX_ARRIVAL_LAG,
+        has_generator_lagged: max_lag.max(fleet.stock.get_max_wait()) > MAX_GENERATOR_LAG,
     })
 }
 

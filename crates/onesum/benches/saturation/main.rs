@@ -60,8 +60,8 @@ enum Load {
     Fivefold,
     /// No phone may be refused.
     Normal,
-    /// A slow node has a fifth of its cluster's capacity. A third of this load is 1.25 times that, so
-    /// the other nodes must take the excess.
+    /// The capacity is the slow node's, and its cluster has five times that. A third of this load is
+    /// 1.25 times the slow node's capacity, so the other nodes must take the excess.
     Carried,
 }
 
@@ -71,7 +71,7 @@ impl Load {
             Self::Double => 2.0,
             Self::Fivefold => 5.0,
             Self::Normal => 0.6,
-            Self::Carried => 0.75,
+            Self::Carried => 3.75,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onesum_client::{MemoryDevice, PreparedUpload, prepare_upload};
 use onesum_cluster::Enroller;
@@ -11,7 +11,7 @@ use onesum_protocol::Round;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-const MAX_STOCK_BYTES: usize = 3 << 29;
+const MAX_STOCK_BYTES: usize = 5 << 29;
 const MAX_STOCK_COUNT: usize = 1_500;
 const THREAD_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -27,7 +27,7 @@ pub struct Stock {
     uploads: Mutex<VecDeque<Upload>>,
     available: Semaphore,
     is_closed: AtomicBool,
-    was_empty: AtomicBool,
+    max_wait: Mutex<Duration>,
 }
 
 impl Stock {
@@ -39,7 +39,7 @@ impl Stock {
             uploads: Mutex::default(),
             available: Semaphore::new(0),
             is_closed: false.into(),
-            was_empty: false.into(),
+            max_wait: Mutex::default(),
         });
         for _ in 0..THREAD_COUNT {
             let (stock, enroller, round) = (stock.clone(), enroller.clone(), round.clone());
@@ -65,14 +65,16 @@ impl Stock {
 
     /// Returns `None` once the stock is closed.
     pub async fn take_upload(&self) -> Option<Upload> {
-        (self.was_empty).fetch_or(self.available.available_permits() == 0, Ordering::Relaxed);
+        let started_at = Instant::now();
         self.available.acquire().await.ok()?.forget();
+        let mut max_wait = self.max_wait.lock().unwrap();
+        *max_wait = started_at.elapsed().max(*max_wait);
         self.uploads.lock().unwrap().pop_front()
     }
 
-    /// Whether a phone has had to wait for its upload.
-    pub fn was_empty(&self) -> bool {
-        self.was_empty.load(Ordering::Relaxed)
+    /// Returns the longest time that a phone has waited for its upload.
+    pub fn get_max_wait(&self) -> Duration {
+        *self.max_wait.lock().unwrap()
     }
 
     pub fn close(&self) {
