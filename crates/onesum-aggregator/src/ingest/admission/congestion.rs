@@ -10,12 +10,15 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-/// A round trip that exceeds the shortest one by more than this means congestion.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(120);
+/// A probe is slow if its round trip exceeds the shortest one by more than this.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(100);
+/// Consecutive slow probes with more delay in all mean congestion. A standing queue reaches this,
+/// and one short pause of the process does not.
+const MAX_TOTAL_DELAY: Duration = Duration::from_millis(300);
 /// The second peer is asked if the first takes longer than this, since one slow peer is no congestion.
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
 /// A probe also waits this often for the runtime's other tasks. A verdict takes many such turns, so
-/// it is late long before one turn takes [`MAX_QUEUE_DELAY`].
+/// it is late long before one turn takes [`MAX_PROBE_DELAY`].
 const YIELD_COUNT: usize = 4;
 /// The time between two probes while the uploads multiply or are limited.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -33,7 +36,8 @@ pub(super) struct CongestionProbe {
 
 #[derive(Default)]
 struct State {
-    last_round_trip: Duration,
+    /// That of the slow probes since the last fast one.
+    total_delay: Duration,
     min_round_trip: Option<Duration>,
     /// The start of the probe in flight.
     sent_at: Option<Instant>,
@@ -70,21 +74,21 @@ impl CongestionProbe {
         ask_second_peer: impl Fn() -> S,
     ) -> ! {
         loop {
-            // A long round trip must not be left standing for the next upload.
-            if !self.state.lock().is_congested() {
+            // A slow probe is repeated at once, so the next upload finds no stale delay.
+            if self.state.lock().total_delay.is_zero() {
                 self.requested.notified().await;
             }
             let sent_at = Instant::now();
             self.state.lock().sent_at = Some(sent_at);
-            tokio::select! {
+            let asked_at = tokio::select! {
                 biased;
-                _ = ask_first_peer() => {}
-                _ = sleep(HEDGE_DELAY).then(|()| ask_second_peer()) => {}
-            }
+                _ = ask_first_peer() => sent_at,
+                _ = sleep(HEDGE_DELAY).then(|()| ask_second_peer()) => sent_at + HEDGE_DELAY,
+            };
             for _ in 0..YIELD_COUNT {
                 yield_now().await;
             }
-            self.state.lock().record_round_trip(sent_at.elapsed());
+            self.state.lock().record_round_trip(asked_at.elapsed());
             sleep(MIN_PROBE_INTERVAL).await;
         }
     }
@@ -101,12 +105,19 @@ impl State {
 
     fn is_congested(&self) -> bool {
         let current_wait = (self.sent_at).map_or(Duration::ZERO, |sent_at| sent_at.elapsed());
-        self.last_round_trip.max(current_wait)
-            > self.min_round_trip.unwrap_or_default() + MAX_QUEUE_DELAY
+        self.total_delay + self.compute_delay(current_wait) > MAX_TOTAL_DELAY
     }
 
     fn record_round_trip(&mut self, round_trip: Duration) {
-        (self.last_round_trip, self.sent_at) = (round_trip, None);
+        self.sent_at = None;
         self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
+        self.total_delay = match self.compute_delay(round_trip) {
+            delay if delay > MAX_PROBE_DELAY => self.total_delay + delay,
+            _ => Duration::ZERO,
+        };
+    }
+
+    fn compute_delay(&self, round_trip: Duration) -> Duration {
+        round_trip.saturating_sub(self.min_round_trip.unwrap_or_default())
     }
 }

@@ -246,7 +246,7 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let delay = Mutex::new(Duration::from_millis(80));
     let check_refusals = async {
-        for (delay_ms, expected) in [(80, None), (500, Some(Overload::Congestion)), (80, None)] {
+        for (delay_ms, expected) in [(80, None), (200, Some(Overload::Congestion)), (80, None)] {
             *delay.lock() = Duration::from_millis(delay_ms);
             for _ in 0..60 {
                 drop(admission.try_admit(DEVICE_ID, MIN_WINDOW_SIZE));
@@ -286,17 +286,18 @@ async fn a_steady_load_sends_few_probes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn distant_peers_are_no_congestion() {
+async fn distant_peers_with_jitter_are_no_congestion() {
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
-    let ask_peer = || sleep(Duration::from_millis(300));
+    let delays_ms = Mutex::new([250, 500].into_iter().cycle());
+    let ask_peer = || sleep(Duration::from_millis(delays_ms.lock().next().unwrap()));
     let offer_uploads = async {
-        for _ in 0..10 {
+        for _ in 0..1_000 {
             assert!(admission.try_admit(DEVICE_ID, 100).is_ok());
-            sleep(Duration::from_millis(750)).await;
+            sleep(STEP).await;
         }
     };
     tokio::select! {
-        never = admission.run_probe(ask_peer, ask_peer) => never,
+        never = admission.run_probe(ask_peer, pending::<()>) => never,
         () = offer_uploads => {}
     }
 }
