@@ -75,3 +75,6 @@ Two later rounds at 0.29, at a load average over 200, gave receipts to **99.47% 
 for admission was zero in both.
 A third round of that build, at a similar load, gave 99.95% and 1.00 s. Its one miss was due about half a second before the last phone
 that got a receipt, and was told `round_closed`. So a starved host probably explains the others, but they were not traced, and no round ran on an idle host.
+
+Two more rounds at 0.29, with the admission rule of 08bc8cc and a load average of 30 to 90, gave receipts to all 2,298 and all 2,320 on-time honest phones,
+with a p99 of 0.69 and 0.73 s. No phone waited over 3 ms for admission, and the generator's lag was at most 0.3 s.
