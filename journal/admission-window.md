@@ -108,6 +108,6 @@ Two direct runs refused nobody, so the slow node's measured capacity was too low
 | HAProxy before 62390b2 | 64; 71 | **4.4; 9.3** | 17.3; 57.9 | 332; 551 |
 | HAProxy | 82; 56; 68; 64 | **20.4; 6.6; 12.1; 15.0** | 67.6; 7.6; 14.2; 23.0 | 2,351; 515; 693; 783 |
 
-**Behind HAProxy the target is missed,** on a quiet host too. 62390b2 shows no gain, and may raise the p99. A refusal has to come from the slow node, on a tenth of a core,
+**Behind HAProxy the target is missed,** on a quiet host too. 62390b2 showed no gain, and may raise the p99, so it is reverted. A refusal has to come from the slow node, on a tenth of a core,
 and in the worst run that node failed its health check with 400 connections open. Its phones probably wait in its accept queue, where admission does not see them.
 A limit on each server's connections in HAProxy was not tried.

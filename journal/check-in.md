@@ -39,7 +39,19 @@ A model for several rounds is stored once for each: 8 MB beside a round's 390 GB
 | At nginx, a handshake each | 423; 465; 402 | 0.46; 0.46; 0.47 | 71; 61; 73 | 277; 281; 184 |
 
 Behind the cache the aggregator does no measurable work for check-ins, though receipts were slower there too, on the cores that nginx and the generator share with it. Directly, one costs 50 µs, or 310 µs with its handshake, and on this host
-receipts were delayed. Whether they are with idle cores is not measured. Nor is the effect of stale models on convergence.
+receipts were delayed.
+
+Two more runs at 12be44b, with `--repeats 3`, on that Zen 5 host at a load average of 7 to 16, show no delay:
+
+| Check-ins | Achieved a second | Aggregator's cores | Receipt p50, ms | p99, ms |
+|---|---|---|---|---|
+| None | 0 | 0.68; 0.72 | 19.2; 19.3 | 23.9; 24.6 |
+| At the aggregator, open connections | 19,990; 19,991 | 2.66; 2.72 | 19.2; 19.2 | 24.6; 23.8 |
+| At the aggregator, a handshake each | 5,850; 5,672 | 3.88; 4.02 | 19.2; 19.3 | 21.5; 21.8 |
+| At nginx, open connections | 19,989; 19,992 | 0.70; 0.74 | 19.2; 19.5 | 22.0; 23.6 |
+| At nginx, a handshake each | 794; 800 | 0.71; 0.75 | 19.3; 19.5 | 21.8; 22.0 |
+
+[Stale models](stale-models.md) has their effect on convergence.
 
 ## Wrong guesses
 
