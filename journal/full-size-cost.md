@@ -145,6 +145,11 @@ The rest ran once each, with a wait for the host of under 2 s. The first three r
 
 A case has about 620 receipts, so its p99 rests on six of them. Both cases with handshakes fell short of the 6,667 a second that were asked for.
 
+## After the last change of admission
+
+One run of two full rounds at 12be44b, on a Zen 5 host with one other busy core. Both sums were exact, no phone waited for admission, and every
+on-time phone got a receipt. The p99 was 1.20 s in both rounds, and the result took 0.47 and 0.40 s. An update cost 27.0 and 25.0 ms without downloads.
+
 ## Open questions
 
 - A first round's result takes 0.1 to 0.2 s longer than a second's.

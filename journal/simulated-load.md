@@ -15,7 +15,7 @@ because those replies take capacity away during the overload. The profile now ha
 
 ## 128 aggregators
 
-`onesum-dst scale --phones 22222 --round-seconds 10` is the rate of 400,000 phones in 180 s. The whole round was not run: it is 18 times the work.
+`onesum-dst scale --phones 22222 --round-seconds 10` is the rate of 400,000 phones in 180 s. The whole round is 18 times the work: a release build had not finished it after 33 minutes and 19 GB, and was stopped.
 Every phone had a receipt and each sum was exact. The build was the development profile.
 
 | Aggregators | Ledger requests per aggregator and minute, without watch messages | Last byte to receipt, p99, virtual ms | CPU-seconds |
