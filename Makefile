@@ -5,7 +5,7 @@ LINT_ENVIRONMENT := $(TOOLS)/python-lint
 PYTHON_LINTERS := mypy==2.5.0 ruff==0.17.8
 TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
 INSTALL_ROOT := $(or $(CARGO_INSTALL_ROOT),$(CARGO_HOME),$(HOME)/.cargo)
-PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**')
+PYTHON_SOURCES = $(shell git ls-files '*.py' ':!:**/tests/**' ':!:tests/**' ':!:bindings/python/**' ':!:examples/next-word/**' ':!:verifier/**' ':!:reproductions/**')
 PEERS_MANIFEST := benchmarks/peers/Cargo.toml
 FUZZ_MANIFEST := fuzz/Cargo.toml
 PYTHON_ENVIRONMENT := $(TOOLS)/python
@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -73,6 +73,12 @@ test-python: build-tests $(PYTHON_ENVIRONMENT)/installed
 	bindings/python/install-development-build $(PYTHON_ENVIRONMENT)
 	$(PYTHON_ENVIRONMENT)/bin/pytest bindings/python --numprocesses auto --maxprocesses 4 --dist loadfile
 	$(PYTHON_ENVIRONMENT)/bin/python -m mypy.stubtest onesum._native
+
+# Runs the scripts that show the known issues, and those that need real faults. Needs root and micromamba.
+test-reproductions: build-tests $(PYTHON_ENVIRONMENT)/installed
+	scripts/build-mobile
+	bindings/python/install-development-build $(PYTHON_ENVIRONMENT)
+	scripts/test-reproductions $(PYTEST_OPTIONS)
 
 # Checks the enclave's dependencies, and that two clean builds give one measurement.
 test-enclave-build:
