@@ -5,15 +5,20 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use onesum_protocol::{Digest, Trust};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
 
 use crate::LauncherError;
-use crate::error::map_file_error;
+use crate::error::{map_file_error, map_process_error};
 
 pub(crate) const BINARY_NAME: &str = "onesum-enclave";
+
+const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
+const SEAL_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// In an enclave binary, its release and a zero byte follow this.
 const RELEASE_PREFIX: &[u8] = b"\0onesum-enclave release ";
@@ -28,7 +33,8 @@ const RELEASE_SERIES: &str = concat!(
 
 /// Returns the path of `onesum-enclave` beside the current executable.
 pub fn find_enclave_binary() -> Result<PathBuf, LauncherError> {
-    let executable = std::env::current_exe().map_err(LauncherError::Process)?;
+    let executable =
+        std::env::current_exe().map_err(map_process_error("find the current executable"))?;
     let path = executable.with_file_name(BINARY_NAME);
     if !path.is_file() {
         return Err(LauncherError::BinaryNotFound(path));
@@ -66,7 +72,8 @@ impl MeasuredBinary {
             let path = path.to_owned();
             return Err(LauncherError::UntrustedBinary { path, measurement });
         }
-        let image = create_sealed_image(&bytes).map_err(LauncherError::Process)?;
+        let image = create_sealed_image(&bytes)
+            .map_err(map_process_error("seal the enclave binary in memory"))?;
         Ok(Self { image, measurement })
     }
 
@@ -103,9 +110,21 @@ fn create_sealed_image(bytes: &[u8]) -> io::Result<File> {
     };
     let mut image = File::from(descriptor?);
     image.write_all(bytes)?;
-    let seals = SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL;
-    fcntl_add_seals(&image, seals)?;
+    seal_image(&image)?;
     Ok(image)
+}
+
+/// Linux refuses the write seal with `EBUSY` if a page keeps an extra reference for about 150 ms.
+/// The kernel takes such references itself, as for page migration, and holds them longer under load.
+fn seal_image(image: &File) -> io::Result<()> {
+    let seals = SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK | SealFlags::SEAL;
+    let deadline = Instant::now() + SEAL_TIMEOUT;
+    loop {
+        match fcntl_add_seals(image, seals) {
+            Err(Errno::BUSY) if Instant::now() < deadline => thread::sleep(SEAL_RETRY_INTERVAL),
+            result => return Ok(result?),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -113,6 +132,23 @@ mod tests {
     use onesum_protocol::testing::Fixture;
 
     use super::*;
+
+    #[test]
+    fn sealing_outlasts_a_transient_page_reference() {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let mut image = File::from(memfd_create(BINARY_NAME, flags).unwrap());
+        image.write_all(&[1; 4096]).unwrap();
+        // The pipe references the page until it is closed.
+        let pipe = io::pipe().unwrap();
+        rustix::fs::sendfile(&pipe.1, &image, Some(&mut 0), 4096).unwrap();
+        assert_eq!(fcntl_add_seals(&image, SealFlags::WRITE), Err(Errno::BUSY));
+        thread::spawn(move || {
+            thread::sleep(Duration::from_secs(1));
+            drop(pipe);
+        });
+        seal_image(&image).unwrap();
+        assert!(image.write_all(&[2]).is_err());
+    }
 
     #[test]
     fn a_launcher_starts_its_own_series_and_only_its_own_release_is_pinned() {

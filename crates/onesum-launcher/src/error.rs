@@ -60,8 +60,11 @@ pub enum LauncherError {
         "server.tls.client_authority is not set; a replica serves only authenticated aggregators"
     )]
     ClientAuthenticationRequired,
-    #[error("cannot run the enclave process: {0}")]
-    Process(#[source] io::Error),
+    #[error("cannot {action}: {cause}")]
+    Process {
+        action: &'static str,
+        cause: io::Error,
+    },
     #[error(
         "the enclave process ended ({0}); SIGABRT can mean that it reached its cap of {ENCLAVE_MEMORY_CAP_BYTES} bytes"
     )]
@@ -84,4 +87,9 @@ pub(crate) fn map_file_error(
         path: path.to_owned(),
         cause,
     }
+}
+
+/// Returns a function that wraps the error of an `action` that starts or supervises the enclave.
+pub(crate) fn map_process_error(action: &'static str) -> impl FnOnce(io::Error) -> LauncherError {
+    move |cause| LauncherError::Process { action, cause }
 }

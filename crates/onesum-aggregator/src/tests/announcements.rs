@@ -69,6 +69,8 @@ async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
     cluster.wait_for_announcement(RoundNumber::FIRST).await;
     crash(node).await;
 
+    // Requests that the node has sent outlive it.
+    replicas.iter().for_each(|replica| replica.stop());
     replicas.iter().for_each(|replica| replica.wipe());
     let (ledger, quorum) = (Arc::new(cluster.ledger.clone()), cluster.enclave.connect());
     let successor = Announcements::new(cluster.trust().clone(), ledger, quorum);
@@ -76,11 +78,7 @@ async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
     successor.generate_ratchet(&head).await.unwrap();
     let node = cluster.spawn_node().await;
     wait_for_unready_reason(&node, "the task is halted").await;
-    assert!(
-        replicas
-            .iter()
-            .all(|replica| replica.take_snapshot().0.is_none())
-    );
+    assert!(!(replicas.iter()).any(|replica| replica.has_ratchet_or_candidate()));
 }
 
 async fn wait_for_unready_reason(node: &TestNode, expected: &str) {

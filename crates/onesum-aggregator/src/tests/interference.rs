@@ -64,27 +64,29 @@ async fn a_slow_finalization_attracts_no_other_node_until_it_stops() {
     let reads: Vec<_> = nodes.iter().map(block_reads).collect();
     // Repair reads checkpoints too, but only a finalizer stores the member list.
     let mut has_finalized = [false; 4];
-    let mut count_finalizers = || {
+    let mut list_finalizers = || {
         for (node, has_finalized) in nodes.iter().zip(&mut has_finalized) {
             *has_finalized |= (node.faults.take_calls().iter())
                 .any(|call| call.matches(CallKind::PutBlob, "results/"));
         }
-        has_finalized
-            .iter()
-            .filter(|&&has_finalized| has_finalized)
-            .count()
+        let indexes = (0..nodes.len()).filter(|&index| has_finalized[index]);
+        indexes.collect::<Vec<_>>()
     };
     cluster.pass_deadline().await;
     wait_for_ticks(&cluster, 20).await;
-    assert_eq!(count_finalizers(), 1);
+    let finalizers = list_finalizers();
+    assert_eq!(finalizers.len(), 1);
 
-    nodes[0].task.abort();
+    // Any node may have become the leader while the round was filled.
+    let stopped_index = finalizers[0];
+    nodes[stopped_index].task.abort();
     wait_for_ticks(&cluster, 20).await;
-    assert_eq!(count_finalizers(), 2);
-    for read in &reads[1..] {
-        read.release().await;
+    assert_eq!(list_finalizers().len(), 2);
+    for index in (0..nodes.len()).filter(|&index| index != stopped_index) {
+        reads[index].release().await;
     }
-    cluster.assert_published(&nodes[1], &phones).await;
+    let running_node = &nodes[(stopped_index + 1) % nodes.len()];
+    cluster.assert_published(running_node, &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -170,6 +170,18 @@ impl TestReplica {
         self.validation_reply_count.load(Ordering::Relaxed)
     }
 
+    /// Whether the running replica holds a ratchet, or a candidate for one.
+    pub fn has_ratchet_or_candidate(&self) -> bool {
+        let request = Request::GetStatus {
+            challenge: Digest::default(),
+            recipient: None,
+        };
+        let Reply::Status(reply) = self.handle_request(&request) else {
+            panic!("the replica gave no status");
+        };
+        reply.status.is_some() || (reply.participant.iter()).any(|own| own.statement.has_candidate)
+    }
+
     /// Sends one request directly, in the replica's epoch, as a hostile aggregator would.
     ///
     /// # Panics

@@ -1,0 +1,21 @@
+# Unstable tests
+
+A model found all three by running the suites, and many copies of single tests, on four busy cores.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `a_slow_finalization_attracts_no_other_node_until_it_stops` | One finalizer instead of two, in 45 of 48 concurrent copies | The test stopped node 0, but under load the leadership had moved while the round was filled | It stops the node that it saw finalize. Both counts and the final publication are asserted as before. |
+| `replicas_generate_a_ratchet_only_before_the_first_announcement` | A wiped disk was not empty, in 4 of 361 runs | Requests to replicas outlive their node by design, and a late `OfferContribution` made a wiped replica store a share | It stops all replicas before it wipes one, and asserts that none has a ratchet or a candidate |
+| `deploying_the_output_of_init_again_loses_nothing` | A launcher once exited with `EBUSY` | See below | The launcher retries the seal for 30 s |
+
+Stopping the replicas first did not suffice for the second test (4 failures in 221 runs), nor did awaiting the node's tasks (1 in 224).
+
+## The launcher's `EBUSY`
+
+This one is a product bug. Linux refuses `F_SEAL_WRITE` on a memory file if one of its pages keeps an extra reference for about 150 ms.
+A loop of 4,436 seals did not provoke that. A page that is spliced into a pipe does, every time: `sealing_outlasts_a_transient_page_reference`
+asserts that the single call which the launcher used to make fails with `EBUSY`, and that the retry succeeds.
+
+That the original failure came from this call is an inference, because eight steps shared one error message. Each now names itself.
+
+The fix costs nothing on a start that meets no reference.
