@@ -3,6 +3,7 @@
 mod appender;
 mod checker;
 mod committer;
+mod confirmations;
 mod pacing;
 mod persister;
 mod progress;

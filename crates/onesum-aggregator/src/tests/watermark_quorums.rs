@@ -1,9 +1,14 @@
 //! The sets of replicas that store a watermark, and those that are asked for it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber, SigningKey};
+use onesum_quorum::testing::TestReplica;
+use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::{wait_for_value, wait_until_async};
 use tokio::time::sleep;
@@ -96,6 +101,52 @@ async fn a_receipt_is_detected_after_two_of_its_three_replicas_lose_their_state(
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
         .await;
+}
+
+/// Reaches a replica also while its ordinary link is paused.
+struct DirectLink(Arc<TestReplica>);
+
+#[async_trait]
+impl ReplicaLink for DirectLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        Ok(LinkReply {
+            frame: self.0.handle_frame(&request).unwrap().into(),
+            peak_memory_bytes: None,
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acknowledgement_stops_counting_if_its_replica_loses_its_state_before_the_third() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let replicas = &cluster.enclave.replicas;
+    let links = (replicas.clone()).map(|replica| Arc::new(DirectLink(replica)) as _);
+    let quorum = Quorum::with_links(cluster.trust().clone(), links);
+    let count_holders = async || {
+        let states = wait_for_value(async || {
+            let states = quorum.probe_replicas().await.into_iter();
+            states.collect::<Result<Vec<_>, _>>().ok()
+        });
+        (states.await.iter().flat_map(|state| &state.watermarks)).count()
+    };
+    let append = (node.faults).inject_once(Fault::BlockBefore, is_append);
+    let _upload = node.spawn_upload(&phones[0]);
+    append.wait_until_triggered().await;
+    (replicas[2..].iter()).for_each(|replica| replica.set_paused(true));
+    append.release().await;
+    wait_until_async("two replicas hold the watermark", async || {
+        count_holders().await == 2
+    })
+    .await;
+    replicas[..2].iter().for_each(|replica| replica.stop());
+    replicas[..2].iter().for_each(|replica| replica.wipe());
+    assert_eq!(count_holders().await, 0);
+
+    replicas[2].set_paused(false);
+    cluster.upload_all(&node, &phones).await;
+    assert_eq!(count_holders().await, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
