@@ -34,6 +34,12 @@ impl ConnectionHandle {
         true
     }
 
+    /// Exempts the connection from eviction until the response ends. Call this only once the request
+    /// has shown a credential.
+    pub fn start_upload(&self) {
+        self.0.record_upload();
+    }
+
     /// Returns a token whose cancellation closes the connection at once.
     pub fn get_close_token(&self) -> CancellationToken {
         self.0.evictor.evicted.clone()

@@ -28,10 +28,12 @@ pub(crate) struct BodySource {
 
 /// A request body, as an extractor or from any stream of frames.
 ///
+/// Its first read exempts the connection from eviction, so check the request's credential before.
 /// After a body of over 1 MiB with a `Content-Length`, the connection closes with the response.
 pub struct BodyReader<'a> {
     phase: Phase<'a>,
     source: Option<BodySource>,
+    has_started: bool,
 }
 
 enum Phase<'a> {
@@ -55,6 +57,11 @@ impl BodyReader<'_> {
         context: &mut Context<'_>,
         mut consume: impl FnMut(&[u8]) -> usize,
     ) -> Poll<bool> {
+        if !std::mem::replace(&mut self.has_started, true)
+            && let Some(source) = &self.source
+        {
+            source.activity.record_upload();
+        }
         loop {
             match (&mut self.phase, &self.source) {
                 (Phase::Frames { frame, .. }, _) if !frame.is_empty() => {
@@ -142,6 +149,7 @@ impl<'a, E, S: Stream<Item = Result<Bytes, E>> + Send + 'a> From<S> for BodyRead
         Self {
             phase,
             source: None,
+            has_started: false,
         }
     }
 }

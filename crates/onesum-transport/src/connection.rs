@@ -212,9 +212,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for T {}
 #[cfg(test)]
 mod tests {
     use axum::Extension;
-    use axum::extract::DefaultBodyLimit;
+    use axum::body::Body;
     use axum::routing::{get, put};
-    use bytes::Bytes;
     use futures::FutureExt;
     use http::StatusCode;
     use tokio::io::{AsyncReadExt, DuplexStream, duplex};
@@ -251,12 +250,15 @@ mod tests {
                 event.cancelled().await;
                 StatusCode::OK
             };
+            let receive_upload = async |connection: Extension<ConnectionHandle>, body: Body| {
+                connection.start_upload();
+                drop(axum::body::to_bytes(body, usize::MAX).await);
+            };
             let handler = Arc::new(ConnectionHandler {
                 router: Router::new()
-                    .route("/upload", put(async |_body: Bytes| ()))
+                    .route("/upload", put(receive_upload))
                     .route("/poll", get(wait_for_event))
-                    .route("/download", get(async || vec![0u8; 1 << 20]))
-                    .layer(DefaultBodyLimit::disable()),
+                    .route("/download", get(async || vec![0u8; 1 << 20])),
                 acceptor: None,
                 low_priority_queue: LowPriorityQueue::new(),
                 shutdown: CancellationToken::new(),

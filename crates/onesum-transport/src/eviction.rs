@@ -31,7 +31,7 @@ pub(crate) enum ConnectionClass {
     Requesting,
     /// Its request is a long poll or a download, which needs no credential.
     LongResponse,
-    /// Its handler reads the request's body, which takes a credential. This class is never evicted.
+    /// Its handler has checked a credential, and reads the body. This class is never evicted.
     Uploading,
 }
 

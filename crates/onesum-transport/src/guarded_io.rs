@@ -101,7 +101,6 @@ pub(crate) struct RequestBody {
     stall_timer: StallTimer,
     is_consumed: Arc<AtomicBool>,
     activity: Arc<Activity>,
-    has_started: bool,
 }
 
 impl RequestBody {
@@ -110,7 +109,6 @@ impl RequestBody {
             is_consumed: Arc::new(AtomicBool::new(body.is_end_stream())),
             stall_timer: StallTimer::new(activity.evictor.clone()),
             activity: Arc::clone(activity),
-            has_started: false,
             body,
         }
     }
@@ -129,9 +127,6 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
-        if !std::mem::replace(&mut self.has_started, true) {
-            self.activity.record_upload();
-        }
         let progress = Pin::new(&mut self.body).poll_frame(context);
         // hyper reads from the socket only when it holds no frame, so the count is exact by then.
         let remaining_bytes = self.body.size_hint().lower();

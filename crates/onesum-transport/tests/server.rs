@@ -30,10 +30,15 @@ struct TestServer {
     task: JoinHandle<()>,
 }
 
+async fn echo_upload(connection: Extension<ConnectionHandle>, body: axum::body::Body) -> Bytes {
+    connection.start_upload();
+    (onesum_transport::read_body(body, 1 << 20).await).unwrap_or_default()
+}
+
 async fn start_server(tls: Option<ServerTls>, max_connections: usize) -> TestServer {
     let router = Router::new()
         .route("/", get(async || "ok"))
-        .route("/echo", put(async |body: Bytes| body))
+        .route("/echo", put(echo_upload))
         .route(
             "/refuse",
             put(async || (StatusCode::SERVICE_UNAVAILABLE, "retry later")),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use onesum_protocol::api::{EPOCHS_PATH, WITNESS_PATH};
 use onesum_protocol::{Document, Witness};
 
-use super::reply::{NO_STORE, reject_request};
+use super::reply::{NO_STORE, read_request_body, reject_request};
 use crate::recovery::WitnessChecker;
 use crate::request_error::{RequestResult, apply_storage_timeout};
 
@@ -36,7 +36,7 @@ async fn post_witness(
     State(checker): State<Arc<WitnessChecker>>,
     body: Body,
 ) -> RequestResult<StatusCode> {
-    let body = (to_bytes(body, MAX_BODY_BYTES).await).map_err(reject_request)?;
+    let body = read_request_body(body, MAX_BODY_BYTES).await?;
     let witness = Witness::from_bytes(&body).map_err(reject_request)?;
     apply_storage_timeout(checker.check_witness(witness)).await??;
     Ok(StatusCode::NO_CONTENT)

@@ -1,14 +1,17 @@
 //! Turns documents and errors into replies, and malformed paths into errors.
 
+use std::io::ErrorKind;
 use std::str::FromStr;
 
 use axum::Json;
+use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, Path, RawPathParams, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
+use onesum_transport::read_body;
 use prometheus::IntCounterVec;
 
 use crate::jitter::Jitter;
@@ -161,6 +164,14 @@ pub(super) fn reject_route() -> RequestError {
 pub(super) fn reject_version_1() -> RequestError {
     let detail = "protocol version 1 has ended on this service; upgrade the app or the onesum client, and install the operator's new trust file";
     RequestError::new(ErrorCode::UpgradeRequired, detail)
+}
+
+/// Reads a whole body of at most `max_bytes`.
+pub(super) async fn read_request_body(body: Body, max_bytes: usize) -> RequestResult<Bytes> {
+    (read_body(body, max_bytes).await).map_err(|error| match error.kind() {
+        ErrorKind::FileTooLarge => reject_request(error),
+        _ => RequestError::new(ErrorCode::IncompleteBody, error),
+    })
 }
 
 pub(super) fn reject_request(detail: impl ToString) -> RequestError {

@@ -2,21 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use bytes::Bytes;
-use futures::TryStreamExt;
 use headers::{ContentLength, HeaderMapExt};
 use onesum_protocol::api::{ASSIGNMENT_HEADER, ErrorCode, compute_max_model_size, decode_base64};
 use onesum_protocol::{Document, ModelAssignment, Signed};
 use onesum_transport::ConnectionHandle;
 
 use super::files::serve_file;
-use super::reply::{ModelPath, NO_STORE, RoundPath, reject_request};
+use super::reply::{ModelPath, NO_STORE, RoundPath, read_request_body, reject_request};
 use crate::models::Models;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::RefusalReader;
@@ -43,9 +41,7 @@ async fn put_model(
     RoundPath(round): RoundPath,
     body: Body,
 ) -> RequestResult<StatusCode> {
-    let body = to_bytes(body, MAX_BODY_BYTES)
-        .await
-        .map_err(reject_request)?;
+    let body = read_request_body(body, MAX_BODY_BYTES).await?;
     let signed = Signed::<ModelAssignment>::from_bytes(&body).map_err(reject_request)?;
     let signed_round = signed.statement.round;
     if signed_round != round {
@@ -60,6 +56,7 @@ async fn put_model(
 async fn put_model_file(
     State(models): State<Arc<Models>>,
     ModelPath(round, digest): ModelPath,
+    connection: Option<Extension<ConnectionHandle>>,
     headers: HeaderMap,
     body: Body,
 ) -> RequestResult<StatusCode> {
@@ -80,18 +77,13 @@ async fn put_model_file(
             let detail = format!("a model needs a Content-Length of at most {max_size}");
             RequestError::new(ErrorCode::WrongLength, detail)
         })?;
-    models.publish_model(&signed, read_file(body, size)).await?;
+    // This runs only after the assignment's signature has been checked.
+    let file = async {
+        (connection.iter()).for_each(|connection| connection.start_upload());
+        read_request_body(body, size).await
+    };
+    models.publish_model(&signed, file).await?;
     Ok(StatusCode::NO_CONTENT)
-}
-
-/// Unlike [`to_bytes`], it never holds the body twice.
-async fn read_file(body: Body, size: usize) -> RequestResult<Bytes> {
-    let (mut chunks, mut file) = (body.into_data_stream(), Vec::with_capacity(size));
-    let describe_error = |error| RequestError::new(ErrorCode::IncompleteBody, error);
-    while let Some(chunk) = chunks.try_next().await.map_err(describe_error)? {
-        file.extend_from_slice(&chunk);
-    }
-    Ok(file.into())
 }
 
 async fn get_model_file(

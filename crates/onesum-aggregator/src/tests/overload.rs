@@ -1,5 +1,7 @@
 //! The memory budget, and the share of connections that waiting devices get.
 
+mod request_bodies;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use onesum_protocol::api::ErrorCode;

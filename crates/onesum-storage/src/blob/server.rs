@@ -7,15 +7,14 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use futures::TryStreamExt;
-use onesum_transport::{Server, ServerConfig, format_error_chain};
+use axum::{Extension, Router};
+use onesum_transport::{ConnectionHandle, Server, ServerConfig, format_error_chain, stream_body};
 use serde::{Deserialize, Serialize};
 use tokio_util::io::StreamReader;
 use tokio_util::sync::CancellationToken;
@@ -116,6 +115,7 @@ struct ListQuery {
 async fn put_blob(
     State(backend): BackendState,
     Path(name): Path<String>,
+    Extension(connection): Extension<ConnectionHandle>,
     body: Body,
 ) -> Result<StatusCode, Rejection> {
     let name: BlobName = name.parse()?;
@@ -128,7 +128,9 @@ async fn put_blob(
     if size > MAX_BLOB_SIZE as u64 {
         return Err(BlobError::TooLarge(size as usize).into());
     }
-    let body = StreamReader::new(body.into_data_stream().map_err(std::io::Error::other));
+    // The credential is the client's TLS certificate.
+    connection.start_upload();
+    let body = StreamReader::new(stream_body(body));
     backend.put_stream(name, size as usize, body).await?;
     Ok(StatusCode::NO_CONTENT)
 }
