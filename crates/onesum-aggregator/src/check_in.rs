@@ -47,7 +47,7 @@ impl CheckIns {
 
     /// Assumes that no round is paused or extended, so no time is later than the real one.
     fn list_rounds(&self, head: &Head) -> Vec<UpcomingRound> {
-        let remaining_ms = self.timer.estimate_remaining_ms(head);
+        let remaining_ms = self.timer.estimate_min_remaining_ms(head);
         let later_times_ms = estimate_intake_times_ms(
             &head.clock.value,
             self.round_duration.as_millis() as u64,

@@ -76,7 +76,7 @@ impl Submissions {
         Ok(CurrentRound {
             round: head.open_round(),
             duration_ms: get_deadline_ms(&head),
-            remaining_ms: self.timer.estimate_remaining_ms(&head),
+            remaining_ms: self.timer.estimate_min_remaining_ms(&head),
             model_digest: head.get_model(head.open_round()),
             announcement: announced.encoded.clone(),
             last_outcome: head.last_certificate().map(encode_base64),

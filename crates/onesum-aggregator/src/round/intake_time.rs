@@ -3,6 +3,9 @@
 //! The ledger holds elapsed time instead of a wall-clock deadline. A node adds to it the time, on
 //! its monotonic clock, during which it could take uploads. So skewed clocks do not matter, no time
 //! is counted twice, and an outage of all nodes pauses the round. So does the lack of a model.
+//!
+//! That estimate is a lower bound, which decides the close. Devices are told an upper bound, since
+//! another node may have counted the time that this one could not.
 
 use std::time::Duration;
 
@@ -24,6 +27,18 @@ pub(super) struct IntakeTime {
     running_since: Option<Instant>,
     /// Whether the round lacked its model then, so that the time since is not intake time.
     is_paused: bool,
+    upper_bound: Option<UpperBound>,
+}
+
+/// The most intake time that any node can have counted by the last observation.
+#[derive(Clone, Copy)]
+struct UpperBound {
+    elapsed: Duration,
+    observed_at: Instant,
+    /// That of the latest record.
+    tick_count: u64,
+    /// The last observation that lacked that record. The next record is computed later.
+    committed_after: Instant,
 }
 
 impl IntakeTime {
@@ -42,14 +57,40 @@ impl IntakeTime {
         self.is_paused = is_paused;
         self.running_since = is_taking_uploads.then_some(now);
         self.recorded = Duration::from_millis(clock.elapsed_ms);
-        self.elapsed = if self.round.replace(round) == Some(round) {
+        let is_same_round = self.round.replace(round) == Some(round);
+        self.elapsed = if is_same_round {
             // A record is already old when it is read. Both it and this node's estimate are lower
             // bounds, so the larger one stays: otherwise each change of leader would lose that age.
             self.recorded.max(self.elapsed + gap.unwrap_or_default())
         } else {
             self.recorded
         };
+        self.update_upper_bound(now, clock.tick_count, is_same_round);
         gap.is_some()
+    }
+
+    /// Lets the bound run with the monotonic clock. Only the ledger can show that less time has counted.
+    fn update_upper_bound(&mut self, now: Instant, tick_count: u64, is_same_round: bool) {
+        let bound = self.upper_bound.get_or_insert(UpperBound {
+            elapsed: self.recorded,
+            observed_at: now,
+            tick_count,
+            committed_after: now,
+        });
+        let previous_time = std::mem::replace(&mut bound.observed_at, now);
+        if !is_same_round {
+            bound.elapsed = self.recorded;
+        }
+        bound.elapsed += now - previous_time;
+        if std::mem::replace(&mut bound.tick_count, tick_count) != tick_count {
+            let max_age = now - std::mem::replace(&mut bound.committed_after, previous_time);
+            bound.elapsed = bound.elapsed.min(self.recorded + max_age);
+            // Other nodes announce that bound, so this one gives up time that the writer has not counted.
+            self.elapsed = self.elapsed.min(self.recorded + max_age);
+        }
+        if self.is_paused || bound.elapsed < self.elapsed {
+            bound.elapsed = self.elapsed;
+        }
     }
 
     /// Notes that the ledger failed. It took no batch since its last record, so that time is void.
@@ -65,6 +106,18 @@ impl IntakeTime {
         }
         let elapsed = self.elapsed + self.measure_gap(now).unwrap_or_default();
         clock.elapsed_ms.max(elapsed.as_millis() as u64)
+    }
+
+    /// Like [`Self::estimate_elapsed_ms`], but assumes that other nodes count the time that this one does not.
+    pub fn estimate_max_elapsed_ms(&self, now: Instant, round: RoundNumber, clock: &Clock) -> u64 {
+        let Some(bound) = self.upper_bound else {
+            return clock.elapsed_ms;
+        };
+        let elapsed = match self.round == Some(round) {
+            true => bound.elapsed,
+            false => Duration::from_millis(clock.elapsed_ms),
+        };
+        (clock.elapsed_ms).max((elapsed + (now - bound.observed_at)).as_millis() as u64)
     }
 
     /// Returns the intake time since the last observation, or `None` after an interruption.

@@ -171,6 +171,43 @@ fn frequent_changes_of_leader_lose_no_time() {
 }
 
 #[test]
+fn no_round_closes_before_a_deadline_that_any_node_announced() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut simulation = Simulation::new(60);
+        let (mut outage_ends, mut latest_deadline_ms) = ([Duration::ZERO; 3], 0);
+        while simulation.close_seconds.is_empty() {
+            let (now, clock) = (simulation.start + simulation.now, &simulation.clock);
+            for machine in simulation.machines.values() {
+                let elapsed_ms =
+                    (machine.intake_time()).estimate_max_elapsed_ms(now, RoundNumber::FIRST, clock);
+                if let Some(remaining_ms) = clock.duration_ms.checked_sub(elapsed_ms) {
+                    let deadline_ms = simulation.now.as_millis() as u64 + remaining_ms;
+                    latest_deadline_ms = deadline_ms.max(latest_deadline_ms);
+                }
+            }
+            simulation.now += POLL;
+            for (index, outage_end) in outage_ends.iter_mut().enumerate() {
+                if simulation.now < *outage_end {
+                    (simulation.machines.get_mut(&index).unwrap()).handle_ledger_failure();
+                    continue;
+                }
+                simulation.poll(index, 1_000);
+                if rng.random_bool(0.05) {
+                    let max_poll_count = if seed % 2 == 0 { 10 } else { 60 };
+                    *outage_end = simulation.now + POLL * rng.random_range(0..max_poll_count);
+                }
+            }
+        }
+        let close_ms = simulation.now.as_millis() as u64;
+        assert!(
+            close_ms >= latest_deadline_ms,
+            "seed {seed}: closed at {close_ms} ms, announced {latest_deadline_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn losing_the_leader_costs_no_time() {
     let mut simulation = Simulation::new(10);
     simulation.run(4.0, 0..3, 1_000);

@@ -23,6 +23,13 @@ impl RoundTimer {
         get_deadline_ms(head).saturating_sub(self.estimate_elapsed_ms(head))
     }
 
+    /// Returns the time for which that round stays open at least. Devices are told this.
+    pub fn estimate_min_remaining_ms(&self, head: &Head) -> u64 {
+        let (round, clock) = (head.open_round(), &head.clock.value);
+        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
+        get_deadline_ms(head).saturating_sub(elapsed_ms)
+    }
+
     /// Returns a head whose open round has time left, or `None` after [`CLOSE_TIMEOUT`].
     pub async fn wait_for_intake(&self, view: &LedgerView) -> Option<Arc<Head>> {
         let intake = view.wait_for(|head| self.estimate_remaining_ms(head) > 0);

@@ -1,9 +1,11 @@
 //! Requests between a deadline and the close or extension that follows it.
 
+use std::time::{Duration, Instant};
+
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, CurrentRound, ErrorCode, Status};
-use onesum_storage::testing::{CallKind, Fault};
-use onesum_testing::wait_for_value;
+use onesum_storage::testing::{Call, CallKind, Fault};
+use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code};
 
@@ -54,4 +56,26 @@ async fn an_upload_after_a_deadline_that_then_moves_gets_no_final_refusal() {
     cluster
         .upload_all(&cluster.start_node().await, &phones)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_announced_time_runs_on_while_a_node_cannot_read_the_ledger() {
+    let cluster = Cluster::new(2);
+    let (_leader, node) = (cluster.start_node().await, cluster.start_node().await);
+    let fetch_remaining_time = async || {
+        let reply = node.get(api::CURRENT_ROUND_PATH).await.ok()?;
+        let current: CurrentRound = serde_json::from_slice(&reply).unwrap();
+        Some(Duration::from_millis(current.remaining_ms))
+    };
+    let remaining_time = wait_for_value(fetch_remaining_time).await;
+    let latest_deadline = Instant::now() + remaining_time + Duration::from_secs(2);
+
+    let _reads = (node.faults).inject_always(Fault::FailBefore, Call::is_scan_or_watch);
+    wait_until_async("the node is unready", async || {
+        let requested_at = Instant::now();
+        let remaining_time = fetch_remaining_time().await;
+        assert!(remaining_time.is_none_or(|time| requested_at + time <= latest_deadline));
+        remaining_time.is_none()
+    })
+    .await;
 }
