@@ -9,6 +9,8 @@ use crate::ledger::{Checkpoint, ProcessId, RangeRecord};
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
 /// Sums, member lists and published models, kept for `retained_rounds`.
 pub(crate) const RESULTS: &str = "results";
+/// Outcome certificates.
+pub(crate) const OUTCOMES: &str = "outcomes";
 
 /// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
 pub(crate) const OUTCOME_GROUP_SIZE: u64 = 1_000;
@@ -18,9 +20,11 @@ pub(crate) fn build_round_directory(kind: &str, round: RoundNumber) -> String {
     format!("{kind}/{round}")
 }
 
-/// Reads the round back from the name of a blob under [`build_round_directory`].
+/// Reads the round back from the name of a blob under [`build_round_directory`] or
+/// [`build_outcome_directory`].
 pub(crate) fn parse_round(name: &BlobName) -> Option<RoundNumber> {
-    name.directory.split('/').nth(1)?.parse().ok()
+    let round_index = 1 + usize::from(name.directory.starts_with(OUTCOMES));
+    name.directory.split('/').nth(round_index)?.parse().ok()
 }
 
 /// No two attempts share a directory, so deleting one never removes an equal sum of another.
@@ -82,7 +86,7 @@ pub(crate) fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName 
 }
 
 pub(crate) fn build_outcome_group_directory(group_index: u64) -> String {
-    format!("outcomes/{group_index}")
+    format!("{OUTCOMES}/{group_index}")
 }
 
 pub(crate) fn build_outcome_directory(round: RoundNumber) -> String {
@@ -101,4 +105,10 @@ pub(crate) fn list_outcome_groups(task: &Task, pending_round: RoundNumber) -> Ve
     };
     let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
     groups.filter(|group| !is_skipped(group)).collect()
+}
+
+/// Lists the directories of finished rounds' blobs. Each has a short listing.
+pub(crate) fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Item = String> {
+    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
+    std::iter::once(RESULTS.to_owned()).chain(groups.map(build_outcome_group_directory))
 }

@@ -81,14 +81,20 @@ impl LedgerAdmin {
         round_duration: Duration,
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
-        if self.read_head().await?.is_none() {
-            let start = build_epoch_start(None, &self.trust.task, Clock::start(round_duration));
-            let _read_back = self.ledger.commit(start).await?;
-        }
+        self.initialize_ledger(round_duration).await?;
         write_revocations(&*self.ledger, revoked_devices, true).await?;
         self.marks
             .adopt_ledger(revocation_count, lost_revocations)
             .await
+    }
+
+    /// Opens the first round, for `round_duration`, if the ledger is empty.
+    pub(crate) async fn initialize_ledger(&self, round_duration: Duration) -> Result<()> {
+        if self.read_head().await?.is_none() {
+            let start = build_epoch_start(None, &self.trust.task, Clock::start(round_duration));
+            let _read_back = self.ledger.commit(start).await?;
+        }
+        Ok(())
     }
 
     /// Returns the replicas' latest epoch, if the ledger has lost its start.

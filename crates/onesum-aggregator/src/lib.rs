@@ -29,6 +29,7 @@
 
 mod admin;
 mod announcements;
+mod backup;
 mod blobs;
 mod check_in;
 mod commit;
@@ -56,6 +57,7 @@ mod readiness;
 mod recovery;
 mod request_error;
 mod results;
+mod retention;
 mod retry;
 mod round;
 mod service;
@@ -68,6 +70,7 @@ mod testing;
 mod tests;
 
 pub use admin::Admin;
+pub use backup::{BackupReport, RestoreReport, ResultRetention};
 pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
     INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig, WallClock,
@@ -79,4 +82,4 @@ pub use metered::CallMetrics;
 pub use migration::LedgerSnapshot;
 pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
-pub use storage_admin::{BackupReport, RepairMode, RestoreReport, ResultRetention, StorageAdmin};
+pub use storage_admin::{RepairMode, StorageAdmin};

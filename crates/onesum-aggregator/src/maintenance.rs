@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
-use onesum_storage::{BlobError, BlobName, BlobStore, CheckpointStore, CopyCheck, Ledger};
+use onesum_storage::{
+    BlobError, BlobName, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
+};
 use prometheus::IntCounter;
 use tokio::time::{sleep, timeout};
 
@@ -194,12 +196,7 @@ impl Maintenance {
         self.checkpoints
             .delete_where(CHECKPOINTS, is_finished)
             .await?;
-        let results =
-            (self.list_blobs(RESULTS, |round| self.archive.is_expired(&head, round))).await?;
-        // Every round has a member list, so the listing also names the rounds whose refusals expire.
-        self.delete_refusals(results.iter().filter_map(parse_round).collect())
-            .await?;
-        self.delete_blobs(&results).await?;
+        self.delete_expired_results(Arc::clone(&head)).await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         let mut older_groups = list_outcome_groups(&self.task, head.pending_round());
@@ -214,6 +211,27 @@ impl Maintenance {
             self.repaired_blobs.inc_by(copied_count as u64);
         }
         Ok(())
+    }
+
+    async fn delete_expired_results(&self, mut head: Arc<Head>) -> Result<()> {
+        while !head.is_retention_recorded() {
+            let transaction = head.put_retention(Transaction::new(), &head.retention);
+            match self.ledger.commit(transaction).await {
+                Ok(CommitStatus::Applied(_)) => break,
+                Ok(CommitStatus::Conflict) => head = self.view.refresh().await?,
+                // The disk may be full, and only the deletion frees it. The boundary still follows
+                // from the record, since a change of a setting first records the boundary.
+                Err(error) => {
+                    self.failures.back_off("maintain", error.into()).await?;
+                    break;
+                }
+            }
+        }
+        let results = (self.list_blobs(RESULTS, |round| head.retention.is_expired(round))).await?;
+        // Every round has a member list, so the listing also names the rounds whose refusals expire.
+        self.delete_refusals(results.iter().filter_map(parse_round).collect())
+            .await?;
+        self.delete_blobs(&results).await
     }
 
     async fn list_blobs(

@@ -21,7 +21,7 @@ use crate::error::AggregatorError;
 use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Unready;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
-use crate::results::{Archive, DownloadPins, start_long_response};
+use crate::results::{DownloadPins, start_long_response};
 
 /// The downloads of models that no check-in offers, such as a restarted trainer's. Each reads a store.
 const MAX_UNCACHED_DOWNLOADS: usize = 2;
@@ -33,7 +33,6 @@ pub(crate) const MAX_LOADED_MODEL_COUNT: u64 =
 pub(crate) struct ModelFiles {
     blobs: BlobStore,
     view: Arc<LedgerView>,
-    archive: Arc<Archive>,
     /// The files that check-ins offer. A round's cohort shares one read.
     offered: Mutex<BTreeMap<RoundNumber, Arc<OnceCell<Bytes>>>>,
     pins: DownloadPins<DESCRIPTOR_LOOKAHEAD>,
@@ -54,11 +53,10 @@ impl AsRef<[u8]> for UncachedFile {
 }
 
 impl ModelFiles {
-    pub fn new(blobs: BlobStore, view: Arc<LedgerView>, archive: Arc<Archive>) -> Self {
+    pub fn new(blobs: BlobStore, view: Arc<LedgerView>) -> Self {
         Self {
             blobs,
             view,
-            archive,
             offered: Mutex::default(),
             pins: DownloadPins::default(),
             download_permits: Semaphore::new(MAX_UNCACHED_DOWNLOADS).into(),
@@ -101,7 +99,7 @@ impl ModelFiles {
             // The device may have learned of the model from a node with a later view.
             head = apply_storage_timeout(self.view.refresh()).await??;
         }
-        if self.archive.is_expired(&head, round) {
+        if head.retention.is_expired(round) {
             let detail = format!("the model of round {round} has passed retained_rounds");
             return Err(RequestError::new(ErrorCode::ResultExpired, detail));
         }

@@ -95,7 +95,7 @@ impl Receipts {
         round: RoundNumber,
         device_id: DeviceId,
     ) -> Result<Membership> {
-        if self.archive.is_expired(head, round) {
+        if head.retention.is_expired(round) {
             return Ok(Membership::Expired);
         }
         let outcome = self.archive.load_outcome(head, round).await?;

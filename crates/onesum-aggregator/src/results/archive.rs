@@ -38,7 +38,6 @@ pub(crate) const MAX_DECODED_LIST_COUNT: u64 = RECENT_ROUND_COUNT + 1 + CACHED_O
 pub(crate) struct Archive {
     blobs: BlobStore,
     task: Task,
-    retained_rounds: u64,
     outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
     recent_files: Cache<Digest, Bytes>,
     old_files: Cache<Digest, OldFileSlot>,
@@ -69,11 +68,10 @@ impl AsRef<[u8]> for OldFile {
 
 impl Archive {
     /// At most `old_file_count` files of old rounds are in memory, half of them in the cache.
-    pub fn new(blobs: BlobStore, task: Task, retained_rounds: u64, old_file_count: u64) -> Self {
+    pub fn new(blobs: BlobStore, task: Task, old_file_count: u64) -> Self {
         Self {
             blobs,
             task,
-            retained_rounds,
             outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
             // A sum and a member list for each recent round, and for the one being finalized.
             recent_files: configure_cache(2 * (RECENT_ROUND_COUNT + 1)).build(),
@@ -86,16 +84,6 @@ impl Archive {
             old_list_decoder: Arc::default(),
             closed_members: Default::default(),
         }
-    }
-
-    /// Whether the sum and member list of `round` have passed their retention.
-    pub fn is_expired(&self, head: &Head, round: RoundNumber) -> bool {
-        Some(round) < self.find_expiring_round(head.pending_round())
-    }
-
-    /// Returns the round whose retention ends with the outcome of `round`.
-    fn find_expiring_round(&self, round: RoundNumber) -> Option<RoundNumber> {
-        self.task.count_back(round, self.retained_rounds)
     }
 
     /// Durably stores an encoded sum or member list, and returns its digest.

@@ -121,7 +121,7 @@ impl Downloads {
 
     async fn load_retained_round(&self, round: RoundNumber) -> RequestResult<FinishedRound> {
         let head = self.wait_until_finished(round, Duration::ZERO).await?;
-        if self.archive.is_expired(&head, round) {
+        if head.retention.is_expired(round) {
             return Err(RequestError::from_expired_round(round));
         }
         let verified = self.archive.load_outcome(&head, round).await?;

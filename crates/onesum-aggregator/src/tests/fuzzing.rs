@@ -7,11 +7,11 @@ use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
+use crate::backup::BackupManifest;
 use crate::ledger::{
     Batch, Checkpoint, Clock, Head, LeaseRecord, NewMembers, NodeRecord, ProcessId, RoundLog,
     build_epoch_start, keys, load_epochs,
 };
-use crate::storage_admin::BackupManifest;
 
 const MUTANT_COUNT: usize = 3_000;
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -59,9 +59,9 @@ fn mutated_documents_are_refused_or_round_trip() {
     });
     fuzz_document(&BackupManifest {
         revocation_count: 2,
-        task_digest: fixture.trust.task.digest(),
         pending_round: ROUND,
         revoked_devices: vec![DeviceId([1; 16]); 3],
+        ..BackupManifest::new(fixture.trust.task.digest())
     });
 }
 

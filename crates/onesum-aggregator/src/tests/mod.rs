@@ -23,6 +23,7 @@ mod refusals;
 mod replica_probe;
 mod restored_ledger;
 mod results;
+mod retention;
 mod retries;
 mod staging;
 mod staging_memory;

@@ -20,7 +20,7 @@ pub use error::{BackendError, BackendFailure, BlobError};
 pub use name::BlobName;
 pub use repair::RepairReport;
 pub use server::{StoreConfig, StoreServer, run_store};
-pub use store::BlobStore;
+pub use store::{BlobStore, Listing};
 pub use store_set::{BackendHealth, StoreChanges, StoreId, StoreSet};
 
 /// The maximum size of a blob, in bytes.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use onesum_runtime::run_blocking;
 
@@ -18,7 +19,7 @@ const HEALTH_DIRECTORY: &str = "health-check";
 const HEALTH_CONTENT: &[u8] = b"onesum blob store, layout version 1\n";
 
 /// The location of a blob, displayed and stored as `directory/hex(digest)`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BlobName {
     /// Up to 8 segments separated by `/`. A segment has 1 to 63 ASCII letters, digits, `-`, `_` or
     /// `.`, and begins with a letter or digit.

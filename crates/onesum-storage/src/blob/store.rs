@@ -28,6 +28,16 @@ pub struct BlobStore {
     reader_index: usize,
 }
 
+/// The result of [`BlobStore::read_listing`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// What [`BlobStore::list`] returns.
+    pub names: Vec<BlobName>,
+    /// Whether every store of the archive answered. Otherwise a blob that has lost copies may exist
+    /// although `names` lacks it.
+    pub is_complete: bool,
+}
+
 impl BlobStore {
     /// Uses the archive of `stores`.
     pub fn new(stores: StoreSet) -> Self {
@@ -102,6 +112,11 @@ impl BlobStore {
     /// The result is the union over at least a majority, so it includes every blob that was put
     /// and not deleted. It may include blobs whose put or delete reached only some backends.
     pub async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BlobError> {
+        Ok(self.read_listing(directory).await?.names)
+    }
+
+    /// Like [`Self::list`], for a caller that concludes something from the absence of a name.
+    pub async fn read_listing(&self, directory: &str) -> Result<Listing, BlobError> {
         let directory = parse_list_directory(directory)?;
         let members = self.stores.get_members();
         let mut listings = FanOut::start_all(members.archive().to_vec(), |replica| {
@@ -111,9 +126,13 @@ impl BlobStore {
             .wait_for_successes(members.get_majority_count())
             .await?;
         listings.wait_for_remaining().await;
+        let is_complete = listings.successes.len() == members.archive().len();
         let names = listings.successes.into_iter().flat_map(|(_, names)| names);
         let names: BTreeSet<_> = names.filter(|name| !is_health_blob(name)).collect();
-        Ok(names.into_iter().collect())
+        Ok(Listing {
+            names: names.into_iter().collect(),
+            is_complete,
+        })
     }
 
     /// Deletes `name` from every reachable backend, and fails if those are not a majority.

@@ -55,6 +55,18 @@ pub struct StoreChanges {
     pub removed: BTreeSet<StoreId>,
 }
 
+impl StoreChanges {
+    /// Adds the changes of `other`, an earlier or later state of the same record.
+    pub fn merge(&mut self, other: &Self) {
+        for (&id, url) in &other.added {
+            self.added.entry(id).or_insert_with(|| url.clone());
+        }
+        self.removed.extend(&other.removed);
+        let mut draining_ids = self.draining.into_iter().chain(other.draining);
+        self.draining = draining_ids.find(|id| !self.removed.contains(id));
+    }
+}
+
 /// The result of a test write to one store.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackendHealth {

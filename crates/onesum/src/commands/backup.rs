@@ -104,9 +104,16 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
     for name in &report.unreadable {
         print_line(format_args!("no intact copy: {name}"))?;
     }
+    let mut missing: Vec<_> = (report.incomplete_rounds.iter())
+        .map(|rounds| format!("files of rounds {} to {}", rounds.start, rounds.end.0 - 1))
+        .collect();
+    if missing.is_empty() && !report.unreadable.is_empty() {
+        missing.push("the blobs listed above".into());
+    }
     ensure!(
-        report.unreadable.is_empty(),
-        "the blobs listed above are corrupt at the source; all others were copied"
+        missing.is_empty(),
+        "{} are intact in neither the backup nor the stores that answered, and all else was copied; start any store that is down, or restore a complete copy of the backup",
+        missing.join(", and ")
     );
     Ok(ExitCode::SUCCESS)
 }

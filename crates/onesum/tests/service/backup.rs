@@ -42,8 +42,8 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
             .run_operator_command("backup saved")
             .contains("blobs copied: 0\n")
     );
-    // The manifest, a certificate, a sum and a member list.
-    assert_eq!(list_files(&service.workspace.resolve("saved")).len(), 4);
+    // The manifest, the lock, a certificate, a sum and a member list.
+    assert_eq!(list_files(&service.workspace.resolve("saved")).len(), 5);
     service.fill_round(2, 10).await;
 
     service.kill_nodes(&AGGREGATORS);
@@ -260,19 +260,19 @@ async fn recovery_does_not_replace_the_restore_of_a_lost_revocation() {
     (service.workspace).expect_failure("recover task", 1, "onesum restore");
 }
 
-async fn recover_task(service: &mut Service, epoch: u64) {
+pub async fn recover_task(service: &mut Service, epoch: u64) {
     service.workspace.expect_success("recover task --force");
     wait_for_epoch(service, epoch).await;
 }
 
-async fn abort_empty_round(service: &Service, round: u64) {
+pub async fn abort_empty_round(service: &Service, round: u64) {
     service.wait_for_round(round).await;
     service.run_operator_command(&format!("close {round}"));
     service.wait_for_outcome(round).await;
 }
 
 /// Stops the aggregators, and deletes the local ledger and stores.
-fn lose_storage(service: &mut Service) {
+pub fn lose_storage(service: &mut Service) {
     service.kill_nodes(&AGGREGATORS);
     empty_directory(&service.workspace.resolve("task/storage"));
 }

@@ -3,6 +3,7 @@
 //! Rounds last an hour and end with `onesum close`, except where the deadline itself is tested.
 
 mod backup;
+mod backup_manifest;
 mod browser;
 #[path = "../support/cache.rs"]
 mod cache;

@@ -1,0 +1,137 @@
+//! Copies blobs between a backup and the stores, and finds the rounds that the destination lacks.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task, Verdict};
+use onesum_storage::{BlobError, BlobName, BlobStore};
+
+use super::manifest::BackupManifest;
+use crate::blobs::{OUTCOMES, build_result_name, parse_round};
+use crate::error::Result;
+
+/// Each copy holds one blob in memory.
+const CONCURRENT_COPY_COUNT: usize = 4;
+
+/// What a backup or a restore copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BackupReport {
+    /// The last round whose certificate the destination holds.
+    pub last_round: Option<RoundNumber>,
+    /// The blobs of which the destination had no intact copy.
+    pub copied_count: usize,
+    /// The revoked devices.
+    pub revoked_count: usize,
+    /// Listed blobs of which neither the source nor the destination has an intact copy.
+    pub unreadable: Vec<BlobName>,
+    /// The finished rounds that lack their certificate or a retained file, except those that an
+    /// earlier backup has reported.
+    pub incomplete_rounds: Vec<Range<RoundNumber>>,
+}
+
+/// What the destination of a copy holds. Each blob has been checked against its digest.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub intact: BTreeSet<BlobName>,
+    pub unreadable: Vec<BlobName>,
+    /// The intact certificates, of any epoch. Their signatures have not been checked.
+    pub certificates: Vec<Certificate<Outcome>>,
+    copied_count: usize,
+}
+
+/// Copies each of `names` of which `destination` has no intact copy.
+pub(super) async fn copy_blobs(
+    source: &BlobStore,
+    destination: &BlobStore,
+    names: BTreeSet<BlobName>,
+) -> Result<Contents> {
+    let copy_blob = async |name: BlobName| {
+        // After any error, including that of a bad sector, the copy is written again.
+        if let Ok(content) = destination.get(&name).await {
+            return Ok((name, Some((content, false))));
+        }
+        match source.get(&name).await {
+            Ok(content) => {
+                destination.put(&name.directory, content.clone()).await?;
+                Ok((name, Some((content, true))))
+            }
+            Err(BlobError::NotFound(_)) => Ok((name, None)),
+            Err(error) => Err(error),
+        }
+    };
+    let mut copies = (futures::stream::iter(names).map(copy_blob)).buffered(CONCURRENT_COPY_COUNT);
+    let mut contents = Contents::default();
+    while let Some((name, copy)) = copies.try_next().await? {
+        let Some((content, is_copied)) = copy else {
+            contents.unreadable.push(name);
+            continue;
+        };
+        if name.directory.starts_with(OUTCOMES) {
+            (contents.certificates).push(Certificate::from_bytes(&content)?);
+        }
+        contents.copied_count += usize::from(is_copied);
+        contents.intact.insert(name);
+    }
+    Ok(contents)
+}
+
+impl Contents {
+    /// Lists the rounds before the pending round of `manifest` that lack a retained file or, outside
+    /// a gap, their certificate.
+    pub fn find_incomplete_rounds(
+        &self,
+        task: &Task,
+        manifest: &BackupManifest,
+    ) -> BTreeSet<RoundNumber> {
+        let mut incomplete: BTreeSet<_> = self.unreadable.iter().filter_map(parse_round).collect();
+        let mut certified = BTreeSet::new();
+        for outcome in self.list_outcomes(task) {
+            let round = outcome.round();
+            let has_file = |digest| self.intact.contains(&build_result_name(round, digest));
+            let has_files = has_file(outcome.list_digest)
+                && match outcome.verdict {
+                    Verdict::Published { sum_digest, .. } => has_file(sum_digest),
+                    Verdict::Aborted { .. } => true,
+                };
+            certified.insert(round);
+            if !has_files && !manifest.retention.is_expired(round) {
+                incomplete.insert(round);
+            }
+        }
+        let finished = (1..).map_while(|age| task.count_back(manifest.pending_round, age));
+        incomplete.extend(finished.filter(|round| !certified.contains(round)));
+        incomplete.retain(|&round| round < manifest.pending_round);
+        incomplete
+    }
+
+    pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
+        let mut incomplete_rounds = self.find_incomplete_rounds(task, manifest);
+        incomplete_rounds.retain(|&round| !manifest.is_lost(round));
+        let mut unreadable = self.unreadable.clone();
+        unreadable.retain(|name| {
+            !manifest.is_expired(name)
+                && !parse_round(name).is_some_and(|one| manifest.is_lost(one))
+        });
+        BackupReport {
+            last_round: self.list_outcomes(task).map(Outcome::round).max(),
+            copied_count: self.copied_count,
+            revoked_count: manifest.revoked_devices.len(),
+            unreadable,
+            incomplete_rounds: group_rounds(incomplete_rounds),
+        }
+    }
+
+    fn list_outcomes(&self, task: &Task) -> impl Iterator<Item = &Outcome> {
+        (self.certificates.iter().map(|one| &one.statement))
+            .filter(|outcome| outcome.belongs_to(task))
+    }
+}
+
+/// Joins consecutive rounds into ranges.
+pub(super) fn group_rounds(rounds: BTreeSet<RoundNumber>) -> Vec<Range<RoundNumber>> {
+    let rounds = Vec::from_iter(rounds);
+    (rounds.chunk_by(|left, right| left.next() == *right))
+        .map(|group| group[0]..group[group.len() - 1].next())
+        .collect()
+}

@@ -1,0 +1,98 @@
+//! Returns a backup's content to the stores and the ledger.
+
+use std::path::Path;
+
+use onesum_storage::CommitStatus;
+
+use super::contents::{BackupReport, Contents, copy_blobs};
+use super::directory::BackupDirectory;
+use super::manifest::BackupManifest;
+use crate::config::AggregatorConfig;
+use crate::error::Result;
+use crate::ledger::Retention;
+use crate::recovery::LostRevocations;
+use crate::storage_admin::StorageAdmin;
+
+/// What a restore did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RestoreReport {
+    /// What it copied, if it had a backup.
+    pub backup: Option<BackupReport>,
+    /// Whether the ledger became the task's.
+    pub is_ledger_adopted: bool,
+}
+
+impl StorageAdmin {
+    /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
+    pub async fn connect_for_restore(config: &AggregatorConfig) -> Result<Self> {
+        let this = Self::connect(config).await?;
+        let Some(chain) = this.ledger_admin.fetch_later_epoch().await else {
+            return Ok(this);
+        };
+        (this.admin.begin_epoch(&chain, this.round_duration)).await?;
+        Self::connect(config).await
+    }
+
+    /// Adds the content of the backup in `directory`, if there is one, to the stores and the ledger.
+    /// Then makes that ledger the task's, as [`crate::LedgerAdmin::adopt_ledger`] does. Call it on
+    /// the result of [`Self::connect_for_restore`].
+    pub async fn restore_storage(
+        &self,
+        directory: Option<&Path>,
+        lost_revocations: LostRevocations,
+    ) -> Result<RestoreReport> {
+        let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
+        if let Some(directory) = directory {
+            let backup = BackupDirectory::open(directory)?;
+            manifest = backup.read_manifest(&self.task)?;
+            let retention = self.restore_settings(&manifest).await?;
+            self.apply_configured_retention(&mut manifest);
+            manifest.retention.merge(&retention);
+            let contents = self.restore_blobs(&backup, &manifest).await?;
+            let trust = self.admin.read_trust().await?;
+            let task = match trust.with_epochs(&manifest.epochs)?.task {
+                earlier if trust.task.descends_from(earlier.digest()) => trust.task,
+                later_or_forked => later_or_forked,
+            };
+            report = Some(contents.build_report(&task, &manifest));
+        }
+        let adoption = self.ledger_admin.restore_ledger(
+            &manifest.revoked_devices,
+            manifest.revocation_count,
+            self.round_duration,
+            lost_revocations,
+        );
+        Ok(RestoreReport {
+            backup: report,
+            is_ledger_adopted: adoption.await?,
+        })
+    }
+
+    /// Merges the store changes and the retention of `manifest` into the ledger, and returns the
+    /// merged retention.
+    async fn restore_settings(&self, manifest: &BackupManifest) -> Result<Retention> {
+        (self.ledger_admin.initialize_ledger(self.round_duration)).await?;
+        loop {
+            let head = self.read_head().await?;
+            let (mut changes, mut retention) = (head.get_store_changes(), head.retention.clone());
+            changes.merge(&manifest.store_changes);
+            retention.merge(&manifest.retention);
+            self.blobs.stores().apply_changes(&changes)?;
+            let transaction = head.put_retention(head.build_store_changes(changes), &retention);
+            if self.admin.ledger.commit(transaction).await? != CommitStatus::Conflict {
+                return Ok(retention);
+            }
+        }
+    }
+
+    async fn restore_blobs(
+        &self,
+        backup: &BackupDirectory,
+        manifest: &BackupManifest,
+    ) -> Result<Contents> {
+        let mut names = backup.list_blobs().await?;
+        names.extend(manifest.blobs.iter().cloned());
+        names.retain(|name| !manifest.is_expired(name));
+        copy_blobs(&backup.blobs, &self.blobs, names).await
+    }
+}

@@ -1,0 +1,126 @@
+//! Creates a backup, or brings one up to date.
+
+use std::path::Path;
+
+use onesum_protocol::{Document, Task};
+
+use super::contents::{BackupReport, copy_blobs, group_rounds};
+use super::directory::BackupDirectory;
+use super::manifest::BackupManifest;
+use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
+use crate::error::Result;
+use crate::ledger::{Head, Retention, read_revoked_devices};
+use crate::storage_admin::StorageAdmin;
+
+/// Which sums and member lists [`StorageAdmin::write_backup`] leaves in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResultRetention {
+    /// All that it has ever copied there.
+    All,
+    /// Those of the last `retained_rounds`.
+    RetainedRounds,
+}
+
+impl StorageAdmin {
+    /// Creates a backup in `directory`, or brings the one there up to date. It is safe during a round.
+    /// It fails, and changes nothing, if the ledger is behind that backup.
+    pub async fn write_backup(
+        &self,
+        directory: &Path,
+        retention: ResultRetention,
+    ) -> Result<BackupReport> {
+        let (backup, task) = (BackupDirectory::open(directory)?, &self.task);
+        let _lock = backup.acquire_lock()?;
+        let mut manifest = self.build_manifest(&backup, task).await?;
+
+        if let Some(certificate) = &manifest.last_certificate {
+            // The latest certificate reaches the stores only some time after the ledger.
+            let round_directory = build_outcome_directory(certificate.statement.round());
+            let content = certificate.to_bytes().into();
+            backup.blobs.put(&round_directory, content).await?;
+        }
+        let mut names = backup.list_blobs().await?;
+        names.append(&mut manifest.blobs);
+        names.retain(|name| !manifest.is_expired(name));
+        let mut is_listing_complete = true;
+        for directory in list_archive_directories(manifest.pending_round) {
+            let listing = self.blobs.read_listing(&directory).await?;
+            is_listing_complete &= listing.is_complete;
+            names.extend(listing.names);
+        }
+        let contents = copy_blobs(&self.blobs, &backup.blobs, names).await?;
+
+        // A running aggregator may have deleted the results that expired during the copy.
+        (manifest.retention).merge(&self.read_head().await?.retention);
+        let report = contents.build_report(task, &manifest);
+        if is_listing_complete {
+            manifest.lost_rounds = group_rounds(contents.find_incomplete_rounds(task, &manifest));
+        }
+        let intact = contents.intact.into_iter();
+        manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
+        backup.write_manifest(&manifest)?;
+
+        if retention == ResultRetention::RetainedRounds {
+            for name in backup.blobs.list(RESULTS).await? {
+                if manifest.is_expired(&name) {
+                    backup.blobs.delete(&name).await?;
+                }
+            }
+        }
+        Ok(report)
+    }
+
+    /// Gives `manifest` the boundary of this configuration if it has no retention: it, or its ledger,
+    /// was last written by a release before 0.4.
+    pub(super) fn apply_configured_retention(&self, manifest: &mut BackupManifest) {
+        if manifest.retention == Retention::default() {
+            let boundary = (self.task).count_back(manifest.pending_round, self.retained_rounds);
+            manifest.retention = Retention::from_boundary(boundary);
+        }
+    }
+
+    /// Returns the manifest of `backup` with the ledger's current records.
+    async fn build_manifest(
+        &self,
+        backup: &BackupDirectory,
+        task: &Task,
+    ) -> Result<BackupManifest> {
+        let head = self.read_head().await?;
+        let task_digest = task.root().digest();
+        let previous = backup.find_manifest(task)?;
+        let previous = previous.unwrap_or_else(|| BackupManifest::new(task_digest));
+        let mut manifest = BackupManifest {
+            pending_round: head.pending_round(),
+            // Read after the head, so that it includes every command that the head counts.
+            revoked_devices: read_revoked_devices(&*self.admin.ledger, "").await?,
+            revocation_count: head.get_lineage().revocation_count,
+            epochs: task.to_chain(),
+            last_certificate: head.last_certificate().cloned(),
+            store_changes: head.get_store_changes(),
+            retention: head.retention.clone(),
+            ..BackupManifest::new(task_digest)
+        };
+        let regression = (manifest.find_regression(&previous))
+            .or(has_lost_revocations(&head, &previous).then_some("revocations"));
+        if let Some(records) = regression {
+            let reason = format!("it has {records} that the ledger lost; restore it first");
+            return Err(backup.describe_error(reason));
+        }
+        manifest.store_changes.merge(&previous.store_changes);
+        manifest.retention.merge(&previous.retention);
+        self.apply_configured_retention(&mut manifest);
+        let certificates = (previous.last_certificate.into_iter()).chain(manifest.last_certificate);
+        Ok(BackupManifest {
+            last_certificate: certificates.max_by_key(|one| one.statement.round()),
+            blobs: previous.blobs,
+            lost_rounds: previous.lost_rounds,
+            ..manifest
+        })
+    }
+}
+
+/// Covers the revocations that no command count includes. Reinstating a device leaves a version, so
+/// a ledger without one has lost its records.
+fn has_lost_revocations(head: &Head, previous: &BackupManifest) -> bool {
+    head.revocations_version.is_none() && !previous.revoked_devices.is_empty()
+}

@@ -1,0 +1,104 @@
+//! A backup lists and verifies its content, never goes back, and has one writer at a time.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use onesum_cluster::Backend;
+
+use crate::backup::{abort_empty_round, lose_storage, recover_task};
+use crate::copies::{FIRST_RECOVERED_ROUND, wait_for_epoch};
+use crate::harness::{AGGREGATORS, Service, build_options};
+use crate::ledger_copies::wait_until_unready;
+use crate::support::list_files;
+
+async fn start_with_finished_rounds(round_count: u64) -> Service {
+    let service = Service::start(build_options(Backend::Local)).await;
+    for round in 1..=round_count {
+        abort_empty_round(&service, round).await;
+    }
+    service
+}
+
+fn corrupt_files(directory: &Path) {
+    for path in list_files(directory) {
+        fs::write(path, "corrupt").unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_of_a_lost_ledger_is_refused() {
+    let mut service = start_with_finished_rounds(0).await;
+    recover_task(&mut service, 1).await;
+    for offset in 0..2 {
+        abort_empty_round(&service, FIRST_RECOVERED_ROUND + offset).await;
+    }
+    service.run_operator_command("backup saved");
+
+    lose_storage(&mut service);
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
+    service.expect_operator_failure("backup saved", "restore it first");
+    service.run_operator_command("restore saved");
+    wait_for_epoch(&mut service, 1).await;
+    service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
+    service.run_operator_command("backup saved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_and_restore_replace_corrupt_copies() {
+    let mut service = start_with_finished_rounds(1).await;
+    service.run_operator_command("repair");
+    service.run_operator_command("backup saved");
+    corrupt_files(&service.workspace.resolve("saved/blobs/results/1"));
+    let output = service.run_operator_command("backup saved");
+    assert!(output.contains("blobs copied: 1\n"), "{output}");
+
+    service.kill_nodes(&AGGREGATORS);
+    for index in 0..3 {
+        let directory = format!("task/storage/blobs-{index}/results/1");
+        corrupt_files(&service.workspace.resolve(&directory));
+    }
+    service.run_operator_command("restore saved");
+    service.start_nodes().await;
+    service.run_client_command("audit --to 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_names_the_rounds_that_a_partial_copy_lacks() {
+    let mut service = start_with_finished_rounds(3).await;
+    service.run_operator_command("backup saved");
+    let [original, moved] = ["saved/blobs", "moved"].map(|path| service.workspace.resolve(path));
+    fs::rename(&original, &moved).unwrap();
+
+    lose_storage(&mut service);
+    service.expect_operator_failure("restore saved", "rounds 1 to 3");
+    fs::rename(moved, original).unwrap();
+    service.run_operator_command("restore saved");
+    service.start_nodes().await;
+    service.run_client_command("audit --to 3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_reports_a_round_that_every_store_lost_once() {
+    let mut service = start_with_finished_rounds(3).await;
+    service.run_operator_command("repair");
+    service.kill_nodes(&AGGREGATORS);
+    for index in 0..3 {
+        let directory = format!("task/storage/blobs-{index}/outcomes/0/2");
+        fs::remove_dir_all(service.workspace.resolve(&directory)).unwrap();
+    }
+    service.expect_operator_failure("backup saved", "rounds 2 to 2");
+    service.run_operator_command("backup saved");
+    service.run_operator_command("restore saved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_backup_of_one_directory_is_refused() {
+    let service = start_with_finished_rounds(0).await;
+    service.run_operator_command("backup saved");
+    let lock = File::create(service.workspace.resolve("saved/backup.lock")).unwrap();
+    lock.lock().unwrap();
+    service.expect_operator_failure("backup saved", "another `onesum backup`");
+    lock.unlock().unwrap();
+    service.run_operator_command("backup saved");
+}
