@@ -41,15 +41,17 @@ def clip_update(parameters: Parameters, update: Sequence[int], rounding_key: byt
     if squared_norm <= bound**2:
         return list(update)
     norm = isqrt(squared_norm - 1) + 1
-    min_scale = (max(bound - isqrt(len(update)) - 1, 0) << 32) // norm
-    max_scale = (bound << 32) // norm
+    min_scale = (max(bound - isqrt(len(update)) - 1, 0) << 63) // norm
+    max_scale = (bound << 63) // norm
     stream = _open_stream("clipping dither", rounding_key)
     dithers = [stream.read_integer(4) for _ in update]
 
     def scale_update(step: int) -> list[int]:
         scale = min_scale + (max_scale - min_scale) * step // 1024
         pairs = zip(update, dithers, strict=True)
-        return [(abs(x) * scale + dither >> 32) * (-1 if x < 0 else 1) for x, dither in pairs]
+        return [
+            ((abs(x) * scale >> 31) + dither >> 32) * (-1 if x < 0 else 1) for x, dither in pairs
+        ]
 
     def is_too_long(step: int) -> bool:
         return sum(value * value for value in scale_update(step)) > bound**2

@@ -10,9 +10,11 @@ use onesum_aggregator::{
     DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS, MemoryBudget,
     MemoryLimit,
 };
+use onesum_crypto::Layout;
 use onesum_launcher::{Ceremony, find_enclave_binary, measure_binary};
 use onesum_protocol::{
-    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskParameters, Trust,
+    Digest, MIN_MEMBER_COUNT, RoundNumber, SELECT_ALL_PPM, SigningKey, Task, TaskError,
+    TaskParameters, Trust,
 };
 use onesum_transport::pki::Authority;
 
@@ -37,7 +39,8 @@ pub struct InitOptions {
     pub max_clients: u32,
     /// The fewest members whose sum is released, from [`MIN_MEMBER_COUNT`] to `max_clients`.
     pub min_member_count: u32,
-    /// The Euclidean norm to which devices clip their updates, if any.
+    /// The Euclidean norm to which devices clip their updates. The default is the norm of the
+    /// largest update, which clips none.
     pub norm_bound: Option<u64>,
     /// The fraction of enrolled devices that each round selects, from 0.000001 to 1.
     pub selection_rate: f64,
@@ -117,7 +120,7 @@ impl InitOptions {
             value_bits: task.value_bits,
             max_clients: task.max_clients,
             min_member_count: task.min_member_count,
-            norm_bound: task.norm_bound,
+            norm_bound: trust.task.layout().clipping_bound(),
             selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
             schema_digest: task.schema_digest,
             has_models: trust.has_models,
@@ -128,6 +131,16 @@ impl InitOptions {
             enrolment_key: Some(authority.join(layout::ENROLMENT_KEY_FILE)),
             ..Self::DEFAULT
         })
+    }
+
+    /// Returns the layout of the task that these options create.
+    pub fn select_layout(&self) -> Result<Layout, TaskError> {
+        Ok(Layout::for_new_task(
+            self.dimension as usize,
+            self.value_bits,
+            self.max_clients,
+            self.norm_bound,
+        )?)
     }
 }
 
@@ -197,7 +210,7 @@ impl Plan {
             enrolment_key: enrolment_key.public_key(),
             voting_keys: ceremony.voting_keys(),
             min_member_count: options.min_member_count,
-            norm_bound: options.norm_bound,
+            norm_bound: options.select_layout()?.norm_bound(),
             first_round: RoundNumber::FIRST,
         })?;
         let aggregator = choose_aggregator_settings(directory, options, &task)?;

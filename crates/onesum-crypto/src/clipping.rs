@@ -15,8 +15,11 @@ use crate::layout::Layout;
 use crate::shape::UpdateError;
 use crate::simd::dispatch;
 
-/// The fractional bits of a scale, and the width of a dither.
-const SCALE_BITS: u32 = 32;
+/// The fractional bits of a scale. A norm is below 2^44, so the scale of a bound of 1 keeps 19 bits.
+const SCALE_BITS: u32 = 63;
+
+/// The width of a dither, and the fractional bits of a scaled value before its rounding.
+const DITHER_BITS: u32 = 32;
 
 /// The steps of the bisection, each one pass over the update. It forgoes a norm of about
 /// `sqrt(dimension) / 2^SEARCH_BITS` at most.
@@ -26,7 +29,7 @@ const SEARCH_BITS: u32 = 10;
 pub struct ClippedUpdate<'a> {
     pub(crate) layout: Layout,
     input: &'a [i32],
-    /// Replaces `input` if the layout has a bound, whether or not the norm exceeds it.
+    /// Replaces `input` if any update can exceed the layout's bound, whether or not this one does.
     scaled: Option<Buffer<i32>>,
     is_clipped: Choice,
 }
@@ -110,14 +113,14 @@ struct Clipper<'a> {
 }
 
 impl<'a> Clipper<'a> {
-    /// Checks `values`, and returns `None` if `layout` has no bound.
+    /// Checks `values`, and returns `None` if no update can exceed the bound of `layout`.
     fn new(
         layout: &Layout,
         values: &'a [i32],
         exact_ranges: &'a [Range<usize>],
     ) -> Result<Option<Self>, UpdateError> {
         layout.check_update(values)?;
-        let Some(norm_bound) = layout.norm_bound() else {
+        let Some(norm_bound) = layout.clipping_bound() else {
             return Ok(None);
         };
         let sum_ranges = |ranges: &[Range<usize>]| -> u128 {
@@ -146,7 +149,7 @@ impl<'a> Clipper<'a> {
         // Each element holds its dither until it is replaced by the scaled value.
         let mut output = Buffer::new(self.values.len().next_multiple_of(64 / size_of::<i32>()));
         Keystream::new("onesum v2 clipping dither", rounding_key, 0).fill(&mut output);
-        let scale = self.search_scale(&output).into();
+        let scale = self.search_scale(&output);
         let scale = u64::conditional_select(&(1 << SCALE_BITS), &scale, self.is_clipped());
         for range in &self.scaled_ranges {
             let (values, output) = (&self.values[range.clone()], &mut output[range.clone()]);
@@ -159,7 +162,7 @@ impl<'a> Clipper<'a> {
     }
 
     /// Returns a scale below 1 at which the values, rounded with `dithers`, fit the bound.
-    fn search_scale(&self, dithers: &[i32]) -> u32 {
+    fn search_scale(&self, dithers: &[i32]) -> u64 {
         let bound = compute_square_root(*self.squared_bound);
         let norm = u128::from(compute_square_root(self.squared_norm.wrapping_sub(1))) + 1;
         let divide_by_norm = |dividend: u64| {
@@ -171,19 +174,19 @@ impl<'a> Clipper<'a> {
         let is_below_margin = is_less(bound.into(), margin.into());
         let min_norm = u64::conditional_select(&bound.wrapping_sub(margin), &0, is_below_margin);
         let (min_scale, max_scale) = (divide_by_norm(min_norm), divide_by_norm(bound));
-        let interpolate_scale = |step: u64| {
-            let offset = ((max_scale - min_scale) * step) >> SEARCH_BITS;
-            (min_scale + offset) as u32
+        let interpolate_scale = |step: u128| {
+            let offset = (u128::from(max_scale - min_scale) * step) >> SEARCH_BITS;
+            min_scale + offset as u64
         };
         let step = find_largest(SEARCH_BITS, *self.squared_bound, |step| {
-            let scale = interpolate_scale(step as u64);
+            let scale = interpolate_scale(step);
             let sum_range = |range: &Range<usize>| {
                 let (values, dithers) = (&self.values[range.clone()], &dithers[range.clone()]);
                 sum_scaled_squares(values, dithers, scale)
             };
             self.scaled_ranges.iter().map(sum_range).sum()
         });
-        interpolate_scale(step)
+        interpolate_scale(step.into())
     }
 }
 
@@ -207,8 +210,8 @@ fn sum_squares(values: &[i32]) -> u128 {
     dispatch!(|_simd| sum_squared_magnitudes(values.iter().map(|value| value.unsigned_abs())))
 }
 
-fn sum_scaled_squares(values: &[i32], dithers: &[i32], scale: u32) -> u128 {
-    let scale_pair = |(value, dither): (&i32, &i32)| scale_magnitude(*value, scale.into(), *dither);
+fn sum_scaled_squares(values: &[i32], dithers: &[i32], scale: u64) -> u128 {
+    let scale_pair = |(value, dither): (&i32, &i32)| scale_magnitude(*value, scale, *dither);
     dispatch!(|_simd| sum_squared_magnitudes(values.iter().zip(dithers).map(scale_pair)))
 }
 
@@ -236,6 +239,10 @@ fn scale_values(values: &[i32], scale: u64, output: &mut [i32]) {
 /// Rounds up with a probability equal to the fractional part, if `dither` is uniform.
 #[inline(always)]
 fn scale_magnitude(value: i32, scale: u64, dither: i32) -> u32 {
-    let product = u64::from(value.unsigned_abs()) * scale;
-    ((product + u64::from(dither.cast_unsigned())) >> SCALE_BITS) as u32
+    const LOW_BITS: u32 = SCALE_BITS - DITHER_BITS;
+    // Unlike one product of 128 bits, two of 64 vectorize.
+    let (high, low) = (scale >> LOW_BITS, scale % (1 << LOW_BITS));
+    let magnitude = u64::from(value.unsigned_abs());
+    let product = magnitude * high + ((magnitude * low) >> LOW_BITS);
+    ((product + u64::from(dither.cast_unsigned())) >> DITHER_BITS) as u32
 }

@@ -38,7 +38,8 @@ impl Layout {
     /// Describes sums of up to `max_clients` vectors of `dimension` signed `value_bits`-bit values.
     ///
     /// Devices clip their updates to the Euclidean `norm_bound`, and an upload of 2.9 times that
-    /// norm is refused. With `None`, the bound is the norm of the largest update.
+    /// norm is refused. With `None`, the bound is the norm of the largest update, but only honest
+    /// sums fit: a new task takes [`Self::for_new_task`].
     pub fn new(
         dimension: usize,
         value_bits: u32,
@@ -76,6 +77,21 @@ impl Layout {
             .expect("one slot is binding with ten primes"))
     }
 
+    /// Like [`Self::new`], but the slots hold the sum of any accepted uploads. So a `norm_bound` of
+    /// `None` becomes the norm of the largest update.
+    pub fn for_new_task(
+        dimension: usize,
+        value_bits: u32,
+        max_clients: u32,
+        norm_bound: Option<u64>,
+    ) -> Result<Self, LayoutError> {
+        let bound = Self::new(dimension, value_bits, max_clients, norm_bound)?.value_bound();
+        Self::new(dimension, value_bits, max_clients, Some(bound)).map_err(|error| match error {
+            LayoutError::NormBound { maximum, .. } => LayoutError::NormBoundRequired { maximum },
+            error => error,
+        })
+    }
+
     /// The number of values in an update.
     pub fn dimension(&self) -> usize {
         self.shape.dimension
@@ -99,6 +115,11 @@ impl Layout {
     /// The Euclidean norm to which devices clip their updates, if the task has one.
     pub fn norm_bound(&self) -> Option<u64> {
         self.norm_bound
+    }
+
+    /// The norm bound, if it is below the norm of the largest update.
+    pub fn clipping_bound(&self) -> Option<u64> {
+        (self.norm_bound).filter(|&bound| bound < compute_default_bound(&self.shape))
     }
 
     /// The size of an upload's body in bytes.

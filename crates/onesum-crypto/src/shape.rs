@@ -39,6 +39,14 @@ pub enum LayoutError {
         /// The largest permitted bound.
         maximum: u64,
     },
+    /// Without a norm bound, the sum of accepted uploads could exceed 64 bits.
+    #[error(
+        "with this dimension, value_bits and max_clients, a sum of accepted uploads could exceed 64 bits; lower one of them, or set a norm_bound of at most {maximum}"
+    )]
+    NormBoundRequired {
+        /// The largest permitted bound.
+        maximum: u64,
+    },
 }
 
 /// An update does not fit the layout.

@@ -4,7 +4,7 @@ use onesum_crypto::Layout;
 
 use crate::{Schema, SchemaParameters};
 
-/// The default task, whose upload of 32-bit values has 14.0 MB.
+/// The shape whose honest sums of 32-bit values need an upload of 14.0 MB.
 const REFERENCE_DIMENSION: usize = 2_000_000;
 const REFERENCE_MAX_CLIENTS: u32 = 65_535;
 

@@ -196,3 +196,15 @@ fn extreme_values_are_exact_in_the_largest_layout() {
             .map(i64::from))
     );
 }
+
+#[test]
+fn clipping_gives_the_same_mean_however_large_the_update() {
+    let layout = Layout::new(10_000, 32, 1000, Some(99)).unwrap();
+    for value in [1_000, 1 << 20, 1 << 29, 1 << 30, i32::MAX, i32::MIN] {
+        let values = vec![value; layout.dimension()];
+        let update = ClippedUpdate::new(&layout, &values, &[], &[0; 32]).unwrap();
+        // The bound admits 99^2 values of magnitude 1, and a step of the search adds about 10.
+        let count = update.values().iter().sum::<i32>() * value.signum();
+        assert!((9_770..=9_801).contains(&count), "{value}: {count}");
+    }
+}

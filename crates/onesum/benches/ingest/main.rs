@@ -53,7 +53,7 @@ struct Arguments {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let layout = Layout::new(
+    let layout = Layout::for_new_task(
         arguments.dimension as usize,
         32,
         InitOptions::DEFAULT.max_clients,

@@ -7,7 +7,6 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
-use onesum_crypto::Layout;
 
 use super::tensor_arguments::{describe_unusable, read_schema};
 use crate::output::{format_up_command, print_line};
@@ -86,7 +85,7 @@ pub struct PolicyArguments {
     /// Fewest members whose sum is released, 1000 to the task's max_clients [default: 1000]
     #[arg(long, value_name = "N")]
     pub min_member_count: Option<u32>,
-    /// Euclidean norm to which devices clip their integer updates; a schema has clip_norm instead [default: none]
+    /// Euclidean norm to which devices clip their integer updates; a schema has clip_norm instead [default: no update is clipped]
     #[arg(long, value_name = "N")]
     pub norm_bound: Option<u64>,
 }
@@ -163,13 +162,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         show_path(layout::TRUST_FILE),
         show_path(layout::AUTHORITY_DIRECTORY)
     ))?;
-    let upload_size = Layout::new(
-        options.dimension as usize,
-        options.value_bits,
-        options.max_clients,
-        options.norm_bound,
-    )?
-    .upload_size();
+    let upload_size = options.select_layout()?.upload_size();
     print_line(format_args!("Each upload is {upload_size} bytes."))?;
     if options.hosts.is_some() {
         print_line(

@@ -25,7 +25,10 @@ fn defaults_describe_the_full_size_task() {
         (2_000_000, 32, 65_535, 1_000_000)
     );
     assert_eq!((trust.version, task.first_round.0), (2, 1));
-    assert_eq!((task.min_member_count, task.norm_bound), (1_000, None));
+    assert_eq!(
+        (task.min_member_count, task.norm_bound),
+        (1_000, Some(3_037_000_499_977))
+    );
     assert_eq!(trust.tls_authority, None);
     assert!(
         workspace
@@ -164,7 +167,7 @@ fn invalid_options_are_usage_errors_and_write_nothing() {
 
 #[test]
 fn a_memory_budget_that_limits_rounds_or_exceeds_the_host_gives_a_warning() {
-    for (budget_mib, expected_message) in [(512, "holds rounds of"), (999_999_999, "but the host")]
+    for (budget_mib, expected_message) in [(577, "holds rounds of"), (999_999_999, "but the host")]
     {
         let workspace = Workspace::new();
         workspace.expect_failure(
@@ -244,4 +247,23 @@ fn task_from_a_deployment_with_a_schema_needs_a_schema() {
 fn trust_file_is_private_because_it_holds_the_url_key() {
     let workspace = Workspace::with_deployment("");
     assert_eq!(get_mode(&workspace.resolve("task/trust.toml")), 0o600);
+}
+
+#[test]
+fn a_task_without_a_chosen_bound_has_that_of_its_largest_update() {
+    let workspace = Workspace::with_deployment("--value-bits 16");
+    workspace.expect_success("init next --from task --dimension 400");
+    for (directory, expected) in [("task", 10 << 15), ("next", 20 << 15)] {
+        let text = workspace.read_text(&format!("{directory}/trust.toml"));
+        let trust = onesum_protocol::Trust::from_toml(&text).unwrap();
+        assert_eq!(trust.task.layout().norm_bound(), Some(expected));
+    }
+}
+
+#[test]
+fn a_task_whose_accepted_sums_exceed_64_bits_needs_a_bound() {
+    let workspace = Workspace::new();
+    let command = "init task --dimension 9000000 --max-clients 500000";
+    workspace.expect_failure(command, 2, "set a norm_bound");
+    workspace.expect_success(&format!("{command} --norm-bound 1000000"));
 }
