@@ -26,6 +26,7 @@ class Average:
 
     tensors: Tensors
     total_weight: int
+    member_count: int
     metrics: dict[str, float]
     replies: list[Message]
 
@@ -35,6 +36,8 @@ class Averager:
 
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
         schema.check_task(client.trust)
+        # A schema that decodes no sum must fail before the nodes train.
+        schema.decode_sum(np.zeros(schema.dimension, np.int64))
         self._client = client
         self._schema = schema
         self._train_seconds = train_seconds or 0
@@ -83,7 +86,7 @@ class Averager:
             logger.warning("the model is unchanged after %r, which has no mean", result)
             return None
         tensors = add_baseline(mean.tensors, baseline)
-        return Average(tensors, mean.total_weight, mean.metrics, replies)
+        return Average(tensors, mean.total_weight, result.member_count, mean.metrics, replies)
 
     def _compute_start_delay(self) -> float:
         """Returns the delay after which training ends by the middle of the round."""

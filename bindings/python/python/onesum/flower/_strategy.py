@@ -13,7 +13,13 @@ from flwr.serverapp.strategy import Result, Strategy
 from onesum import Client, Schema
 from onesum.flower._averager import Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
-from onesum.flower._tensors import build_array_record, name_tensors, restore_types
+from onesum.flower._tensors import (
+    build_array_record,
+    name_tensors,
+    order_tensors,
+    restore_types,
+    widen_types,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +56,7 @@ class OnesumStrategy(Strategy):
         self._averager = Averager(client, schema, train_seconds)
         self._weighted_by_key = weighted_by_key
         self._train_messages: list[Message] = []
+        self._tensor_names: list[str] = []
         self._grid: Grid | None = None
 
     def start(
@@ -84,6 +91,7 @@ class OnesumStrategy(Strategy):
                 "OnesumStrategy must be the outermost strategy, and be run by its own start(): a "
                 "wrapper can neither clip single updates nor add noise before the mean is published"
             )
+        self._tensor_names = list(arrays)
         messages = self._strategy.configure_train(server_round, arrays, config, grid)
         self._train_messages = list(messages)
         return []
@@ -106,7 +114,9 @@ class OnesumStrategy(Strategy):
         )
         content = RecordDict(
             {
-                "arrays": build_array_record(mean.tensors),
+                "arrays": build_array_record(
+                    order_tensors(widen_types(mean.tensors), self._tensor_names)
+                ),
                 "metrics": MetricRecord(
                     {**metrics, **mean.metrics, self._weighted_by_key: mean.total_weight}
                 ),

@@ -1,5 +1,6 @@
 """Converts between Flower's two representations of a model and the tensors of an update."""
 
+import json
 from collections.abc import Sequence
 from typing import Any
 
@@ -23,6 +24,11 @@ def build_array_record(tensors: Tensors) -> ArrayRecord:
     return ArrayRecord({name: Array(tensor) for name, tensor in tensors.items()})
 
 
+def order_tensors(tensors: Tensors, names: Sequence[str]) -> Tensors:
+    """Puts those of `names` first, in that order. Strategies pair two models by position."""
+    return {name: tensors[name] for name in names if name in tensors} | tensors
+
+
 def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
     """Returns the tensors of a train message from which an update holds only the change.
 
@@ -37,7 +43,17 @@ def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
             "a clip_norm needs exactly one, since it limits the change of that model"
         )
     (model,) = content.array_records.values()
-    return {name: array for name, array in name_tensors(model).items() if array.dtype.kind == "f"}
+    baseline = {
+        name: array for name, array in name_tensors(model).items() if array.dtype.kind == "f"
+    }
+    specs = json.loads(schema.to_json())["tensors"]
+    float_names = {spec["name"] for spec in specs if "float" in spec["dtype"]}
+    if missing_names := float_names - baseline.keys():
+        raise ValueError(
+            f"the train message lacks the float tensors {sorted(missing_names)}; a schema with a "
+            "clip_norm needs them under its own names, since it limits their change"
+        )
+    return baseline
 
 
 def subtract_baseline(model: Tensors, baseline: Tensors) -> Tensors:
@@ -62,8 +78,17 @@ def add_baseline(change: Tensors, baseline: Tensors) -> Tensors:
     }
 
 
+def widen_types(mean: Tensors) -> Tensors:
+    """Converts the types that overflow when a strategy multiplies them by the total weight."""
+    wide_types = {"float16": "float32", "int32": "int64"}
+    return {
+        name: tensor.astype(wide_types.get(tensor.dtype.name, tensor.dtype), copy=False)
+        for name, tensor in mean.items()
+    }
+
+
 def restore_types(model: Tensors, mean: Tensors) -> Tensors:
-    """Undoes a strategy's conversions to float64, which the schema would refuse in the next round.
+    """Undoes all conversions to wider types, which the schema would refuse in the next round.
 
     An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean.
     """

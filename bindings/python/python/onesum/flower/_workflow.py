@@ -1,20 +1,25 @@
 """The server's side for apps on `DefaultWorkflow`, as every app that uses SecAgg+ is."""
 
+import logging
+import math
 from typing import cast
 
 from flwr.app import Context, Message, MessageType
 from flwr.common import Code, FitRes, Status, ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.compat.common import recorddict_compat
 from flwr.server import LegacyContext
+from flwr.server.strategy import Strategy
 from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
 from flwr.serverapp import Grid
 
 from onesum import Client, Schema
-from onesum.flower._averager import Averager, average_metrics
+from onesum.flower._averager import Average, Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
-from onesum.flower._tensors import name_tensors, restore_types
+from onesum.flower._tensors import name_tensors, restore_types, widen_types
 
 FIT_METRICS_RECORD_KEY = "fitres.metrics"
+
+logger = logging.getLogger(__name__)
 
 
 class OnesumWorkflow:
@@ -64,7 +69,8 @@ class OnesumWorkflow:
         if mean is None:
             return
 
-        tensors = [mean.tensors[str(index)] for index in range(len(mean.tensors))]
+        wide_tensors = widen_types(mean.tensors)
+        tensors = [wide_tensors[str(index)] for index in range(len(wide_tensors))]
         metrics = average_metrics(
             reply.content.config_records.get(FIT_METRICS_RECORD_KEY, {})
             for reply in mean.replies
@@ -75,14 +81,30 @@ class OnesumWorkflow:
             Status(Code.OK, ""), ndarrays_to_parameters(tensors), mean.total_weight, metrics
         )
         new_parameters, metrics = context.strategy.aggregate_fit(
-            server_round,
-            [(tasks[0][0], result)],
-            [Exception(reply.error) for reply in mean.replies if reply.has_error()],
+            server_round, [(tasks[0][0], result)], [*merge_failures(mean, context.strategy)]
         )
-        if new_parameters is not None:
+        if new_parameters is None:
+            logger.warning(
+                "the model is unchanged: the strategy discarded the mean of %d members",
+                mean.member_count,
+            )
+        else:
             new_tensors = name_tensors(parameters_to_ndarrays(new_parameters))
             tensors = list(restore_types(new_tensors, mean.tensors).values())
             records[MAIN_PARAMS_RECORD] = recorddict_compat.parameters_to_arrayrecord(
                 ndarrays_to_parameters(tensors), keep_input=True
             )
             context.history.add_metrics_distributed_fit(server_round, metrics)
+
+
+def merge_failures(mean: Average, strategy: Strategy) -> list[Exception]:
+    """Returns the failures to pass beside the one result, which stands for all members.
+
+    Each of them stands for as many nodes. Two short lists cannot express every completion rate, so
+    a strategy's own threshold is applied to the true counts.
+    """
+    failures = [Exception(reply.error) for reply in mean.replies if reply.has_error()]
+    min_rate = getattr(strategy, "completion_rate_fit", None)
+    if min_rate is None:
+        return failures[: math.ceil(len(failures) / mean.member_count)]
+    return failures if mean.member_count / (mean.member_count + len(failures)) < min_rate else []

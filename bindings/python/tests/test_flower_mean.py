@@ -1,0 +1,111 @@
+"""What a Flower strategy makes of a round's published mean."""
+
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import numpy as np
+import pytest
+from flwr.app import ConfigRecord, Context, RecordDict
+from flwr.common import FitIns, ndarrays_to_parameters, parameters_to_ndarrays
+from flwr.compat.common import recorddict_compat
+from flwr.server import LegacyContext
+from flwr.server import strategy as legacy_strategy
+from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
+from flwr.serverapp import Grid
+from flwr.serverapp.strategy import FedAdam, FedAvgM
+from flwr.supercore.run import Run
+
+import onesum
+from onesum.flower import OnesumStrategy, OnesumWorkflow, _strategy, _workflow, name_tensors
+from onesum.flower._tensors import build_array_record, read_baseline
+
+MODEL = {name: np.float32([value]) for name, value in {"query": 1, "key": 2, "value": 3}.items()}
+
+pytestmark = pytest.mark.usefixtures("set_task_identity")
+
+
+def mock_averager(monkeypatch, module, tensors, failure_count=0):
+    failure = MagicMock(has_error=lambda: True, has_content=lambda: False)
+    averager = MagicMock()
+    averager().run_round.return_value = SimpleNamespace(
+        tensors=tensors,
+        total_weight=2**32,
+        member_count=1_000,
+        metrics={},
+        replies=[failure] * failure_count,
+    )
+    monkeypatch.setattr(module, "Averager", averager)
+
+
+def run_strategy(strategy, model):
+    grid = MagicMock(Grid, run=Run.create_empty(1))
+    grid.get_node_ids.return_value = [1, 2]
+    strategy = OnesumStrategy(strategy, None, None)
+    return strategy.start(grid, build_array_record(model), num_rounds=1, timeout=1).arrays
+
+
+def run_workflow(strategy, tensors):
+    parameters = ndarrays_to_parameters(tensors)
+    strategy.configure_fit = lambda *_: [(MagicMock(node_id=1), FitIns(parameters, {}))]
+    state = RecordDict(
+        {
+            MAIN_CONFIGS_RECORD: ConfigRecord({Key.CURRENT_ROUND: 1}),
+            MAIN_PARAMS_RECORD: recorddict_compat.parameters_to_arrayrecord(parameters, True),
+        }
+    )
+    context = LegacyContext(Context(1, 1, {}, state, {}), strategy=strategy)
+    OnesumWorkflow(None, None)(MagicMock(Grid), context)
+    model = recorddict_compat.arrayrecord_to_parameters(state[MAIN_PARAMS_RECORD], True)
+    return parameters_to_ndarrays(model)
+
+
+def test_the_strategy_gets_the_mean_in_the_order_of_its_model(monkeypatch):
+    mock_averager(monkeypatch, _strategy, {name: MODEL[name] + 0.25 for name in sorted(MODEL)})
+    arrays = run_strategy(FedAvgM(fraction_evaluate=0, server_learning_rate=0.5), MODEL)
+    assert np.concatenate(arrays.to_numpy_ndarrays()).tolist() == [1.125, 2.125, 3.125]
+    assert list(arrays) == list(MODEL)
+
+
+@pytest.mark.parametrize(
+    ("strategy", "failure_count", "is_applied"),
+    [
+        (legacy_strategy.FaultTolerantFedAvg(), 2, True),
+        (legacy_strategy.FaultTolerantFedAvg(), 1_000, True),
+        (legacy_strategy.FaultTolerantFedAvg(), 1_001, False),
+        (legacy_strategy.FaultTolerantFedAvg(min_completion_rate_fit=0.9), 111, True),
+        (legacy_strategy.FaultTolerantFedAvg(min_completion_rate_fit=0.9), 112, False),
+        (legacy_strategy.FaultTolerantFedAvg(min_completion_rate_fit=0.3), 2_500, False),
+        (legacy_strategy.FedAvg(), 5_000, True),
+        (legacy_strategy.FedAvg(accept_failures=False), 0, True),
+        (legacy_strategy.FedAvg(accept_failures=False), 1, False),
+    ],
+)
+def test_failures_count_against_all_members(
+    monkeypatch, caplog, strategy, failure_count, is_applied
+):
+    mock_averager(monkeypatch, _workflow, {"0": np.float32([0.25])}, failure_count)
+    assert run_workflow(strategy, [np.float32([0])]) == [0.25 * is_applied]
+    assert ("the strategy discarded" in caplog.text) != is_applied
+
+
+def test_a_model_whose_names_differ_from_the_schema_has_no_baseline():
+    schema = onesum.Schema(MODEL, clip=4, clip_norm=1, max_weight=1, noise_multiplier=0)
+    renamed = {str(index): tensor for index, tensor in enumerate(MODEL.values())}
+    with pytest.raises(ValueError, match="lacks the float tensors"):
+        read_baseline(RecordDict({"arrays": build_array_record(renamed)}), schema)
+
+
+def test_the_total_weight_does_not_overflow_a_narrow_type(monkeypatch):
+    tensors = [np.float16([0.75]), np.int32([2**30])]
+    mock_averager(monkeypatch, _workflow, name_tensors(tensors))
+    model = run_workflow(legacy_strategy.FedAvgM(), tensors)
+    for actual, expected in zip(model, tensors, strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+def test_a_server_optimizer_does_not_compute_in_float16(monkeypatch):
+    model = {"weight": np.float16([0.5, 0.5])}
+    mock_averager(monkeypatch, _strategy, {"weight": np.float16([0.5, 0.75])})
+    tensor = run_strategy(FedAdam(fraction_evaluate=0, tau=1e-9), model)["weight"].numpy()
+    assert tensor.dtype == np.float16
+    assert tensor[0] == 0.5 < tensor[1] < 1
