@@ -161,9 +161,15 @@ impl Participant {
 
 #[uniffi::export]
 impl RoundResult {
-    /// Divides the sum by the total weight that it contains.
-    pub fn decode_mean(&self) -> Result<Arc<WeightedMean>, OnesumError> {
-        let schema = require_schema(&self.schema)?;
+    /// Divides the sum by the total weight that it contains. A version 1 schema needs
+    /// `acceptUnboundedWeight`, since one device can rescale or void its mean.
+    #[uniffi::method(default(accept_unbounded_weight = false))]
+    pub fn decode_mean(
+        &self,
+        accept_unbounded_weight: bool,
+    ) -> Result<Arc<WeightedMean>, OnesumError> {
+        let schema = require_schema(&self.schema)?.clone();
+        let schema = schema.accept_unbounded_weight(accept_unbounded_weight);
         match schema.decode_round(self.get_sum()?, self.get_member_count()) {
             Ok(mean) => Ok(Arc::new(WeightedMean(mean))),
             Err(error) => Err(OnesumError::InvalidUpdate(error.to_string())),

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use numpy::PyArray1;
 use numpy::prelude::*;
 use onesum_client::DeviceStore;
-use onesum_crypto::MAX_CLIENTS;
 use onesum_protocol::ModelDigest;
 use onesum_tensors::{DEFAULT_DISHONEST_SHARE, Model, SchemaParameters, TensorSpec};
 use pyo3::exceptions::PyValueError;
@@ -82,12 +81,15 @@ impl Schema {
         })))
     }
 
-    /// Parses the text of a schema file.
+    /// Parses the text of a schema file. One of version 1 decodes only with `accept_unbounded_weight`,
+    /// since one device can rescale or void its mean.
     #[staticmethod]
-    fn from_json(text: &str) -> PyResult<Self> {
+    #[pyo3(signature = (text, accept_unbounded_weight = false))]
+    fn from_json(text: &str, accept_unbounded_weight: bool) -> PyResult<Self> {
         Ok(Self(
             onesum_tensors::Schema::from_json(text)
                 .into_py_result()?
+                .accept_unbounded_weight(accept_unbounded_weight)
                 .into(),
         ))
     }
@@ -197,17 +199,21 @@ impl Schema {
     /// Returns the members' weighted mean from a result of this schema's task.
     fn decode(&self, py: Python<'_>, result: PyRef<'_, RoundResult>) -> PyResult<WeightedMean> {
         self.0.check_encoding(&result.trust.task).into_py_result()?;
-        self.decode_array(result.sum()?.bind(py), result.as_super().member_count())
+        self.decode_array(
+            result.sum()?.bind(py),
+            Some(result.as_super().member_count()),
+        )
     }
 
     /// Like `decode`, for an int64 array such as a bundle's `sum.npy`. It knows neither the task
     /// nor the member count.
     fn decode_sum(&self, sum: &Bound<'_, PyAny>) -> PyResult<WeightedMean> {
-        self.decode_array(sum, MAX_CLIENTS)
+        self.decode_array(sum, None)
     }
 
-    fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (String,))> {
-        Ok((this.getattr("from_json")?, (this.get().to_json(),)))
+    fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (String, bool))> {
+        let arguments = (this.get().to_json(), this.get().0.check_decoding().is_ok());
+        Ok((this.getattr("from_json")?, arguments))
     }
 
     fn __repr__(&self) -> String {
@@ -217,7 +223,11 @@ impl Schema {
 }
 
 impl Schema {
-    fn decode_array(&self, sum: &Bound<'_, PyAny>, member_count: u32) -> PyResult<WeightedMean> {
+    fn decode_array(
+        &self,
+        sum: &Bound<'_, PyAny>,
+        member_count: Option<u32>,
+    ) -> PyResult<WeightedMean> {
         let (py, array) = (sum.py(), convert_to_array(sum)?);
         let dtype = array.dtype();
         if (dtype.kind(), dtype.itemsize(), array.ndim()) != (b'i', size_of::<i64>(), 1) {
@@ -228,7 +238,10 @@ impl Schema {
         }
         let array = borrow_array::<i64>(&array)?;
         let values = array.as_slice()?;
-        let mean = py.detach(|| self.0.decode_round(values, member_count));
+        let mean = py.detach(|| match member_count {
+            Some(member_count) => self.0.decode_round(values, member_count),
+            None => self.0.decode(values),
+        });
         let mean = mean.into_py_result()?;
         let tensors = PyDict::new(py);
         for tensor in mean.tensors {

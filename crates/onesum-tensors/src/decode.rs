@@ -20,16 +20,33 @@ pub struct WeightedMean {
     /// `float32`, since 8 bits would lose most of it.
     pub tensors: Vec<Tensor<'static>>,
     /// The sum of the members' weights. If it is 0, the round has no mean and the tensors are zero.
-    /// With noise, it is an estimate.
+    /// With noise, it is an estimate, and 0 if noise alone could explain it.
     pub total_weight: u64,
     /// The weighted mean of each metric.
     pub metrics: BTreeMap<String, f64>,
 }
 
 impl Schema {
-    /// Like [`Self::decode_round`], for a sum whose member count is unknown.
+    /// Chooses whether a version 1 schema decodes sums. By default it does not, since no proof
+    /// limits its weight, so one device can rescale or void the mean.
+    #[must_use]
+    pub fn accept_unbounded_weight(mut self, is_accepted: bool) -> Self {
+        self.accepts_unbounded_weight = is_accepted && self.budget.is_none();
+        self
+    }
+
+    /// Fails if this schema decodes no sum.
+    pub fn check_decoding(&self) -> Result<(), DecodeError> {
+        if self.budget.is_none() && !self.accepts_unbounded_weight {
+            return Err(DecodeError::UnboundedWeight);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::decode_round`], for a sum whose member count is unknown. It assumes the noise
+    /// of `min_member_count` members.
     pub fn decode(&self, sum: &[i64]) -> Result<WeightedMean, DecodeError> {
-        self.decode_round(sum, MAX_CLIENTS)
+        self.compute_mean(sum, None)
     }
 
     /// Divides `sum` by the total weight that it contains, up to the most that `member_count`
@@ -40,26 +57,38 @@ impl Schema {
         sum: &[i64],
         member_count: u32,
     ) -> Result<WeightedMean, DecodeError> {
+        self.compute_mean(sum, Some(member_count))
+    }
+
+    fn compute_mean(
+        &self,
+        sum: &[i64],
+        member_count: Option<u32>,
+    ) -> Result<WeightedMean, DecodeError> {
+        self.check_decoding()?;
         if sum.len() != self.dimension() {
             return Err(DecodeError::WrongLength {
                 expected: self.dimension(),
                 actual: sum.len(),
             });
         }
-        let max_total = f64::from(member_count) * f64::from(self.parameters().max_weight);
+        let max_weight = f64::from(self.parameters().max_weight);
+        let min_total = self.get_noise_plan().map_or(0.0, |plan| {
+            plan.compute_weight_threshold(member_count.unwrap_or(plan.min_member_count))
+                * max_weight
+        });
+        let member_count = member_count.unwrap_or(MAX_CLIENTS);
+        let max_total = f64::from(member_count) * max_weight;
         let weight = match self.weight_encoding.decode_total(sum) {
             // Nothing limits a version 1 weight, so `max_total` may be any multiple of the true total.
             weight if weight > max_total && self.budget.is_none() => 0.0,
-            weight => weight.clamp(0.0, max_total),
+            weight if weight < min_total => 0.0,
+            weight => weight.min(max_total),
         };
         let total_weight = weight.round() as u64;
-        // A total weight below its own noise would only amplify the noise of the other values.
-        let weight_deviation = (self.get_noise_plan()).map_or(0.0, |plan| {
-            plan.compute_scalar_deviation() * f64::from(self.parameters().max_weight)
-        });
         let divisor = match total_weight {
             0 => f64::INFINITY,
-            _ => weight.max(weight_deviation),
+            _ => weight,
         };
         let float_divisor = divisor.max(self.compute_min_weight(sum, member_count));
 

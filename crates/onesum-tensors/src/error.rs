@@ -168,12 +168,16 @@ pub enum AccountingError {
     Delta(f64),
 }
 
-/// Why an array is not a sum of the schema's task. No verified sum of that task is refused.
+/// Why a sum has no mean. The sum's values never cause this.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum DecodeError {
     #[error("the sum has {actual} values, but the schema's dimension is {expected}")]
     WrongLength { expected: usize, actual: usize },
+    #[error(
+        "the schema has format version 1, with which one device can rescale or void the mean undetected; move to a new task with a version 2 schema, or take that risk with accept_unbounded_weight (--accept-unbounded-weight)"
+    )]
+    UnboundedWeight,
 }
 
 /// Why tensors cannot be read from a safetensors file, or written to one.

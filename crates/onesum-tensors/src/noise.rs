@@ -20,6 +20,9 @@ const LOG_SCALAR_NOISE_RATIO: u32 = 3;
 /// A sub-Gaussian quantity exceeds this many standard deviations with probability below 2^-72.
 const TAIL: f64 = 10.0;
 
+/// Noise alone exceeds this many standard deviations in one of 3 million rounds.
+const WEIGHT_DEVIATION_COUNT: f64 = 5.0;
+
 /// The scales of a schema with noise. A *scalar* is the weight or a metric.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct NoisePlan {
@@ -103,10 +106,13 @@ impl NoisePlan {
         sigma * (self.float_count.sqrt() + TAIL)
     }
 
-    /// Returns the least standard deviation of a scalar's sum, as a share of its largest value.
-    pub(crate) fn compute_scalar_deviation(&self) -> f64 {
-        let sigma = compute_sigma(self.scalar_log_sigma);
-        sigma * f64::from(self.min_member_count).sqrt() / self.scalar_level
+    /// Returns the least total weight of `member_count` members that gives a mean, as a multiple of
+    /// `max_weight`. A division by less could amplify the noise of a round that has no weight at all.
+    /// Half of the largest total at most doubles that noise, so it always suffices.
+    pub(crate) fn compute_weight_threshold(&self, member_count: u32) -> f64 {
+        let count = f64::from(member_count);
+        let deviation = compute_sigma(self.scalar_log_sigma) * count.sqrt() / self.scalar_level;
+        (WEIGHT_DEVIATION_COUNT * deviation).min(count / 2.0)
     }
 
     /// Adds fresh noise to `update`, which holds the weight, the tensors and the metrics.

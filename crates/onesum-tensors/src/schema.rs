@@ -106,6 +106,8 @@ pub struct Schema {
     pub(crate) segments: Vec<Segment>,
     /// The weighted value of one integer step, in the order of `parameters.metrics`.
     pub(crate) metric_steps: Vec<f64>,
+    /// The caller's choice, which neither the file nor the digest holds.
+    pub(crate) accepts_unbounded_weight: bool,
     dimension: usize,
     digest: Digest,
 }
@@ -250,6 +252,7 @@ impl Schema {
             budget,
             weight_encoding,
             metric_steps,
+            accepts_unbounded_weight: false,
             dimension,
         })
     }

@@ -36,7 +36,9 @@ fn build_version_1_schema(
             r#""max_weight": 1"#,
             &format!(r#""max_weight": {max_weight}"#),
         );
-    Schema::from_json(&text).unwrap()
+    Schema::from_json(&text)
+        .unwrap()
+        .accept_unbounded_weight(true)
 }
 
 fn derive_key(device_index: usize) -> SigningKey {

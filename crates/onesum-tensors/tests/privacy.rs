@@ -268,3 +268,34 @@ fn unusable_noise_settings_name_their_cause() {
     assert_eq!(schema.select_min_member_count(None), Ok(Some(MEMBER_COUNT)));
     schema.select_min_member_count(Some(2_000)).unwrap_err();
 }
+
+#[test]
+fn a_weight_that_noise_explains_gives_no_mean() {
+    let schema = build_schema(4, 5.0);
+    let full_sum = add_updates(|_| encode_update(&schema, &[0.5; 4], 1.0, MAX_WEIGHT).unwrap());
+    // The weight's noise has a standard deviation of 4% of this sum's weight, and twice that with
+    // four times the members.
+    for (percentage, member_count, has_mean) in [
+        (1, MEMBER_COUNT, false),
+        (15, MEMBER_COUNT, false),
+        (30, MEMBER_COUNT, true),
+        (30, 4 * MEMBER_COUNT, false),
+        (100, 4 * MEMBER_COUNT, true),
+    ] {
+        let mut sum = full_sum.clone();
+        sum[0] = sum[0] * percentage / 100;
+        let mean = schema.decode_round(&sum, member_count).unwrap();
+        assert_eq!(mean.total_weight > 0, has_mean, "{percentage}%: {mean:?}");
+        assert_eq!(get_floats(&mean) != [0.0; 4], has_mean, "{mean:?}");
+    }
+    assert!(schema.decode(&full_sum).unwrap().total_weight > 0);
+}
+
+#[test]
+fn a_full_weight_gives_a_mean_under_any_noise() {
+    let schema = build_schema(4, 100.0);
+    let mut sum = vec![0; schema.dimension()];
+    sum[0] = i64::MAX;
+    let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
+    assert_eq!(mean.total_weight, u64::from(MEMBER_COUNT * MAX_WEIGHT));
+}

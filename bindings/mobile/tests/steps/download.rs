@@ -67,7 +67,10 @@ fn tensors_come_back_as_their_mean() {
         sum.into_iter()
             .eq(encoded.values.iter().map(|&value| i64::from(value)))
     );
-    let (mean, mut output) = (result.decode_mean().unwrap(), vec![0_f32; ELEMENT_COUNT]);
+    let (mean, mut output) = (
+        result.decode_mean(false).unwrap(),
+        vec![0_f32; ELEMENT_COUNT],
+    );
     mean.copy_tensor(TENSOR_NAME, bytemuck::cast_slice_mut(&mut output))
         .unwrap();
     assert_eq!(mean.get_total_weight(), 50);

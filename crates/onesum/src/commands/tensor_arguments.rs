@@ -69,6 +69,9 @@ pub struct DecodeArguments {
     /// Where to write the members' weighted mean, as a safetensors file
     #[arg(long, value_name = "FILE", requires = "schema")]
     mean: Option<PathBuf>,
+    /// Decode with a version 1 schema, although one device can then rescale or void the mean
+    #[arg(long, requires = "mean")]
+    accept_unbounded_weight: bool,
 }
 
 /// What a mean has besides its tensors.
@@ -87,8 +90,10 @@ impl DecodeArguments {
         let (Some(schema_path), Some(mean_path)) = (&self.schema, &self.mean) else {
             return Ok(MeanWriter(None));
         };
-        let schema = read_schema(schema_path)?;
+        let schema =
+            read_schema(schema_path)?.accept_unbounded_weight(self.accept_unbounded_weight);
         (schema.check_encoding(task)).with_context(|| describe_unusable(schema_path))?;
+        (schema.check_decoding()).with_context(|| describe_unusable(schema_path))?;
         Ok(MeanWriter(Some((schema, mean_path.clone()))))
     }
 }

@@ -1,7 +1,7 @@
 //! A task with a schema that release 0.2.0 created.
 
 use onesum_client::npy;
-use onesum_tensors::{Schema, format_safetensors};
+use onesum_tensors::{DecodeError, Schema, format_safetensors};
 
 use crate::support::Workspace;
 
@@ -14,12 +14,20 @@ fn a_stored_schema_matches_its_task_and_decodes_the_same_mean() {
 
     workspace.expect_success("verify bundle --trust task/trust.toml");
     let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
-    let mean = schema.decode_round(&sum, 1_000).unwrap();
+    assert_eq!(
+        schema.decode_round(&sum, 1_000),
+        Err(DecodeError::UnboundedWeight)
+    );
+    let mean = schema
+        .accept_unbounded_weight(true)
+        .decode_round(&sum, 1_000)
+        .unwrap();
     let expected = workspace.read_text("mean.txt");
     assert_eq!(format!("{mean:?}\n").replace(", metrics: {}", ""), expected);
 
     workspace.expect_success(
-        "verify bundle --trust task/trust.toml --schema schema.json --mean mean.safetensors",
+        "verify bundle --trust task/trust.toml --schema schema.json --mean mean.safetensors \
+         --accept-unbounded-weight",
     );
     let file = std::fs::read(workspace.resolve("mean.safetensors")).unwrap();
     assert_eq!(file, format_safetensors(&mean.tensors).unwrap());
@@ -39,4 +47,13 @@ fn a_new_task_takes_its_norm_bound_from_the_new_schema() {
         Schema::from_json(&text).unwrap().check_task(&trust.task),
         Ok(())
     );
+}
+
+#[test]
+fn a_mean_that_one_device_can_rescale_is_not_written_by_default() {
+    let workspace = Workspace::new();
+    onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));
+    let command = "verify bundle --trust task/trust.toml --schema schema.json --mean mean";
+    workspace.expect_failure(command, 1, "--accept-unbounded-weight");
+    assert!(!workspace.resolve("mean").exists());
 }
