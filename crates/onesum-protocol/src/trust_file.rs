@@ -18,9 +18,12 @@ struct Header {
 impl Trust {
     /// Parses and validates the text of a trust file.
     pub fn from_toml(text: &str) -> Result<Self, TrustError> {
-        let header: Header = toml::from_str(text)?;
+        let reject = |error| TrustError::Invalid(describe_toml_error(text, error));
+        let header: Header = toml::from_str(text).map_err(reject)?;
         match header.version {
-            1..=Self::VERSION => toml::from_str::<Self>(text)?.validate(&header),
+            1..=Self::VERSION => toml::from_str::<Self>(text)
+                .map_err(reject)?
+                .validate(&header),
             version => Err(TrustError::UnsupportedVersion(version)),
         }
     }
@@ -84,8 +87,8 @@ pub enum TrustError {
         "the trust file has format version {0}, which this release cannot read; upgrade onesum"
     )]
     UnsupportedVersion(u32),
-    #[error("the trust file is invalid: {}", describe_toml_error(.0))]
-    Invalid(#[from] toml::de::Error),
+    #[error("the trust file is invalid: {0}")]
+    Invalid(String),
     #[error("the trust file is invalid: {0} is empty; expected at least one item")]
     EmptyList(&'static str),
     #[error("the trust file is invalid: {0} is missing or empty, but version 2 requires it")]
@@ -98,12 +101,15 @@ pub enum TrustError {
     WeakKey { field: &'static str, key: PublicKey },
 }
 
-/// Appends the field's path to the message of `error`, whose quoted line lacks the field in a
-/// multi-line array. `toml` formats the path only for an error without its input.
-fn describe_toml_error(error: &toml::de::Error) -> String {
-    let mut without_input = error.clone();
-    without_input.set_input(None);
-    let location = without_input.to_string().replacen(error.message(), "", 1);
-    let description = format!("{} {}", error.to_string().trim_end(), location.trim());
-    description.trim_end().to_owned()
+/// Formats the position, the message and the field's path of `error`. Unlike its `Display`, this does
+/// not quote the line of `text`, which may hold a secret.
+fn describe_toml_error(text: &str, mut error: toml::de::Error) -> String {
+    error.set_input(None);
+    let message = error.to_string().trim_end().replace('\n', " ");
+    let Some(prefix) = error.span().and_then(|span| text.get(..span.start)) else {
+        return message;
+    };
+    let line = prefix.split('\n').count();
+    let column = 1 + prefix.chars().rev().take_while(|&c| c != '\n').count();
+    format!("line {line}, column {column}: {message}")
 }

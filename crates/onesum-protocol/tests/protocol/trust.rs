@@ -210,3 +210,19 @@ fn only_a_trainer_of_the_task_assigns_a_model() {
         Err(AssignmentError::WrongTask)
     );
 }
+
+#[test]
+fn a_syntax_error_names_its_position_but_not_the_url_key() {
+    let text = FIXTURE.trust.to_toml();
+    let key = FIXTURE.trust.url_key.unwrap().to_segment();
+    for (variant, position) in [
+        (text.replace('\n', " "), "line 1, column"),
+        (text.replace(&format!("\"{key}\""), &key), "line 2, column"),
+        (text.replace("url_key", "urlkey"), "line 2, column 1:"),
+    ] {
+        let error = Trust::from_toml(&variant).unwrap_err();
+        let message = format!("{error} {error:?}");
+        assert!(message.contains(position), "{message}");
+        assert!(!message.contains(&key), "{message}");
+    }
+}
