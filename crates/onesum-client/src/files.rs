@@ -58,6 +58,17 @@ pub fn read_text_file(path: &Path, max_bytes: usize) -> Result<String, FileError
     Ok(decode_text(path, &read_file(path, max_bytes)?)?.to_owned())
 }
 
+/// Like [`read_text_file`], for standard input. Its owner may forbid opening it by a path.
+pub fn read_standard_input(max_bytes: usize) -> Result<String, FileError> {
+    let (path, mut bytes) = (Path::new("standard input"), Vec::new());
+    (io::stdin()
+        .take(max_bytes as u64 + 1)
+        .read_to_end(&mut bytes))
+    .map_err(|cause| FileError::new("read", path, cause))?;
+    check_size(path, bytes.len() as u64, max_bytes)?;
+    Ok(decode_text(path, &bytes)?.to_owned())
+}
+
 /// Reads a receipt. Its signature is not checked.
 pub fn read_receipt_file(path: impl AsRef<Path>) -> Result<Receipt, FileError> {
     let path = path.as_ref();
@@ -119,17 +130,23 @@ pub(crate) fn read_prefix(path: &Path, max_bytes: usize) -> Result<Vec<u8>, File
 
 /// Reads a whole file, unless it is longer than `max_bytes`.
 pub fn read_file(path: &Path, max_bytes: usize) -> Result<Vec<u8>, FileError> {
-    let reject =
-        || FileError::from_contents(path, format!("it exceeds the limit of {max_bytes} bytes"));
     // A pipe has no length, so only reading shows its size.
-    if (path.metadata()).is_ok_and(|metadata| metadata.len() > max_bytes as u64) {
-        return Err(reject());
-    }
+    check_size(
+        path,
+        path.metadata().map_or(0, |metadata| metadata.len()),
+        max_bytes,
+    )?;
     let bytes = read_prefix(path, max_bytes + 1)?;
-    if bytes.len() > max_bytes {
-        return Err(reject());
-    }
+    check_size(path, bytes.len() as u64, max_bytes)?;
     Ok(bytes)
+}
+
+fn check_size(path: &Path, size: u64, max_bytes: usize) -> Result<(), FileError> {
+    if size > max_bytes as u64 {
+        let reason = format!("it exceeds the limit of {max_bytes} bytes");
+        return Err(FileError::from_contents(path, reason));
+    }
+    Ok(())
 }
 
 /// Parses a JSON object once its `version` field is known to be from 1 to `max_version`.

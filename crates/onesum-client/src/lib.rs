@@ -46,7 +46,7 @@ pub use epochs::{Gap, check_round_status, verify_epochs_reply};
 pub use error::{ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
-    read_text_file, read_trust_file, write_file_atomically,
+    read_standard_input, read_text_file, read_trust_file, write_file_atomically,
 };
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::ArgGroup;
 use onesum_aggregator::{Admin, LedgerAdmin};
-use onesum_client::read_text_file;
+use onesum_client::{read_standard_input, read_text_file};
 use onesum_protocol::DeviceId;
 
 use crate::output::print_line;
@@ -63,12 +63,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn read_device_ids(path: &Path) -> anyhow::Result<Vec<DeviceId>> {
-    let path = if path == "-" {
-        Path::new("/dev/stdin")
+    let (path, text) = if path == "-" {
+        (
+            Path::new("standard input"),
+            read_standard_input(MAX_FILE_BYTES)?,
+        )
     } else {
-        path
+        (path, read_text_file(path, MAX_FILE_BYTES)?)
     };
-    let text = read_text_file(path, MAX_FILE_BYTES)?;
     (1..)
         .zip(text.lines().map(str::trim))
         .filter(|(_, line)| !line.is_empty())

@@ -219,3 +219,15 @@ fn route_hook_redirects_every_link() {
         );
     }
 }
+
+#[test]
+fn revoke_reads_a_standard_input_that_it_cannot_open_again() {
+    let (mut sender, receiver) = std::os::unix::net::UnixStream::pair().unwrap();
+    std::io::Write::write_all(&mut sender, "\u{feff}\r\nnot an id\r\n".as_bytes()).unwrap();
+    drop(sender);
+    let workspace = Workspace::new();
+    let mut command = workspace.build_command("revoke --file - --config config.toml");
+    let output = command.stdin(std::os::fd::OwnedFd::from(receiver)).output();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains("line 2 is not a device id"), "{message}");
+}
