@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::node_files::NodeWriter;
+use crate::shared_settings::copy_shared_settings;
 use crate::topology::{Location, Placement, Topology};
 use crate::{Backend, ClusterError, Host, Node, Role, files, layout, manifest};
 
@@ -49,8 +50,9 @@ impl Deployment {
         files::read_key(&self.authority_directory.join(layout::TRAINER_KEY_FILE))
     }
 
-    /// Adds an aggregator with the settings that `init` gave the others, and returns it with its
-    /// host's directory. No other node changes, and a supervisor of that directory starts it.
+    /// Adds an aggregator with the shared settings of one whose config is in the deployment's
+    /// directory, or else with those from `init`, and returns it with its host's directory.
+    /// No other node changes, and a supervisor of that directory starts it.
     ///
     /// A deployment on separate hosts needs a new or existing `host`, whose `roles` are ignored.
     pub fn add_aggregator(&mut self, host: Option<&Host>) -> Result<(PathBuf, Node), ClusterError> {
@@ -63,8 +65,17 @@ impl Deployment {
             .find_challenge_key_path()
             .map(|path| files::read_key(&path)))
         .transpose()?;
+        let source_directory = (self.spec.topology.select_nodes(Role::Aggregator))
+            .map(|node| node.resolve_directory(&self.directory))
+            .find(|directory| directory.join(layout::CONFIG_FILE).exists());
         self.write_node(spec, &placement, |writer| {
-            writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())
+            writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
+            source_directory.map_or(Ok(()), |source_directory| {
+                copy_shared_settings(
+                    &source_directory,
+                    &placement.resolve_directory(writer.directory),
+                )
+            })
         })
     }
 

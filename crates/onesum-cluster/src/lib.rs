@@ -43,6 +43,7 @@ mod readiness;
 mod recovery;
 mod rollout;
 mod secrets;
+mod shared_settings;
 mod supervisor;
 mod task_keys;
 mod topology;
