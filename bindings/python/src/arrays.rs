@@ -198,7 +198,9 @@ pub(crate) fn convert_tensor<'py>(
     let mut array = convert_to_array(&value)?;
     let type_name: String = array.dtype().getattr("name")?.extract()?;
     if type_name == bfloat16 {
-        array = (array.call_method1("view", (numpy::dtype::<i16>(py),))?).cast_into()?;
+        let byte_order = array.dtype().getattr("byteorder")?;
+        let bits_type = numpy::dtype::<i16>(py).call_method1("newbyteorder", (byte_order,))?;
+        array = (array.call_method1("view", (bits_type,))?).cast_into()?;
     }
     Ok((array, type_name))
 }

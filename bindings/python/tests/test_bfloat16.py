@@ -30,3 +30,10 @@ def test_pytorch_parameters_and_state_dicts_equal_arrays(device):
         assert onesum.Schema(tensors, clip=1, max_weight=1, noise_multiplier=0) == SCHEMA
         assert onesum.hash_model(tensors) == onesum.hash_model(ARRAYS)
         np.testing.assert_array_equal(encode_values(tensors, device), encode_values(ARRAYS, device))
+
+
+def test_the_byte_order_changes_nothing(device):
+    array = ARRAYS["weight"]
+    swapped = {"weight": array.view(np.int16).byteswap().view(array.dtype.newbyteorder())}
+    np.testing.assert_array_equal(encode_values(swapped, device), encode_values(ARRAYS, device))
+    assert onesum.hash_model(swapped) == onesum.hash_model(ARRAYS)

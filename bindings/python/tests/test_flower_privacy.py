@@ -178,6 +178,13 @@ def test_other_replies_have_no_metrics_by_default(client: onesum.Client, context
         app(build_message("evaluate"), context)
 
 
+def test_a_record_without_public_values_is_not_named(
+    client: onesum.Client, context: Context
+) -> None:
+    app = build_app(reply_with_metrics, OnesumMod(client))
+    assert list(app(build_message("query"), context).content) == []
+
+
 def test_only_listed_metrics_are_sent_and_never_the_training_weight(
     cluster: onesum.LocalCluster, client: onesum.Client, context: Context
 ) -> None:

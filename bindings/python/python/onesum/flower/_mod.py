@@ -3,6 +3,7 @@
 import logging
 import os
 import time
+from asyncio import CancelledError
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -165,7 +166,7 @@ class OnesumMod:
             reply = Message(RecordDict(), reply_to=message)
             try:
                 update = encoder.encode_reply(train(message, context))
-            except Exception:
+            except (Exception, SystemExit, CancelledError):
                 logger.exception("the update is zero, since training failed")
                 update = encoder.encode_zero()
             try:

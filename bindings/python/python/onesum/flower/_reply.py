@@ -16,6 +16,8 @@ STATUS_KEYS = {
     "getparametersres.status",
     "getpropertiesres.status",
 }
+# The server reads these from such a client's reply even if they are empty.
+LEGACY_RECORD_KEYS = {"evaluateres.metrics", "getpropertiesres.properties"}
 
 logger = logging.getLogger(__name__)
 
@@ -41,8 +43,10 @@ def select_public_content(content: RecordDict, public_metrics: frozenset[str]) -
             public_content[key] = ConfigRecord({"code": Code.OK.value, "message": ""})
             continue
         values: dict[str, Any] = {name: record[name] for name in record if name in public_metrics}
-        is_metric_record = isinstance(record, MetricRecord)
-        public_content[key] = MetricRecord(values) if is_metric_record else ConfigRecord(values)
+        # The app may have derived a record's name from its data.
+        if values or key in LEGACY_RECORD_KEYS:
+            is_metric_record = isinstance(record, MetricRecord)
+            public_content[key] = MetricRecord(values) if is_metric_record else ConfigRecord(values)
         removed_names |= record.keys() - public_metrics
     if removed_names:
         logger.info("values not in public_metrics were not sent: %s", sorted(removed_names))
