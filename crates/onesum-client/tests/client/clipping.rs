@@ -51,7 +51,9 @@ fn compute_mixed_mean(norm_bound: u64) -> Result<(WeightedMean, bool), ClientErr
         Tensor::new("bias", [2], vec![6_000.0, -8_000.0]),
         Tensor::new("count", [], vec![32_768_i64 + 3_000]),
     ];
-    let schema = Schema::from_json(MIXED_SCHEMA).unwrap();
+    let schema = Schema::from_json(MIXED_SCHEMA)
+        .unwrap()
+        .accept_unbounded_weight(true);
     compute_mean(&schema, norm_bound, &tensors, 1)
 }
 
