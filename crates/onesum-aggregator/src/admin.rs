@@ -16,6 +16,9 @@ use crate::error::AggregatorError;
 use crate::ledger::{Clock, Head, RoundLog, build_epoch_start, read_revoked_devices};
 use crate::recovery::{KnownState, plan_epoch};
 
+/// A task that takes uploads writes its clock within this time, also while its leader changes.
+const MAX_TICK_INTERVAL: Duration = Duration::from_secs(3);
+
 /// An operator's connection to the ledger. Every command can be repeated after an error.
 pub struct Admin {
     pub(crate) ledger: Arc<dyn Ledger>,
@@ -105,6 +108,23 @@ impl Admin {
         Ok(head.ok_or(AggregatorError::EmptyLedger)?.open_round())
     }
 
+    /// Whether an aggregator keeps the round's clock running, as one does while any takes uploads. It
+    /// observes the ledger for three to six seconds.
+    pub async fn is_clock_running(&self) -> Result<bool, AggregatorError> {
+        let read_tick_count = async || -> Result<_, AggregatorError> {
+            Ok((self.read_head().await?).map(|head| head.clock.value.tick_count))
+        };
+        // An aggregator may take the first period to notice that the task has just halted.
+        for _ in 0..2 {
+            let tick_count = read_tick_count().await?;
+            tokio::time::sleep(MAX_TICK_INTERVAL).await;
+            if read_tick_count().await? == tick_count {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Reads the members of a round without an outcome, in a task with `max_clients`.
     pub async fn read_members(
         &self,
@@ -115,7 +135,7 @@ impl Admin {
         Ok(Arc::clone(log.members()))
     }
 
-    /// Signs the epoch that supersedes the ledger's, that of `known_epochs`, and any that a device
+    /// Signs the epoch that supersedes the ledger's, that of `known_epochs`, and any that a witness
     /// has shown. Returns the trust at that epoch, for [`Self::begin_epoch`]. It writes nothing.
     pub async fn sign_recovery(
         &self,
@@ -124,16 +144,24 @@ impl Admin {
         absent_replica: Option<u8>,
     ) -> Result<Trust, AggregatorError> {
         let (trust, head) = self.read_epoch_and_head().await?;
-        let witness = (head.as_ref()).and_then(|head| Some(&head.rollback.as_ref()?.value));
+        let witness = head.as_ref().and_then(Head::merge_witnesses);
+        let witness = witness.as_ref();
         let other_tasks = (witness.map(|witness| &witness.epochs).into_iter())
             .chain([known_epochs])
             .map(|chain| Ok(trust.with_epochs(chain)?.task))
             .collect::<Result<Vec<_>, AggregatorError>>()?;
-        let last_outcome = head.as_ref().and_then(Head::last_certificate);
+        let pending_witness =
+            (head.as_ref()).and_then(|head| Some(&head.pending_witness.as_ref()?.value));
+        let outcomes: Vec<_> = (pending_witness
+            .and_then(|witness| witness.outcome.as_ref())
+            .into_iter())
+        .chain(head.as_ref().and_then(Head::last_certificate))
+        .map(|certificate| certificate.statement)
+        .collect();
         let known = KnownState {
             task: &trust.task,
             other_tasks: &other_tasks,
-            last_outcome: last_outcome.map(|last| &last.statement),
+            outcomes: &outcomes,
             last_round: (head.as_ref().map(Head::open_round))
                 .max(witness.and_then(|witness| witness.find_last_round()))
                 .unwrap_or(RoundNumber::FIRST),

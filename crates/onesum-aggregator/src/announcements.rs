@@ -195,10 +195,6 @@ impl Announcer {
                 continue;
             }
             announcements.generate_ratchet(&head).await?;
-            if let Some(certificate) = head.last_certificate() {
-                // Replicas describe a round only within the lookahead of the last outcome they hold.
-                announcements.quorum.relay_outcome(certificate).await?;
-            }
             announcements.fetch_announcement(&head, round).await?;
         }
         Ok(())

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use onesum_crypto::{BatchError, SumError};
 use onesum_protocol::{
-    AnnouncementError, DecodeError, Digest, EpochChain, EpochError, MigrationRequired, RoundNumber,
-    VerificationError,
+    AnnouncementError, DecodeError, Digest, EpochChain, EpochError, MigrationRequired, PublicKey,
+    RoundNumber, VerificationError,
 };
 use onesum_quorum::QuorumError;
 use onesum_storage::{BlobError, LedgerError, StoreId};
@@ -46,6 +46,20 @@ pub enum AggregatorError {
     RevocationUnconfirmed(Box<AggregatorError>),
     #[error("other writers kept replacing the ledger mark of enclave replica {0}")]
     MarkContended(u8),
+    #[error("enclave replicas kept losing or replacing the ledger mark that they had stored")]
+    MarkUnconfirmed,
+    #[error(
+        "the enclave replicas serve another ledger, on which aggregators are running; if this is a drill, give it its own `enclave_urls`; to move the task to this ledger, stop those aggregators and repeat this command"
+    )]
+    OtherLedgerInUse,
+    #[error(
+        "the task is halted: the enclave replicas lack or contradict a certificate from a backup, a store, the ledger or a device; run `onesum recover`, and then repeat this command"
+    )]
+    Halted,
+    #[error(
+        "the ledger is restored but not adopted; start three enclave replicas or, if they have lost their state, run `onesum recover`; then repeat this command ({0})"
+    )]
+    RestoreUnfinished(QuorumError),
     #[error("the ledger record {key} is unusable: {reason}")]
     CorruptRecord { key: String, reason: String },
     #[error("this node has not read round {0} from the ledger")]
@@ -142,6 +156,14 @@ pub enum LedgerMismatch {
         "the ledger was restored, and has another model for round {0} than the enclave replicas recorded; run `onesum restore` to keep the ledger's"
     )]
     OtherModel(RoundNumber),
+    #[error(
+        "the ledger lacks what the enclave replicas hold under the receipt key {0}, which is not in this trust file's receipt_keys; install the current trust file, or add that key, and restart"
+    )]
+    UnknownKey(PublicKey),
+    #[error(
+        "a later release wrote the enclave replicas' ledger mark; upgrade this program, and restart"
+    )]
+    UnknownFormat,
 }
 
 impl AggregatorError {

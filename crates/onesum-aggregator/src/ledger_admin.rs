@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
 use onesum_quorum::{Quorum, QuorumError, ReplicaError};
-use onesum_storage::{CommitStatus, Ledger};
+use onesum_storage::{BlobStore, CommitStatus, Ledger};
 
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{
     Clock, Head, Lineage, build_epoch_start, read_revoked_devices, write_revocations,
 };
-use crate::recovery::{LedgerMarks, LostRevocations};
+use crate::recovery::{History, LedgerMarks, LostRevocations};
 
 /// An operator's connection to the ledger and the replicas. Every command can be repeated after an error.
 pub struct LedgerAdmin {
@@ -88,6 +88,26 @@ impl LedgerAdmin {
             .await
     }
 
+    /// Compares certificates with the ledger, the replicas and the stores `blobs`.
+    pub(crate) fn build_history(&self, blobs: &BlobStore) -> History {
+        History {
+            task: self.trust.task.clone(),
+            ledger: self.ledger.clone(),
+            quorum: self.quorum.clone(),
+            blobs: blobs.clone(),
+        }
+    }
+
+    /// Resolves the pending witness. If the task is halted, this fails once the replicas hold the halt.
+    pub(crate) async fn require_no_halt(&self, blobs: &BlobStore) -> Result<()> {
+        let head = self.build_history(blobs).resolve_pending_witness().await?;
+        if head.rollback.is_none() {
+            return Ok(());
+        }
+        self.marks.persist_head(&head).await?;
+        Err(AggregatorError::Halted)
+    }
+
     /// Opens the first round, for `round_duration`, if the ledger is empty.
     pub(crate) async fn initialize_ledger(&self, round_duration: Duration) -> Result<()> {
         if self.read_head().await?.is_none() {
@@ -116,6 +136,10 @@ impl LedgerAdmin {
 
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
         self.read_head().await?;
+        // A command that changes nothing must not count, or a restore would report it as lost.
+        if device_ids.is_empty() {
+            return Ok(());
+        }
         loop {
             write_revocations(&*self.ledger, device_ids, is_revoked).await?;
             let confirmation = self.confirm_revocations(device_ids, is_revoked).await;

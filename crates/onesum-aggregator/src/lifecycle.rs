@@ -56,7 +56,7 @@ pub(crate) enum Unready {
     )]
     AwaitingRatchet,
     #[error(
-        "the task is halted: a device holds a certificate that the enclave replicas lack, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
+        "the task is halted: the enclave replicas lack or contradict a certificate from a device, a backup, a store or the ledger, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,
     #[error(

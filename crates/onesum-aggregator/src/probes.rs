@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Result;
 use crate::ledger::{Head, LedgerView};
+use crate::lifecycle::Lifecycle;
 use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -148,12 +149,16 @@ impl ReplicaProbe {
         &self,
         quorum: &Quorum,
         view: &LedgerView,
+        lifecycle: &Lifecycle,
         failures: &FailureLog,
     ) -> Result<()> {
         loop {
             let (started_at, head) = (Instant::now(), view.head());
             // The probe may precede the leader's relay of this outcome, so it delivers the outcome too.
-            if let Some(certificate) = head.as_deref().and_then(Head::last_certificate) {
+            // Before the start, that would hide replicas which were reverted.
+            if let Some(certificate) = head.as_deref().and_then(Head::last_certificate)
+                && lifecycle.is_started()
+            {
                 quorum.observe_outcome(certificate);
             }
             let report = Arc::new(ReplicaReport {

@@ -79,11 +79,18 @@ impl Readiness {
         }
         if !self.lifecycle.is_started() {
             let mismatch = *self.lifecycle.ledger_mismatch.lock();
-            return Err(mismatch.map_or(Unready::Starting, Unready::LedgerMismatch));
+            return Err(match mismatch {
+                Some(mismatch) => Unready::LedgerMismatch(mismatch),
+                None if self.store_probe.has_majority() => Unready::Starting,
+                None => Unready::StorageFailing,
+            });
         }
         let head = (self.view.head())
             .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)
             .ok_or(Unready::LedgerUnreachable)?;
+        if head.pending_witness.is_some() {
+            return Err(Unready::LedgerUnchecked);
+        }
         if self.commit_progress.is_failing() || !self.store_probe.has_majority() {
             return Err(Unready::StorageFailing);
         }

@@ -40,6 +40,10 @@ impl Deployment {
             self.require_halt(&base_path).await?;
         }
         let connection = self.connect_ledger(program).await?;
+        // A firewall, or a changed `listen` or certificate, hides an aggregator from the probes.
+        if !options.is_forced && (connection.admin.is_clock_running().await).map_err(Box::new)? {
+            return Err(ClusterError::NotHalted("an aggregator".into()));
+        }
         (self.begin_epoch(&connection.admin, &owner_keys, options.absent_replica)).await
     }
 

@@ -73,16 +73,29 @@ impl<T: Statement> Certificate<T> {
 
     /// Returns the statement if a quorum of the replicas of `task` voted for it.
     pub fn verify(&self, task: &Task) -> Result<&T, CertificateError> {
-        if !self
-            .votes
-            .is_sorted_by(|left, right| left.replica_index < right.replica_index)
-        {
+        if !self.has_distinct_voters() {
             return Err(CertificateError::RepeatedVoter);
         }
         for vote in &self.votes {
             vote.verify(&self.statement, task)?;
         }
         Ok(&self.statement)
+    }
+
+    /// Whether a quorum of the replicas of `task` voted for the statement, possibly in an epoch that
+    /// the chain of `task` lacks. It shows that such an epoch exists; only [`Self::verify`] shows that
+    /// the statement counts.
+    pub fn has_votes_of(&self, task: &Task) -> bool {
+        let is_valid = |vote: &Vote| {
+            (task.parameters().voting_keys)
+                .get(usize::from(vote.replica_index))
+                .is_some_and(|key| key.verify(&self.statement, &vote.signature).is_ok())
+        };
+        self.verify(task).is_ok() || (self.has_distinct_voters() && self.votes.iter().all(is_valid))
+    }
+
+    fn has_distinct_voters(&self) -> bool {
+        (self.votes).is_sorted_by(|left, right| left.replica_index < right.replica_index)
     }
 }
 

@@ -31,6 +31,17 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// Whether the two are different outcomes of one round, or are of consecutive rounds and not
+    /// linked. Both must be of one epoch.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let is_unlinked = |earlier: &Self, later: &Self| {
+            later.round() == earlier.round().next() && later.previous_digest != earlier.digest()
+        };
+        (self.round() == other.round() && self != other)
+            || is_unlinked(self, other)
+            || is_unlinked(other, self)
+    }
+
     /// Builds an outcome with the version and the model of `round`. A version 1 abort cannot name
     /// a release, so its `released` is dropped.
     pub fn new(

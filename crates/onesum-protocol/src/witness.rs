@@ -3,6 +3,8 @@
 //! No software on a host can detect that its disk was reverted to a snapshot. So devices keep the
 //! latest statements of the replicas, refuse a server that is behind them, and return them to it.
 
+use std::cmp::max_by_key;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -37,6 +39,20 @@ impl Witness {
             descriptor.verify(&trust.task)?;
         }
         Ok(trust)
+    }
+
+    /// Takes the later chain, the later outcome and the later descriptor, preferring those of `self`.
+    /// The result does not verify if the two witnesses are from forked chains.
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        let epochs = max_by_key(&other.epochs, &self.epochs, |chain| chain.recovery_count());
+        let outcomes = other.outcome.iter().chain(&self.outcome);
+        let descriptors = other.descriptor.iter().chain(&self.descriptor);
+        Self {
+            epochs: epochs.clone(),
+            outcome: outcomes.max_by_key(|one| one.statement.round()).cloned(),
+            descriptor: descriptors.max_by_key(|one| one.statement.round).cloned(),
+        }
     }
 
     /// The highest round that an epoch or a certificate names.

@@ -67,10 +67,16 @@ impl Quorum {
         &self,
         required_count: usize,
     ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
-        let fetch_state = |index| {
-            (self.fetch_current_status(index)).map_ok(|status| ((), self.describe_state(status)))
-        };
+        let fetch_state = |index| self.fetch_replica_state(index).map_ok(|state| ((), state));
         Ok(gather_matching(required_count, fetch_state).await?.1)
+    }
+
+    /// Returns the fresh state of one voter.
+    pub async fn fetch_replica_state(
+        &self,
+        replica_index: u8,
+    ) -> Result<ReplicaState, ReplicaError> {
+        Ok(self.describe_state(self.fetch_current_status(replica_index).await?))
     }
 
     fn describe_state(&self, status: Status) -> ReplicaState {

@@ -2,15 +2,17 @@
 
 use std::path::Path;
 
+use onesum_protocol::Witness;
 use onesum_storage::CommitStatus;
 
 use super::contents::{BackupReport, Contents, copy_blobs};
 use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::config::AggregatorConfig;
-use crate::error::Result;
+use crate::error::{AggregatorError, Result};
 use crate::ledger::Retention;
-use crate::recovery::LostRevocations;
+use crate::recovery::{LostRevocations, build_witness};
+use crate::results::read_latest_certificate;
 use crate::storage_admin::StorageAdmin;
 
 /// What a restore did.
@@ -46,6 +48,7 @@ impl StorageAdmin {
             let backup = BackupDirectory::open(directory)?;
             manifest = backup.read_manifest(&self.task)?;
             let retention = self.restore_settings(&manifest).await?;
+            self.record_witnesses(&backup, &manifest).await?;
             self.apply_configured_retention(&mut manifest);
             manifest.retention.merge(&retention);
             let contents = self.restore_blobs(&backup, &manifest).await?;
@@ -62,10 +65,40 @@ impl StorageAdmin {
             self.round_duration,
             lost_revocations,
         );
+        let is_ledger_adopted = adoption.await.map_err(|error| match error {
+            AggregatorError::Quorum(cause) => AggregatorError::RestoreUnfinished(cause),
+            error => error,
+        })?;
+        self.ledger_admin.require_no_halt(&self.blobs).await?;
         Ok(RestoreReport {
             backup: report,
-            is_ledger_adopted: adoption.await?,
+            is_ledger_adopted,
         })
+    }
+
+    /// Gives the ledger the backup's epochs, and the latest certificates of the backup and the stores.
+    /// That needs no replica, so a recovery that follows continues after them.
+    async fn record_witnesses(
+        &self,
+        backup: &BackupDirectory,
+        manifest: &BackupManifest,
+    ) -> Result<()> {
+        self.admin
+            .read_trust()
+            .await?
+            .with_epochs(&manifest.epochs)?;
+        let witness = Witness {
+            epochs: manifest.epochs.clone(),
+            outcome: (manifest.last_certificate.clone())
+                .filter(|last| last.has_votes_of(&self.task)),
+            descriptor: None,
+        };
+        let names = Vec::from_iter(backup.list_blobs().await?);
+        let latest = read_latest_certificate(&backup.blobs, &self.task, names).await?;
+        let witness = witness.merge(&latest.map(build_witness).unwrap_or_default());
+        let history = self.ledger_admin.build_history(&self.blobs);
+        history.record_witness(&witness).await?;
+        history.record_stored_certificate().await
     }
 
     /// Merges the store changes and the retention of `manifest` into the ledger, and returns the

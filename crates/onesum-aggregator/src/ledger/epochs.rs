@@ -6,7 +6,7 @@ use onesum_storage::{Ledger, Transaction};
 use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
 use super::records::Clock;
-use super::versioned::read_epoch_chain;
+use super::versioned::{Versioned, read_epoch_chain};
 use crate::error::Result;
 
 /// Returns `trust` at the ledger's epoch.
@@ -25,6 +25,9 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
     if last_certificate.is_some_and(|last| !last.statement.belongs_to(task)) {
         unchanged = unchanged.delete(keys::OUTCOME);
     }
+    if let Some(head) = head {
+        unchanged = head.require_same_witnesses(unchanged);
+    }
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,
@@ -40,8 +43,42 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
         .put(keys::EPOCHS, task.to_chain().to_bytes())
 }
 
-/// Builds the transaction that halts the epoch of `head`, with `witness` as the evidence.
+/// Builds the transaction that halts the epoch of `head`, and adds `witness` to the evidence.
 pub(crate) fn build_halt(head: &Head, witness: &Witness) -> Transaction {
-    require_unchanged(head.require_open_round(), keys::ROLLBACK, &head.rollback)
-        .put(keys::ROLLBACK, witness.to_bytes())
+    build_witness_merge(head, keys::ROLLBACK, &head.rollback, witness)
+}
+
+impl Head {
+    /// Merges the evidence of the halt and the pending witness.
+    pub fn merge_witnesses(&self) -> Option<Witness> {
+        (self.rollback.iter().chain(&self.pending_witness))
+            .map(|record| record.value.clone())
+            .reduce(|first, second| first.merge(&second))
+    }
+
+    /// Builds the transaction that adds `witness` to the pending witness.
+    pub fn build_pending_witness(&self, witness: &Witness) -> Transaction {
+        build_witness_merge(self, keys::PENDING_WITNESS, &self.pending_witness, witness)
+    }
+
+    /// Builds the transaction that deletes the pending witness, unless that has changed.
+    pub fn build_pending_witness_deletion(&self) -> Transaction {
+        (self.require_same_witnesses(self.require_open_round())).delete(keys::PENDING_WITNESS)
+    }
+
+    fn require_same_witnesses(&self, transaction: Transaction) -> Transaction {
+        let transaction = require_unchanged(transaction, keys::ROLLBACK, &self.rollback);
+        require_unchanged(transaction, keys::PENDING_WITNESS, &self.pending_witness)
+    }
+}
+
+fn build_witness_merge(
+    head: &Head,
+    key: &str,
+    record: &Option<Versioned<Witness>>,
+    witness: &Witness,
+) -> Transaction {
+    let merged = record.as_ref().map(|record| record.value.merge(witness));
+    require_unchanged(head.require_open_round(), key, record)
+        .put(key, merged.as_ref().unwrap_or(witness).to_bytes())
 }

@@ -1,6 +1,6 @@
 //! Decides the epoch that ends a halt, as a pure function of what is still known.
 
-use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Task, TaskParameters};
+use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Statement, Task, TaskParameters};
 
 /// A recovery begins at the round after a multiple of this.
 const ROUND_BLOCK_SIZE: u64 = 1_000_000;
@@ -16,8 +16,8 @@ pub(crate) struct KnownState<'a> {
     pub task: &'a Task,
     /// Epochs that the ledger may have lost, or that began in a copy of the deployment.
     pub other_tasks: &'a [Task],
-    /// The ledger's latest outcome.
-    pub last_outcome: Option<&'a Outcome>,
+    /// Certified outcomes, from the least to the most trusted source.
+    pub outcomes: &'a [Outcome],
     /// The highest round that has opened.
     pub last_round: RoundNumber,
 }
@@ -36,20 +36,37 @@ pub(crate) fn plan_epoch<'a>(
     let last_round = tasks().fold(known.last_round, |last_round, task| {
         last_round.max(task.parameters().first_round)
     });
-    let block_count = (last_round.advance_by(MIN_GAP_ROUND_COUNT).0).div_ceil(ROUND_BLOCK_SIZE);
+    let first_round = compute_first_round(last_round);
+    let known_count = tasks().map(Task::recovery_count).fold(0, u64::max);
+    // No round before the previous epoch's gap is in this one, whatever the ledger has lost.
+    let previous_start =
+        (previous.epoch()).map(|epoch| (epoch.gap_start, epoch.last_outcome_digest));
+    let starts = (known.outcomes.iter())
+        .filter(|outcome| outcome.belongs_to(previous))
+        .map(|outcome| (outcome.round().next(), outcome.digest()));
+    let (gap_start, last_outcome_digest) = (previous_start.into_iter().chain(starts))
+        .max_by_key(|&(round, _)| round)
+        .unwrap_or((RoundNumber::FIRST, Default::default()));
     let epoch = Epoch {
         previous_digest: previous.digest(),
-        recovery_count: (tasks().map(Task::recovery_count).fold(0, u64::max)).saturating_add(1),
+        // Each recovery takes a block, so this also exceeds an epoch of which only a round is known.
+        recovery_count: (known_count.saturating_add(1)).max(first_round.0 / ROUND_BLOCK_SIZE),
         parameters: TaskParameters {
-            first_round: RoundNumber(block_count.saturating_mul(ROUND_BLOCK_SIZE)).next(),
+            first_round,
             ..previous.parameters().clone()
         },
-        gap_start: (known.last_outcome).map_or(RoundNumber::FIRST, |last| last.round().next()),
-        last_outcome_digest: known.last_outcome.map(Outcome::digest).unwrap_or_default(),
+        gap_start,
+        last_outcome_digest,
         absent_replica,
         nonce,
     };
     (previous, epoch)
+}
+
+/// Returns the first round of a recovery that knows of no round after `last_round`.
+pub(super) fn compute_first_round(last_round: RoundNumber) -> RoundNumber {
+    let block_count = (last_round.advance_by(MIN_GAP_ROUND_COUNT).0).div_ceil(ROUND_BLOCK_SIZE);
+    RoundNumber(block_count.saturating_mul(ROUND_BLOCK_SIZE)).next()
 }
 
 #[cfg(test)]
@@ -66,7 +83,7 @@ mod tests {
         let known = KnownState {
             task: &task.trust.task,
             other_tasks: &other_tasks,
-            last_outcome: None,
+            outcomes: &[],
             last_round: RoundNumber(last_round),
         };
         let (previous, epoch) = plan_epoch(&known, None, [0; 32]);
@@ -79,6 +96,16 @@ mod tests {
         let first_rounds = [1, 500_000, 500_001, 1_000_003]
             .map(|last_round| plan(&fixture, &[], last_round).1.parameters.first_round.0);
         assert_eq!(first_rounds, [1_000_001, 1_000_001, 2_000_001, 2_000_001]);
+    }
+
+    #[test]
+    fn a_gap_never_begins_before_that_of_the_previous_epoch() {
+        let original = Fixture::new(1);
+        let round = original.derive_round(RoundNumber(7));
+        let outcome =
+            original.build_aborted_outcome(&round, Default::default(), &Default::default());
+        let lost = original.recover(Some(&outcome), RoundNumber(1_000_001));
+        assert!(plan(&original, &[&lost], 1).1.follows_outcome(&outcome));
     }
 
     #[test]

@@ -3,24 +3,29 @@
 //! A replica holds one such *ledger mark*, and replaces it only by compare-and-swap. It is replaced
 //! only by the summary of a ledger that includes it. Its quorums are those of the watermarks.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use onesum_protocol::{
-    Document, ModelDigest, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey, Trust,
+    Document, ModelDigest, PublicKey, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey,
+    Trust,
 };
-use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaState};
-use onesum_storage::{CommitStatus, Ledger, LedgerId, Transaction};
+use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
+use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, Transaction};
 use tokio::sync::OnceCell;
 
-use super::summary::LedgerSummary;
+use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Head, Lineage};
+use crate::ledger::{Head, build_halt};
 
 /// Swaps in a row that may lose to other writers before an attempt fails.
 const MAX_SWAP_COUNT: usize = 8;
+
+/// A model takes a condition and a put, and their transaction has one more condition.
+const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 
 /// What the replicas that answered hold, by replica index.
 pub(crate) type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
@@ -28,18 +33,9 @@ pub(crate) type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
 pub(crate) struct LedgerMarks {
     trust: Trust,
     receipt_key: SigningKey,
-    quorum: Quorum,
-    ledger: Arc<dyn Ledger>,
+    pub(super) quorum: Quorum,
+    pub(super) ledger: Arc<dyn Ledger>,
     ledger_id: OnceCell<LedgerId>,
-}
-
-/// What [`LedgerAdmin::adopt_ledger`](crate::LedgerAdmin::adopt_ledger) does if the ledger lacks acknowledged revocations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LostRevocations {
-    /// It fails with [`AggregatorError::RevocationsLost`].
-    Refuse,
-    /// It goes on without them.
-    Accept,
 }
 
 impl LedgerMarks {
@@ -60,102 +56,90 @@ impl LedgerMarks {
 
     /// Whether `head` includes all of `marks`. If not, it may only be older than they are.
     pub async fn is_included_in(&self, marks: &HeldMarks, head: &Head) -> Result<bool> {
-        let lost_models = self.find_lost_models(&self.summarize(head).await?, head, marks);
-        Ok(lost_models.is_ok_and(|models| models.is_empty()))
+        let lost = self.find_lost_records(&self.summarize(head).await?, head, marks);
+        Ok(lost.is_ok_and(|lost| lost.is_empty()))
     }
 
-    /// Returns a head that includes `marks`, after writing the models that the ledger has lost.
-    /// Any other difference is an [`AggregatorError::LedgerMismatch`].
+    /// Returns a head that includes `marks`, after writing the halt and the models that the ledger has
+    /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
         loop {
             let head = self.read_head().await?;
-            let lost_models = self.find_lost_models(&self.summarize(&head).await?, &head, marks)?;
-            if lost_models.is_empty() {
+            let lost = self.find_lost_records(&self.summarize(&head).await?, &head, marks)?;
+            if let Some(witness) = &lost.halt {
+                if self.ledger.commit(build_halt(&head, witness)).await? != CommitStatus::Conflict {
+                    tracing::error!("restored the halt that the ledger had lost");
+                }
+            } else if lost.models.is_empty() {
                 return Ok(head);
-            }
-            let transaction = put_models(head.require_open_round(), &lost_models);
-            if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
-                let rounds: Vec<_> = lost_models.keys().map(|round| round.0).collect();
-                tracing::warn!(
-                    ?rounds,
-                    "restored the model assignments that the ledger had lost"
-                );
+            } else {
+                self.restore_first_models(&head, &lost.models).await?;
             }
         }
     }
 
+    /// Writes as many of `models` as fit in one transaction.
+    pub(super) async fn restore_first_models(
+        &self,
+        head: &Head,
+        models: &BTreeMap<RoundNumber, ModelDigest>,
+    ) -> Result<()> {
+        let models = models.iter().take(MAX_MODELS_PER_TRANSACTION);
+        let rounds: Vec<_> = models.clone().map(|(round, _)| round.0).collect();
+        let put_model =
+            |transaction: Transaction, (&round, &model)| Head::put_model(transaction, round, model);
+        let transaction = models.fold(head.require_open_round(), put_model);
+        if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
+            tracing::warn!(
+                ?rounds,
+                "restored the model assignments that the ledger had lost"
+            );
+        }
+        Ok(())
+    }
+
     /// Returns once [`QUORUM_SIZE`] replicas hold a mark that includes `head`.
+    ///
+    /// A replica can lose its state after its reply, and before its peers have the mark. So a reply
+    /// counts only once the replica has repeated it after the replies of a quorum.
     pub async fn persist_head(&self, head: &Head) -> Result<()> {
         let marks = self.fetch_marks().await?;
         // No replica is written for a ledger that another replica's mark excludes.
         let current = self
             .summarize(&self.reconcile_ledger(&marks).await?)
             .await?;
-        let target = self.summarize(head).await?;
-        let mut writes: FuturesUnordered<_> = (0..REPLICA_COUNT as u8)
-            .map(|index| self.update_replica(index, &marks, current.clone(), &target))
-            .collect();
-        let (mut holder_count, mut last_error) = (0, None);
-        while let Some(result) = writes.next().await {
-            match result {
-                Ok(()) if holder_count + 1 == QUORUM_SIZE => return Ok(()),
-                Ok(()) => holder_count += 1,
-                Err(error) if error.is_fatal() => return Err(error),
-                Err(error) => last_error = Some(error),
+        let (marks, current, target) = (&marks, &current, &self.summarize(head).await?);
+        let mut holders = BTreeSet::new();
+        for _ in 0..MAX_SWAP_COUNT {
+            let ensure_mark = |index| async move {
+                let held = self.fetch_mark(index).await?;
+                let update = self.update_replica(index, held, marks, current.clone(), target);
+                Ok((index, update.await?))
+            };
+            let mut is_confirmed = true;
+            for (index, was_held) in gather_quorum(ensure_mark).await? {
+                is_confirmed &= !holders.insert(index) && was_held;
+            }
+            if is_confirmed {
+                return Ok(());
             }
         }
-        Err(last_error.expect("a write failed, since fewer than a quorum succeeded"))
+        Err(AggregatorError::MarkUnconfirmed)
     }
 
     /// Writes a mark to each replica in `marks` whose own does not include `head`.
     pub async fn repair_marks(&self, marks: &HeldMarks, head: &Head) -> Result<()> {
-        let target = self.summarize(head).await?;
+        let (target, mut result) = (self.summarize(head).await?, Ok(()));
         for (&index, held) in marks {
-            if !(self.open_mark(held)).is_some_and(|marked| marked.includes(&target)) {
+            if !(self.open_mark(held)?).is_some_and(|marked| marked.includes(&target)) {
                 let current = self.summarize(&self.reconcile_ledger(marks).await?).await?;
-                self.update_replica(index, marks, current, &target).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes this ledger the task's, unless it is that already, and thereby excludes every other.
-    /// The ledger holds at least the first `revocation_count` revocations. Returns whether it changed.
-    pub async fn adopt_ledger(
-        &self,
-        revocation_count: u64,
-        lost_revocations: LostRevocations,
-    ) -> Result<bool> {
-        let mut is_adopted = false;
-        loop {
-            let marks = self.fetch_marks().await?;
-            let result = match self.reconcile_ledger(&marks).await {
-                // After a recovery, no mark counts the revoke commands that a backup has added.
-                Ok(head) if head.get_lineage().revocation_count < revocation_count => {
-                    let lineage = Lineage {
-                        revocation_count,
-                        ..head.get_lineage()
-                    };
-                    let change = head.build_lineage_change(lineage);
-                    let _read_back = self.ledger.commit(change).await?;
-                    continue;
+                match (self.update_replica(index, held.clone(), marks, current, &target)).await {
+                    Err(error) if error.is_fatal() => return Err(error),
+                    update => result = result.and(update.map(drop)),
                 }
-                Ok(head) => self.persist_head(&head).await,
-                Err(error) => Err(error),
-            };
-            if !matches!(result, Err(AggregatorError::LedgerMismatch(_))) {
-                return result.map(|()| is_adopted);
             }
-            // The mismatch may be with the one replica that `marks` lacks.
-            let states = (0..).zip(self.quorum.probe_replicas().await);
-            let mut marks = marks;
-            marks
-                .extend(states.filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark))));
-            let head = self.read_head().await?;
-            let adoption =
-                self.build_adoption(&head, &marks, revocation_count, lost_revocations)?;
-            is_adopted |= self.ledger.commit(adoption).await? != CommitStatus::Conflict;
         }
+        result
     }
 
     pub async fn fetch_marks(&self) -> Result<HeldMarks> {
@@ -165,121 +149,166 @@ impl LedgerMarks {
         ))
     }
 
-    /// Builds the transaction that begins a generation above that of every mark, with their models.
-    fn build_adoption(
-        &self,
-        head: &Head,
-        marks: &HeldMarks,
-        revocation_count: u64,
-        lost_revocations: LostRevocations,
-    ) -> Result<Transaction> {
-        let summaries: Vec<_> = marks
-            .values()
-            .filter_map(|held| self.open_mark(held))
-            .collect();
-        let own = head.get_lineage();
-        let lineages = || summaries.iter().map(|marked| marked.lineage);
-        let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
-        let held_count = own.revocation_count.max(revocation_count);
-        let marked_count = lineages().fold(held_count, |max, next| max.max(next.revocation_count));
-        if marked_count > held_count && lost_revocations == LostRevocations::Refuse {
-            return Err(AggregatorError::RevocationsLost(marked_count - held_count));
-        }
-        let first_round = (summaries.iter().map(|marked| marked.pending_round))
-            .fold(head.open_round(), RoundNumber::max);
-        let mut models = BTreeMap::new();
-        for marked in &summaries {
-            models.extend(marked.models.range(first_round..));
-        }
-        models.retain(|round, _| !head.models.contains_key(round));
-        let lineage = Lineage {
-            generation: generation.saturating_add(1),
-            revocation_count: marked_count,
-        };
-        Ok(put_models(head.build_lineage_change(lineage), &models))
+    async fn fetch_mark(&self, replica_index: u8) -> Result<Option<Signed<LedgerMark>>> {
+        let state = self.quorum.fetch_replica_state(replica_index).await;
+        Ok((state.map_err(describe_replica_error(replica_index))?).ledger_mark)
     }
 
-    /// Gives one replica a mark that includes `target`. `current` is a ledger that includes `marks`.
+    /// Gives one replica, which last had `held`, a mark that includes `target`. Returns whether it had
+    /// one already. `current` is a ledger that includes `marks`.
     async fn update_replica(
         &self,
         replica_index: u8,
+        mut held: Option<Signed<LedgerMark>>,
         marks: &HeldMarks,
         mut current: LedgerSummary,
         target: &LedgerSummary,
-    ) -> Result<()> {
-        let mut marks = marks.clone();
-        let mut held = marks.get(&replica_index).cloned().flatten();
+    ) -> Result<bool> {
+        let (mut marks, mut was_held) = (marks.clone(), true);
         for _ in 0..MAX_SWAP_COUNT {
+            let is_compared = marks.get(&replica_index) == Some(&held);
+            let marked = self.open_mark(&held)?;
+            // Only a quorum that is read after this mark can show that it is a forgery.
+            let needs_quorum =
+                held.is_some() && marked.is_none() && !(is_compared && marks.len() >= QUORUM_SIZE);
+            if needs_quorum {
+                marks.extend(self.fetch_marks().await?);
+            }
+            if needs_quorum || !is_compared {
+                marks.insert(replica_index, held.clone());
+                current = self
+                    .summarize(&self.reconcile_ledger(&marks).await?)
+                    .await?;
+            }
             // A mark of an earlier receipt key is replaced, since the trust file may drop that key.
-            let is_own =
-                (held.iter()).any(|held| held.verify(&[self.receipt_key.public_key()]).is_ok());
-            if is_own && (self.open_mark(&held)).is_some_and(|marked| marked.includes(target)) {
-                return Ok(());
+            let is_own = (held.iter()).any(|held| held.signer == self.receipt_key.public_key());
+            let is_included = marked.is_some_and(|marked| marked.includes(target));
+            was_held &= is_included;
+            if is_own && is_included {
+                return Ok(was_held);
             }
             if !current.includes(target) {
                 return Err(AggregatorError::LedgerRewound);
             }
-            let (expected, new) = (
-                held.map(|held| held.statement),
-                self.sign_mark(&current, &marks),
-            );
-            let swap = self
-                .quorum
-                .swap_ledger_mark(replica_index, expected, new.clone());
-            held = swap.await.map_err(|error| QuorumError::NoQuorum {
-                failures: vec![(replica_index, error)],
-            })?;
+            let used_keys = self.list_used_keys(&marks);
+            let new = self.sign_mark(current.clone(), used_keys, self.choose_sequence(&marks));
+            let expected = held.map(|held| held.statement);
+            let swap = (self.quorum).swap_ledger_mark(replica_index, expected, new.clone());
+            held = swap.await.map_err(describe_replica_error(replica_index))?;
             if held.as_ref() == Some(&new) {
-                return Ok(());
+                return Ok(was_held);
             }
-            marks.insert(replica_index, held.clone());
-            current = self
-                .summarize(&self.reconcile_ledger(&marks).await?)
-                .await?;
         }
         Err(AggregatorError::MarkContended(replica_index))
     }
 
-    /// The sequence number exceeds those of `marks`, so that an empty replica adopts this mark.
-    fn sign_mark(&self, summary: &LedgerSummary, marks: &HeldMarks) -> Signed<LedgerMark> {
-        let authentic_marks = marks.values().filter(|held| self.open_mark(held).is_some());
-        let sequences = authentic_marks
-            .flatten()
-            .map(|held| held.statement.sequence);
+    /// Returns a sequence number above those of `marks`, so that an empty replica adopts the new mark.
+    /// Of the marks under unknown keys, the highest does not count, since one replica can forge it.
+    fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
+        let mut marks: Vec<_> = marks.values().flatten().collect();
+        marks.sort_by_key(|held| held.statement.sequence);
+        marks.pop_if(|highest| highest.verify(&self.trust.receipt_keys).is_err());
+        (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
+    }
+
+    /// Lists the keys that aggregators have used, latest first. Each signs a mark before its first
+    /// watermark. A key counts if an authentic mark names it, or the marks of two replicas do.
+    pub fn list_used_keys(&self, marks: &HeldMarks) -> Vec<PublicKey> {
+        let mut marks: Vec<_> = marks.values().flatten().collect();
+        marks.sort_by_key(|held| Reverse(held.statement.sequence));
+        let (mut used_keys, mut named_keys) = (Vec::new(), BTreeSet::new());
+        for held in marks {
+            let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
+                continue;
+            };
+            let is_authentic = held.verify(&self.trust.receipt_keys).is_ok();
+            let keys = [vec![held.signer], marked.earlier_keys].concat();
+            for key in &keys {
+                if (is_authentic || named_keys.contains(key)) && !used_keys.contains(key) {
+                    used_keys.push(*key);
+                }
+            }
+            named_keys.extend(keys);
+        }
+        used_keys
+    }
+
+    pub(super) fn sign_mark(
+        &self,
+        mut summary: LedgerSummary,
+        used_keys: Vec<PublicKey>,
+        sequence: u64,
+    ) -> Signed<LedgerMark> {
+        summary.earlier_keys = (used_keys.into_iter())
+            .filter(|key| *key != self.receipt_key.public_key())
+            .take(MAX_EARLIER_KEY_COUNT)
+            .collect();
         let mark = LedgerMark {
             task_digest: self.trust.task.digest(),
-            sequence: sequences.max().unwrap_or(0).saturating_add(1),
+            sequence,
             content: summary.to_bytes(),
         };
         Signed::sign(mark, &self.receipt_key)
     }
 
-    /// Returns the summary in `held`, if an aggregator of this epoch signed it.
-    fn open_mark(&self, held: &Option<Signed<LedgerMark>>) -> Option<LedgerSummary> {
-        let mark = held.as_ref()?.verify(&self.trust.receipt_keys).ok()?;
-        (LedgerSummary::from_bytes(&mark.content).ok())
-            .filter(|_| mark.task_digest == self.trust.task.digest())
+    /// Returns the summary in `held`, if a receipt key of the trust file signed it for this epoch.
+    pub(super) fn open_mark(
+        &self,
+        held: &Option<Signed<LedgerMark>>,
+    ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
+        (held.as_ref())
+            .and_then(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter(|mark| mark.task_digest == self.trust.task.digest())
+            .map(|mark| LedgerSummary::decode(&mark.content))
+            .transpose()
     }
 
-    fn find_lost_models(
+    fn find_lost_records(
         &self,
         summary: &LedgerSummary,
         head: &Head,
         marks: &HeldMarks,
-    ) -> Result<BTreeMap<RoundNumber, ModelDigest>, LedgerMismatch> {
-        let mut lost_models = BTreeMap::new();
-        for marked in marks.values().filter_map(|held| self.open_mark(held)) {
-            lost_models.extend(summary.find_lost_models(&marked, head.open_round())?);
+    ) -> Result<LostRecords, LedgerMismatch> {
+        self.check_unknown_keys(summary, head, marks)?;
+        let mut all_lost = LostRecords::default();
+        for held in marks.values() {
+            if let Some(marked) = self.open_mark(held)? {
+                let lost = summary.find_lost_records(&marked, head.open_round())?;
+                all_lost.models.extend(lost.models);
+                all_lost.halt = all_lost.halt.or(lost.halt);
+            }
         }
-        Ok(lost_models)
+        Ok(all_lost)
     }
 
-    async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
+    /// Any quorum has two replicas that hold an acknowledged mark, and a faulty replica is alone. So
+    /// this fails if the ledger lacks what two replicas hold under keys that the trust file lacks.
+    fn check_unknown_keys(
+        &self,
+        summary: &LedgerSummary,
+        head: &Head,
+        marks: &HeldMarks,
+    ) -> Result<(), LedgerMismatch> {
+        let is_missing = |held: &&Signed<LedgerMark>| {
+            !self.trust.receipt_keys.contains(&held.signer)
+                && held.statement.task_digest == self.trust.task.digest()
+                && !LedgerSummary::decode(&held.statement.content)
+                    .is_ok_and(|marked| summary.has_records_of(&marked, head.open_round()))
+                && held.verify(&[held.signer]).is_ok()
+        };
+        let missing = marks.values().flatten().filter(is_missing);
+        let mut keys: Vec<_> = missing.map(|held| held.signer).collect();
+        keys.sort();
+        // If all keys but one are equal, the second is not the exception.
+        (keys.get(1)).map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
+    }
+
+    pub(super) async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
         let ledger_id = self.ledger_id.get_or_try_init(|| self.ledger.read_id());
         Ok(LedgerSummary::new(ledger_id.await?.clone(), head))
     }
 
-    async fn read_head(&self) -> Result<Head> {
+    pub(super) async fn read_head(&self) -> Result<Head> {
         (Head::read(&*self.ledger, &self.trust.task).await?).ok_or(AggregatorError::EmptyLedger)
     }
 }
@@ -288,11 +317,27 @@ pub(super) fn collect_marks<'a>(states: impl Iterator<Item = (u8, &'a ReplicaSta
     (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
 }
 
-fn put_models(
-    transaction: Transaction,
-    models: &BTreeMap<RoundNumber, ModelDigest>,
-) -> Transaction {
-    (models.iter()).fold(transaction, |transaction, (&round, &model)| {
-        Head::put_model(transaction, round, model)
-    })
+/// Runs `call_replica` for every replica, and returns the first [`QUORUM_SIZE`] results.
+async fn gather_quorum<T, F: Future<Output = Result<T>>>(
+    call_replica: impl Fn(u8) -> F,
+) -> Result<Vec<T>> {
+    let mut calls: FuturesUnordered<_> = (0..REPLICA_COUNT as u8).map(call_replica).collect();
+    let (mut values, mut last_error) = (Vec::new(), None);
+    while let Some(result) = calls.next().await {
+        match result {
+            Ok(value) => values.push(value),
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => last_error = Some(error),
+        }
+        if values.len() == QUORUM_SIZE {
+            return Ok(values);
+        }
+    }
+    Err(last_error.expect("a call failed, since fewer than a quorum succeeded"))
+}
+
+pub(super) fn describe_replica_error(replica_index: u8) -> impl Fn(ReplicaError) -> QuorumError {
+    move |error| QuorumError::NoQuorum {
+        failures: vec![(replica_index, error)],
+    }
 }

@@ -4,15 +4,18 @@
 //! No promise depends on how soon this happens: receipts and outcomes check the watermarks
 //! themselves. Recovery ends the affected rounds, so that devices get a round that can be published.
 
+mod adoption;
 mod epoch;
+mod history;
 mod marks;
 mod plan;
 mod reconciler;
 mod summary;
 mod witnesses;
 
+pub use adoption::LostRevocations;
 pub(crate) use epoch::{KnownState, plan_epoch};
+pub(crate) use history::{History, build_witness};
 pub(crate) use marks::LedgerMarks;
-pub use marks::LostRevocations;
 pub(crate) use reconciler::Reconciler;
 pub(crate) use witnesses::WitnessChecker;

@@ -56,7 +56,10 @@ impl Reconciler {
                 self.marks.persist_head(&head).await.map(|()| true)
             };
             match attempt.await {
-                Ok(true) => return Ok(()),
+                Ok(true) => {
+                    *self.lifecycle.ledger_mismatch.lock() = None;
+                    return Ok(());
+                }
                 Ok(false) => {}
                 Err(error) => self.handle_failure(error).await?,
             }
@@ -139,12 +142,18 @@ impl Reconciler {
         &self,
         states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
     ) -> Evidence {
-        let watermarks = (states.clone().flat_map(|(_, state)| &state.watermarks))
-            .filter(|signed| is_authentic(signed, &self.trust));
+        let marks = collect_marks(states.clone());
+        let keys = [
+            self.marks.list_used_keys(&marks),
+            self.trust.receipt_keys.clone(),
+        ]
+        .concat();
+        let watermarks = (states.flat_map(|(_, state)| &state.watermarks))
+            .filter(|signed| is_authentic(signed, &keys, &self.trust.task));
         Evidence {
             last_outcome: self.quorum.get_last_outcome(),
             watermarks: watermarks.map(|signed| signed.statement).collect(),
-            marks: collect_marks(states),
+            marks,
         }
     }
 
@@ -208,6 +217,8 @@ impl Reconciler {
         }
         transaction = match &evidence.last_outcome {
             Some(certificate) if plan.pending_round > head.pending_round() => {
+                // It may come from one replica, or from a relay of this node that has not finished.
+                self.quorum.relay_outcome(certificate).await?;
                 if let Some(replaced) = head.last_certificate() {
                     self.archive.store_certificate(replaced).await?;
                 }

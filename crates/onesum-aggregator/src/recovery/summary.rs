@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Document, ModelDigest, RoundNumber};
+use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
 use onesum_storage::LedgerId;
 
 use crate::error::LedgerMismatch;
 use crate::ledger::{Head, Lineage};
+
+/// Only the keys that were in use during an unfinished round matter.
+pub(super) const MAX_EARLIER_KEY_COUNT: usize = 4;
 
 /// Which ledger the task uses, and the acknowledged writes that no watermark covers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,11 +20,60 @@ pub(super) struct LedgerSummary {
     pub pending_round: RoundNumber,
     /// The models from `pending_round` on.
     pub models: BTreeMap<RoundNumber, ModelDigest>,
+    /// One certificate of the witness that halted the epoch. Its chain would not fit in a mark.
+    pub halt: Option<Witness>,
+    /// Whether `onesum restore` is about to adopt another ledger. An aggregator on this one clears it.
+    pub is_contested: bool,
+    /// The keys that signed earlier marks, latest first. Watermarks under them count, also for a node
+    /// whose trust file has retired one or has yet to list it.
+    pub earlier_keys: Vec<PublicKey>,
 }
 
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
+    const VERSION: u8 = 2;
+}
+
+/// The fields of [`LedgerSummary`] before `halt`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LedgerSummaryV1(
+    LedgerId,
+    Lineage,
+    RoundNumber,
+    BTreeMap<RoundNumber, ModelDigest>,
+);
+
+impl Document for LedgerSummaryV1 {
+    const NAME: &'static str = LedgerSummary::NAME;
+    const MAGIC: [u8; 4] = LedgerSummary::MAGIC;
+}
+
+impl From<LedgerSummaryV1> for LedgerSummary {
+    fn from(LedgerSummaryV1(ledger_id, lineage, pending_round, models): LedgerSummaryV1) -> Self {
+        Self {
+            ledger_id,
+            lineage,
+            pending_round,
+            models,
+            halt: None,
+            is_contested: false,
+            earlier_keys: Vec::new(),
+        }
+    }
+}
+
+/// What a ledger lacks, and gets back from a mark without an operator.
+#[derive(Debug, Default)]
+pub(super) struct LostRecords {
+    pub models: BTreeMap<RoundNumber, ModelDigest>,
+    pub halt: Option<Witness>,
+}
+
+impl LostRecords {
+    pub fn is_empty(&self) -> bool {
+        self.models.is_empty() && self.halt.is_none()
+    }
 }
 
 impl LedgerSummary {
@@ -32,25 +84,45 @@ impl LedgerSummary {
             lineage: head.get_lineage(),
             pending_round: head.pending_round(),
             models: (models.map(|(&round, model)| (round, model.value.0))).collect(),
+            halt: (head.rollback.as_ref()).map(|witness| truncate_witness(&witness.value)),
+            is_contested: false,
+            earlier_keys: Vec::new(),
         }
     }
 
-    /// Whether this summary holds every write of `other` that still matters.
-    pub fn includes(&self, other: &Self) -> bool {
-        (self.find_lost_models(other, self.pending_round)).is_ok_and(|models| models.is_empty())
-            && (self.lineage.generation == other.lineage.generation)
+    /// Decodes either version.
+    pub fn decode(content: &[u8]) -> Result<Self, LedgerMismatch> {
+        (LedgerSummaryV1::from_bytes(content).map(Self::from))
+            .or_else(|_| Self::from_bytes(content))
+            .map_err(|_| LedgerMismatch::UnknownFormat)
     }
 
-    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the models from
-    /// `first_round` on that the ledger lacks, or else the difference that only an operator can resolve.
-    pub fn find_lost_models(
+    /// Whether this summary can stand for `other`: it holds every write that still matters.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.has_records_of(other, self.pending_round)
+            && self.lineage.generation == other.lineage.generation
+            && !self.is_contested
+    }
+
+    /// Whether [`Self::find_lost_records`] finds no difference.
+    pub fn has_records_of(&self, marked: &Self, first_round: RoundNumber) -> bool {
+        (self.find_lost_records(marked, first_round)).is_ok_and(|lost| lost.is_empty())
+    }
+
+    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt and the models
+    /// from `first_round` on that the ledger lacks, or else the difference that only an operator can resolve.
+    pub fn find_lost_records(
         &self,
         marked: &Self,
         first_round: RoundNumber,
-    ) -> Result<BTreeMap<RoundNumber, ModelDigest>, LedgerMismatch> {
-        let mut lost_models = BTreeMap::new();
+    ) -> Result<LostRecords, LedgerMismatch> {
+        let mut lost = LostRecords::default();
+        // Only a new epoch ends a halt, so it also passes to a ledger of a later generation.
+        if marked.measure_halt() > self.measure_halt() {
+            lost.halt = marked.halt.clone();
+        }
         if marked.lineage.generation < self.lineage.generation {
-            return Ok(lost_models);
+            return Ok(lost);
         }
         if marked.lineage.generation > self.lineage.generation || marked.ledger_id != self.ledger_id
         {
@@ -62,25 +134,48 @@ impl LedgerSummary {
         }
         for (&round, &model) in marked.models.range(first_round..) {
             match self.models.get(&round) {
-                None => drop(lost_models.insert(round, model)),
+                None => drop(lost.models.insert(round, model)),
                 Some(&stored) if stored == model => {}
                 Some(_) => return Err(LedgerMismatch::OtherModel(round)),
             }
         }
-        Ok(lost_models)
+        Ok(lost)
+    }
+
+    /// Orders halts, so that merging the witnesses of two gives one that is below neither.
+    fn measure_halt(&self) -> Option<(bool, Option<RoundNumber>)> {
+        (self.halt.as_ref()).map(|witness| (witness.outcome.is_some(), witness.find_last_round()))
+    }
+}
+
+/// Keeps the outcome of `witness`, or else its descriptor.
+fn truncate_witness(witness: &Witness) -> Witness {
+    Witness {
+        outcome: witness.outcome.clone(),
+        descriptor: (witness.descriptor.clone()).filter(|_| witness.outcome.is_none()),
+        ..Witness::default()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::{Digest, MemberList};
     use onesum_quorum::MAX_LEDGER_MARK_BYTES;
 
     use super::*;
     use crate::models::MAX_LEAD_ROUND_COUNT;
 
+    /// More than a published outcome exceeds an aborted one by.
+    const MAX_VERDICT_BYTES: usize = 160;
+
     #[test]
     fn the_largest_summary_fits_in_a_mark() {
         let rounds = 0..=MAX_LEAD_ROUND_COUNT + onesum_protocol::DESCRIPTOR_LOOKAHEAD;
+        let fixture = Fixture::new(1);
+        let round = fixture.derive_round(RoundNumber::FIRST);
+        let outcome =
+            fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
         let summary = LedgerSummary {
             ledger_id: LedgerId::Etcd {
                 cluster_id: 0,
@@ -89,7 +184,31 @@ mod tests {
             lineage: Lineage::default(),
             pending_round: RoundNumber::FIRST,
             models: (rounds.map(|round| (RoundNumber(round), ModelDigest::NONE))).collect(),
+            halt: Some(Witness {
+                outcome: Some(fixture.certify(outcome)),
+                ..Witness::default()
+            }),
+            is_contested: false,
+            earlier_keys: vec![fixture.receipt_key.public_key(); MAX_EARLIER_KEY_COUNT],
         };
-        assert!(summary.to_bytes().len() <= MAX_LEDGER_MARK_BYTES);
+        assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
+    }
+
+    #[test]
+    fn version_1_is_decoded_and_a_later_version_is_refused() {
+        let ledger_id = LedgerId::Etcd {
+            cluster_id: 7,
+            key_prefix: "k".into(),
+        };
+        let counters = [2_u64, 3, 4].map(u64::to_le_bytes).concat();
+        let encoded_id = borsh::to_vec(&ledger_id).unwrap();
+        let mut content = [b"1SLU\x01", &encoded_id[..], &counters, &[0; 4]].concat();
+        let summary = LedgerSummary::decode(&content).unwrap();
+        assert_eq!(summary.ledger_id, ledger_id);
+        assert_eq!(summary.lineage.revocation_count, 3);
+
+        content[4] = LedgerSummary::VERSION + 1;
+        let error = LedgerSummary::decode(&content).unwrap_err();
+        assert_eq!(error, LedgerMismatch::UnknownFormat);
     }
 }

@@ -18,6 +18,7 @@ async fn status_follows_an_outcome_that_no_leader_has_relayed() {
     let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
     let _follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
     node.view.refresh().await.unwrap();
+    node.lifecycle.mark_started();
     let _probe = AbortOnDropHandle::new(tokio::spawn(node.clone().run_monitors()));
     assert_next_round(&node, RoundNumber::FIRST).await;
 

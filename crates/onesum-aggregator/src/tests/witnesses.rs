@@ -7,12 +7,12 @@ use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, get_code, send};
 
-async fn post_witness(node: &TestNode, witness: &Witness) -> Result<(), Problem> {
+pub async fn post_witness(node: &TestNode, witness: &Witness) -> Result<(), Problem> {
     let request = node.http.post([&node.url, api::WITNESS_PATH].concat());
     send(request.body(witness.to_bytes())).await.map(drop)
 }
 
-fn witness_outcome(fixture: &Fixture, round: u64) -> Witness {
+pub fn witness_outcome(fixture: &Fixture, round: u64) -> Witness {
     let round = fixture.derive_round(RoundNumber(round));
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
     Witness {

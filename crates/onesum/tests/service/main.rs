@@ -10,6 +10,7 @@ mod cache;
 mod copies;
 mod crashes;
 mod harness;
+mod histories;
 mod ledger_copies;
 mod limits;
 mod migration;

@@ -1,0 +1,176 @@
+//! Makes a ledger the task's, for `onesum restore`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use onesum_protocol::{QUORUM_SIZE, RoundNumber};
+use onesum_storage::CommitStatus;
+use tokio::time::{Instant, sleep};
+
+use super::marks::{LedgerMarks, describe_replica_error};
+use super::summary::LedgerSummary;
+use crate::error::{AggregatorError, LedgerMismatch, Result};
+use crate::ledger::{Head, Lineage};
+use crate::retry::RETRY_INTERVAL;
+
+/// A running aggregator clears a contested mark within this time, also if one replica hangs: the rest
+/// of one probe, the interval and the next probe take 2 s each.
+const CONTEST_DURATION: Duration = Duration::from_secs(8);
+
+/// What [`LedgerAdmin::adopt_ledger`](crate::LedgerAdmin::adopt_ledger) does if the ledger lacks acknowledged revocations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LostRevocations {
+    /// It fails with [`AggregatorError::RevocationsLost`].
+    Refuse,
+    /// It goes on without them.
+    Accept,
+}
+
+impl LedgerMarks {
+    /// Makes this ledger the task's, unless it is that already, and thereby excludes every other.
+    /// The ledger holds at least the first `revocation_count` revocations. Returns whether it changed.
+    pub async fn adopt_ledger(
+        &self,
+        revocation_count: u64,
+        lost_revocations: LostRevocations,
+    ) -> Result<bool> {
+        let (mut is_adopted, mut is_other_ledger_idle) = (false, false);
+        loop {
+            let mut marks = self.fetch_marks().await?;
+            let result = match self.reconcile_ledger(&marks).await {
+                // After a recovery, no mark counts the revoke commands that a backup has added.
+                Ok(head) if head.get_lineage().revocation_count < revocation_count => {
+                    let lineage = Lineage {
+                        revocation_count,
+                        ..head.get_lineage()
+                    };
+                    let change = head.build_lineage_change(lineage);
+                    let _read_back = self.ledger.commit(change).await?;
+                    continue;
+                }
+                Ok(head) => self.persist_head(&head).await,
+                Err(error) => Err(error),
+            };
+            if !needs_adoption(result)? {
+                return Ok(is_adopted);
+            }
+            // The mismatch may be with the one replica that `marks` lacks.
+            let states = (0..).zip(self.quorum.probe_replicas().await);
+            marks
+                .extend(states.filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark))));
+            let summaries = (marks.values())
+                .filter_map(|held| self.open_mark(held).transpose())
+                .collect::<Result<Vec<_>, _>>()?;
+            let head = self.read_head().await?;
+            let lineage = plan_lineage(&head, &summaries, revocation_count, lost_revocations)?;
+            if !is_other_ledger_idle {
+                self.require_idle_other_ledger(&head).await?;
+                is_other_ledger_idle = true;
+                continue;
+            }
+            // The marks' models come first, since they do not count for a later generation.
+            let first_round = (summaries.iter().map(|marked| marked.pending_round))
+                .fold(head.open_round(), RoundNumber::max);
+            let mut models = BTreeMap::new();
+            for marked in &summaries {
+                models.extend(marked.models.range(first_round..));
+            }
+            models.retain(|round, _| !head.models.contains_key(round));
+            if models.is_empty() {
+                let status = self
+                    .ledger
+                    .commit(head.build_lineage_change(lineage))
+                    .await?;
+                is_adopted |= status != CommitStatus::Conflict;
+            } else {
+                self.restore_first_models(&head, &models).await?;
+            }
+        }
+    }
+
+    /// Contests the marks that name another ledger than that of `head`. Fails with
+    /// [`AggregatorError::OtherLedgerInUse`] if an aggregator clears one within [`CONTEST_DURATION`].
+    async fn require_idle_other_ledger(&self, head: &Head) -> Result<()> {
+        let ledger_id = self.summarize(head).await?.ledger_id;
+        let (mut contested, mut deadline) = (BTreeSet::new(), Instant::now() + CONTEST_DURATION);
+        loop {
+            let (is_last_pass, mut last_error) = (Instant::now() >= deadline, None);
+            let marks = self.fetch_marks().await?;
+            for (index, held) in marks.clone() {
+                let marked =
+                    (self.open_mark(&held)?).filter(|marked| marked.ledger_id != ledger_id);
+                let Some((mut marked, held)) = marked.zip(held) else {
+                    continue;
+                };
+                if !std::mem::replace(&mut marked.is_contested, true) {
+                    if contested.contains(&index) {
+                        return Err(AggregatorError::OtherLedgerInUse);
+                    }
+                    let new = self.sign_mark(
+                        marked,
+                        self.list_used_keys(&marks),
+                        held.statement.sequence,
+                    );
+                    let expected = Some(held.statement);
+                    match (self.quorum.swap_ledger_mark(index, expected, new.clone())).await {
+                        Ok(held) if held.as_ref() == Some(&new) => {}
+                        Ok(_) => {
+                            last_error = Some(AggregatorError::MarkContended(index));
+                            continue;
+                        }
+                        Err(error) => {
+                            last_error = Some(describe_replica_error(index)(error).into());
+                            continue;
+                        }
+                    }
+                }
+                // Two replicas include one of every quorum that an aggregator can reach.
+                if contested.insert(index) && contested.len() < QUORUM_SIZE {
+                    deadline = Instant::now() + CONTEST_DURATION;
+                }
+            }
+            let has_expired = is_last_pass && Instant::now() >= deadline;
+            match last_error {
+                None if contested.is_empty() => return Ok(()),
+                Some(error) if has_expired && contested.len() < QUORUM_SIZE - 1 => {
+                    return Err(error);
+                }
+                _ if has_expired => return Ok(()),
+                _ => sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+}
+
+/// Whether `result` is a mismatch that an adoption resolves. Any other error is passed on.
+fn needs_adoption(result: Result<()>) -> Result<bool> {
+    match result {
+        Err(AggregatorError::LedgerMismatch(
+            LedgerMismatch::OtherLedger
+            | LedgerMismatch::LostRevocations(_)
+            | LedgerMismatch::OtherModel(_),
+        )) => Ok(true),
+        result => result.map(|()| false),
+    }
+}
+
+/// Returns the lineage that begins a generation above those of `head` and `summaries`.
+fn plan_lineage(
+    head: &Head,
+    summaries: &[LedgerSummary],
+    revocation_count: u64,
+    lost_revocations: LostRevocations,
+) -> Result<Lineage> {
+    let own = head.get_lineage();
+    let lineages = || summaries.iter().map(|marked| marked.lineage);
+    let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
+    let held_count = own.revocation_count.max(revocation_count);
+    let marked_count = lineages().fold(held_count, |max, next| max.max(next.revocation_count));
+    if marked_count > held_count && lost_revocations == LostRevocations::Refuse {
+        return Err(AggregatorError::RevocationsLost(marked_count - held_count));
+    }
+    Ok(Lineage {
+        generation: generation.saturating_add(1),
+        revocation_count: marked_count,
+    })
+}

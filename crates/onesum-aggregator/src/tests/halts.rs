@@ -1,0 +1,144 @@
+//! A certificate that the replicas lack or contradict halts the epoch, wherever it is found.
+
+use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
+use onesum_storage::testing::{FaultInjector, MemoryBackend};
+use onesum_testing::{wait_for_value, wait_until_async};
+
+use super::harness::{Cluster, TestNode, crash};
+use super::witnesses::{post_witness, witness_outcome};
+use crate::blobs::build_outcome_directory;
+
+/// Waits until `node` is unready for `expected_reason`, and fails if it becomes ready.
+pub async fn wait_for_reason(node: &TestNode, expected_reason: &str) {
+    wait_until_async(expected_reason, async || {
+        let reply = node.get(api::CURRENT_ROUND_PATH).await;
+        let problem = reply.expect_err("the node is ready");
+        problem.detail.contains(expected_reason)
+    })
+    .await;
+}
+
+/// Ends the open round without members, and returns its outcome as a witness.
+async fn finish_round(cluster: &Cluster, node: &TestNode) -> Witness {
+    let round = cluster.fetch_open_round(node).await.number();
+    cluster.close_round().await;
+    let outcome = cluster.fetch_outcome(node, round).await;
+    Witness {
+        outcome: Some(outcome.certificate().clone()),
+        ..Witness::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_halt_survives_a_restore_of_the_ledger() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    let snapshot = cluster.ledger.create_snapshot();
+    let witness = witness_outcome(&cluster.enclave.fixture, 7);
+    post_witness(&node, &witness).await.unwrap();
+    crash(node).await;
+
+    cluster.ledger.restore_snapshot(&snapshot);
+    wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
+    assert_eq!(cluster.read_head().await.rollback.unwrap().value, witness);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_of_an_archived_round_halts_only_if_it_differs() {
+    let fixture = Cluster::new(1).enclave.fixture;
+    let other_descriptor = Witness {
+        descriptor: Some(fixture.certify(*fixture.derive_round(RoundNumber::FIRST).descriptor())),
+        ..Witness::default()
+    };
+    for witness in [witness_outcome(&fixture, 1), other_descriptor] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start_node().await;
+        let own_witness = finish_round(&cluster, &node).await;
+        for _ in 0..3 {
+            finish_round(&cluster, &node).await;
+        }
+        post_witness(&node, &own_witness).await.unwrap();
+        assert!(cluster.read_head().await.rollback.is_none());
+        post_witness(&node, &witness).await.unwrap();
+        wait_for_reason(&node, "onesum recover").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_that_arrives_during_an_outage_of_the_replicas_halts_after_it() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    let replicas = &cluster.enclave.replicas;
+    replicas.iter().for_each(|replica| replica.stop());
+    let witness = witness_outcome(&cluster.enclave.fixture, 1);
+    post_witness(&node, &witness).await.unwrap_err();
+    replicas.iter().for_each(|replica| replica.restart());
+    wait_for_reason(&node, "onesum recover").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_outcome() {
+    for is_ledger_reverted in [false, true] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start_node().await;
+        let (snapshot, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
+        let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+        for _ in 0..2 {
+            finish_round(&cluster, &node).await;
+        }
+        crash(node).await;
+
+        for (replica, disk) in replicas.iter().zip(&disks) {
+            replica.roll_back(disk);
+        }
+        match is_ledger_reverted {
+            true => cluster.ledger.restore_snapshot(&snapshot),
+            false => cluster.stores.iter().for_each(MemoryBackend::clear),
+        }
+        wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_certificate_of_an_unknown_epoch_halts_only_if_the_replicas_signed_it() {
+    for is_authentic in [false, true] {
+        let cluster = Cluster::new(1);
+        let round = RoundNumber(1_000_001);
+        let recovered = cluster.enclave.fixture.recover(None, round);
+        let mut certificate = witness_outcome(&recovered, round.0).outcome.unwrap();
+        certificate = cluster.enclave.fixture.certify(certificate.statement);
+        certificate.statement.members.count += u32::from(!is_authentic);
+        let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
+        let (directory, content) = (build_outcome_directory(round), certificate.to_bytes());
+        blobs.put(&directory, content.into()).await.unwrap();
+        match is_authentic {
+            true => wait_for_reason(&cluster.spawn_node().await, "onesum recover").await,
+            false => drop(cluster.start_node().await),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outcome_is_not_served_until_three_replicas_hold_it() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let (fixture, replicas) = (&cluster.enclave.fixture, &cluster.enclave.replicas);
+    let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+    let quorum = cluster.enclave.connect();
+    let certificate = quorum.decide_outcome(&outcome).await.unwrap();
+    let set_disks_full = |is_full| {
+        (replicas[2..].iter()).for_each(|replica| replica.set_disk_full(is_full));
+    };
+    set_disks_full(true);
+    quorum.relay_outcome(&certificate).await.unwrap_err();
+
+    let probe = node.state.upgrade().unwrap().replica_probe.clone();
+    for _ in 0..3 {
+        probe.wait_for_report(probe.get_report().as_ref()).await;
+    }
+    assert!(cluster.read_head().await.last_outcome.is_none());
+    set_disks_full(false);
+    let served = wait_for_value(async || cluster.read_head().await.last_outcome).await;
+    assert_eq!(served.value.statement, certificate.statement);
+}

@@ -1,0 +1,108 @@
+//! Restores and recoveries that must not give a round a second history, or end a healthy one.
+
+use std::fs;
+
+use onesum_cluster::Backend;
+use onesum_testing::wait_until_async;
+
+use crate::copies::{
+    FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch, wait_for_halt,
+};
+use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
+use crate::support::build_http_client;
+
+/// Stops the nodes, and replaces the deployment by a file copy of `source`.
+fn replace_deployment(service: &mut Service, source: &str) {
+    stop_nodes(service);
+    empty_directory(&service.workspace.resolve("task"));
+    copy_contents(service, source, "task");
+}
+
+/// Runs `restore`, `recover` and `restore` on stopped nodes, and returns the output of `recover`.
+async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> String {
+    service.expect_operator_failure("restore backup", "replica");
+    let output = service.workspace.expect_success("recover task");
+    let expected_start = format!("Epoch {expected_epoch} begins with round {expected_epoch}000001");
+    assert!(output.contains(&expected_start), "{output}");
+    wait_for_epoch(service, expected_epoch).await;
+    service.run_operator_command("restore backup");
+    output
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    service.start_nodes().await;
+    let published = service.fill_round(1, FLOOR).await;
+    service.publish_round(&published).await;
+    service.run_operator_command("backup backup");
+
+    replace_deployment(&mut service, "image");
+    service.cluster.start_all().unwrap();
+    let (http, url) = (
+        build_http_client(service.cluster.get_trust()),
+        service.get_url().join("/readyz").unwrap(),
+    );
+    wait_until_async("the aggregator is ready or halted", async || {
+        let Ok(reply) = http.get(url.clone()).send().await else {
+            return false;
+        };
+        reply.status().is_success() || reply.text().await.unwrap().contains("onesum recover")
+    })
+    .await;
+    service.expect_operator_failure("restore backup", "onesum recover");
+    wait_for_halt(&mut service).await;
+
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 1).await;
+    service.run_operator_command("restore backup");
+    let cohort = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;
+    service.publish_round(&cohort).await;
+    published.assert_published(&service.build_client()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_recovery_from_one_copy_continues_after_the_backup() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.run_operator_command("backup backup");
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "copy");
+
+    replace_deployment(&mut service, "copy");
+    rebuild_from_backup(&mut service, 1).await;
+    let published = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;
+    service.publish_round(&published).await;
+    service.run_operator_command("backup backup");
+
+    replace_deployment(&mut service, "copy");
+    let output = rebuild_from_backup(&mut service, 2).await;
+    assert!(output.contains("The rounds from 1000002 up"), "{output}");
+    let cohort = service.fill_round(2_000_001, FLOOR).await;
+    service.publish_round(&cohort).await;
+    published.assert_published(&service.build_client()).await;
+    let audit = service.run_client_command("audit");
+    assert!(audit.contains("round 1000001: published"), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_refuses_a_running_task_whose_aggregators_it_cannot_reach() {
+    let service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    // The command now looks for each aggregator at a replica's port.
+    let path = service.workspace.resolve("task/authority/deployment.toml");
+    let nodes = service.cluster.get_nodes();
+    let get_port = |name: &str| {
+        let node = nodes.iter().find(|node| node.name == name).unwrap();
+        format!("port = {}\n", node.url.port().unwrap())
+    };
+    let mut text = fs::read_to_string(&path).unwrap();
+    for name in AGGREGATORS {
+        assert!(text.contains(&get_port(name)), "{text}");
+        text = text.replace(&get_port(name), &get_port("enclave-0"));
+    }
+    fs::write(path, text).unwrap();
+
+    (service.workspace).expect_failure("recover task", 1, "is not halted");
+    service.publish_round(&cohort).await;
+}
