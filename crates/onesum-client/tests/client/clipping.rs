@@ -43,6 +43,7 @@ fn compute_mean(
     let (_, result) = fixture.publish_sum(&round, Digest::default(), &members, &submissions);
     let (sum, _) = split_result(&result, schema.dimension()).unwrap();
     let is_clipped = submissions.last().unwrap().is_clipped;
+    let schema = schema.clone().accept_unbounded_weight(true);
     Ok((schema.decode(&sum).unwrap(), is_clipped))
 }
 
@@ -51,9 +52,7 @@ fn compute_mixed_mean(norm_bound: u64) -> Result<(WeightedMean, bool), ClientErr
         Tensor::new("bias", [2], vec![6_000.0, -8_000.0]),
         Tensor::new("count", [], vec![32_768_i64 + 3_000]),
     ];
-    let schema = Schema::from_json(MIXED_SCHEMA)
-        .unwrap()
-        .accept_unbounded_weight(true);
+    let schema = Schema::from_json(MIXED_SCHEMA).unwrap();
     compute_mean(&schema, norm_bound, &tensors, 1)
 }
 
