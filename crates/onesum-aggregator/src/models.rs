@@ -15,6 +15,7 @@ use crate::model_files::ModelFiles;
 use crate::readiness::Readiness;
 use crate::recovery::LedgerMarks;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+use crate::results::Archive;
 
 /// How many rounds after the open one can have a model. They are part of every head.
 pub(crate) const MAX_LEAD_ROUND_COUNT: u64 = 64;
@@ -26,6 +27,7 @@ pub(crate) struct Models {
     pub ledger_checks: Arc<LedgerChecks>,
     pub marks: Arc<LedgerMarks>,
     pub readiness: Arc<Readiness>,
+    pub archive: Arc<Archive>,
     pub files: ModelFiles,
 }
 
@@ -46,12 +48,11 @@ impl Models {
         let head = self.check_assignment(signed).await?;
         let (round, model) = (signed.statement.round, signed.statement.model_digest);
         let is_open = round >= head.open_round();
-        check_stored_model(
-            round,
-            model,
-            head.find_model(round).or(is_open.then_some(model)),
-        )?;
-        self.files.store_file(round, model, file).await?;
+        let stored = head.find_model(round).or(is_open.then_some(model));
+        self.check_model(round, model, stored).await?;
+        if !head.retention.is_expired(round) {
+            self.files.store_file(round, model, file).await?;
+        }
         self.commit_assignment(&signed.statement).await
     }
 
@@ -79,14 +80,35 @@ impl Models {
     async fn commit_assignment(&self, assignment: &ModelAssignment) -> RequestResult<()> {
         let (round, model) = (assignment.round, assignment.model_digest);
         let stored = apply_storage_timeout(self.get_or_set_model(round, model)).await??;
-        check_stored_model(round, model, stored)?;
+        self.check_model(round, model, stored).await?;
         // The view never goes back, so its head has the model or the round's outcome.
         let head = self.view.wait_for(|_| true).await;
         Ok((self.readiness.apply_timeout(self.marks.persist_head(&head))).await??)
     }
 
+    /// Fails unless `round` has `model`. `stored` is its model in the ledger. The outcome deletes that
+    /// record and certifies the model instead.
+    async fn check_model(
+        &self,
+        round: RoundNumber,
+        model: ModelDigest,
+        mut stored: Option<ModelDigest>,
+    ) -> RequestResult<()> {
+        let head = self.view.wait_for(|_| true).await;
+        if stored.is_none() && round < head.pending_round() {
+            let outcome = apply_storage_timeout(self.archive.load_outcome(&head, round)).await?;
+            stored = match outcome.map_err(RequestError::from) {
+                Ok(outcome) => (outcome.outcome().model_digest == model).then_some(model),
+                // The trainer's only way forward from a round without a certificate is a later round.
+                Err(error) if !error.problem.retry => None,
+                Err(error) => return Err(error),
+            };
+        }
+        check_stored_model(round, model, stored)
+    }
+
     /// Returns the model of `round`, which becomes `model` if it has none. Returns `None` if the
-    /// round closed without one.
+    /// round closed without one, or has its outcome.
     ///
     /// A round with members keeps their model, also if they joined before the task had models.
     async fn get_or_set_model(

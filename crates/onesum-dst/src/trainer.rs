@@ -34,7 +34,6 @@ struct Assignment {
 enum AssignmentReply {
     Accepted,
     ModelConflict,
-    /// An earlier request, whose reply was lost, may have taken effect.
     RoundClosed,
 }
 
@@ -128,7 +127,9 @@ impl Trainer {
                 (AssignmentReply::Accepted, false) if is_lost => {}
                 (AssignmentReply::Accepted, false) => report("but the trainer assigned another"),
                 // A late request can reach a restored ledger after the trainer was refused.
-                (AssignmentReply::ModelConflict, true) if !rollbacks.includes_ledger() => {
+                (AssignmentReply::ModelConflict | AssignmentReply::RoundClosed, true)
+                    if !rollbacks.includes_ledger() =>
+                {
                     report("whose assignment was refused")
                 }
                 _ => {}

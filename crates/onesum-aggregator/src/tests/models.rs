@@ -89,7 +89,24 @@ async fn only_uploads_for_the_assigned_model_join_and_the_outcome_names_it() {
         MODEL
     );
     assert_eq!(
-        put_assignment(&node, assignment).await,
+        put_assignment(&node, fixture.assign_model(round.number(), OTHER_MODEL)).await,
+        Some(ErrorCode::RoundClosed)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_assignment_that_took_effect_can_be_repeated_after_its_outcome() {
+    let cluster = Cluster::with_models(2);
+    let (fixture, node) = (&cluster.enclave.fixture, cluster.start_node().await);
+    let assignment = fixture.assign_model(RoundNumber::FIRST, MODEL);
+    assert_eq!(put_assignment(&node, assignment.clone()).await, None);
+    for round in [1, 2].map(RoundNumber) {
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+        assert_eq!(put_assignment(&node, assignment.clone()).await, None);
+    }
+    assert_eq!(
+        put_assignment(&node, fixture.assign_model(RoundNumber(2), MODEL)).await,
         Some(ErrorCode::RoundClosed)
     );
 }
