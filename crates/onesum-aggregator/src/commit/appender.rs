@@ -1,11 +1,11 @@
 //! Appends one batch to a round's log, exactly once.
 
 use futures::TryFutureExt;
-use onesum_storage::{CommitStatus, Ledger, Transaction};
+use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Batch, BatchStatus, LedgerView, ProcessId, RoundLog};
+use crate::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Revocations, RoundLog};
 use crate::retry::FailureLog;
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
@@ -13,6 +13,8 @@ pub(super) enum AppendResult {
     Accepted,
     /// Another node gave one of the devices a verdict first, or the batch did not fit in the round.
     Void,
+    /// One of the devices was revoked, so nothing was appended.
+    Revoked,
     /// The round closed. The batch may have been appended first, so its checkpoint must stay.
     Closed,
 }
@@ -21,6 +23,7 @@ pub(super) struct Appender<'a> {
     pub process: ProcessId,
     pub ledger: &'a dyn Ledger,
     pub view: &'a LedgerView,
+    pub revocations: &'a Revocations,
     pub progress: &'a CommitProgress,
     pub failures: &'a FailureLog,
 }
@@ -30,7 +33,8 @@ impl Appender<'_> {
     /// `repair_checkpoint` has succeeded.
     ///
     /// A failed transaction may still apply, but only at the key that it named. So the same
-    /// transaction is repeated until the log holds the batch or the round has closed.
+    /// transaction is repeated until the log holds the batch, the round has closed, or the
+    /// revocations have changed. After such a change the entries are checked again.
     pub async fn append_batch<F: Future<Output = Result<()>>>(
         &self,
         log: &RoundLog,
@@ -43,11 +47,20 @@ impl Appender<'_> {
         let batch_index = log.count_batches(self.process);
         let transaction = log.build_append(head.require_open_round_and_model(), batch);
         loop {
-            let attempt = repair_checkpoint()
-                .and_then(|()| self.try_append(log, batch_index, transaction.clone()));
-            match attempt.await {
-                Ok(result) => return Ok(result),
-                Err(error) => self.back_off("append", error).await?,
+            let version = self.revocations.wait_until_loaded(self.view).await;
+            if (batch.members.iter().flat_map(|new| &new.entries))
+                .any(|entry| self.revocations.is_revoked(entry.device_id()))
+            {
+                return Ok(AppendResult::Revoked);
+            }
+            loop {
+                let attempt = repair_checkpoint()
+                    .and_then(|()| self.try_append(log, batch_index, transaction.clone(), version));
+                match attempt.await {
+                    Ok(Some(result)) => return Ok(result),
+                    Ok(None) => break,
+                    Err(error) => self.back_off("append", error).await?,
+                }
             }
         }
     }
@@ -58,12 +71,15 @@ impl Appender<'_> {
         self.failures.back_off(step, error).await
     }
 
+    /// Returns `None` if the batch is absent and the ledger no longer has `revocations_version`.
     async fn try_append(
         &self,
         log: &RoundLog,
         batch_index: u32,
         transaction: Transaction,
-    ) -> Result<AppendResult> {
+        revocations_version: Option<Version>,
+    ) -> Result<Option<AppendResult>> {
+        let transaction = Revocations::require_version(transaction, revocations_version);
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
         let status = self.ledger.commit(transaction).await?;
         let get_batch_status = || log.get_batch_status(self.process, batch_index);
@@ -72,9 +88,12 @@ impl Appender<'_> {
             head = self.view.refresh().await?;
         }
         match get_batch_status() {
-            BatchStatus::Accepted => Ok(AppendResult::Accepted),
-            BatchStatus::Void => Ok(AppendResult::Void),
-            BatchStatus::Absent if head.open_round() > log.round() => Ok(AppendResult::Closed),
+            BatchStatus::Accepted => Ok(Some(AppendResult::Accepted)),
+            BatchStatus::Void => Ok(Some(AppendResult::Void)),
+            BatchStatus::Absent if head.open_round() > log.round() => {
+                Ok(Some(AppendResult::Closed))
+            }
+            BatchStatus::Absent if head.revocations_version != revocations_version => Ok(None),
             BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
         }
     }

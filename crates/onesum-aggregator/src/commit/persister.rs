@@ -79,6 +79,13 @@ impl Persister<'_> {
             .appender
             .append_batch(&batch.log, &record, repair_checkpoint))
         .await?;
+        if matches!(result, AppendResult::Revoked) {
+            let retried = batch
+                .refused
+                .drain(..)
+                .map(|upload| upload.map_content(Err));
+            self.queue.requeue(retried.collect());
+        }
         for upload in batch.refused.drain(..) {
             let reason = <&str>::from(upload.content.reason);
             (self.metrics.refused_uploads.with_label_values(&[reason])).inc();
@@ -88,7 +95,7 @@ impl Persister<'_> {
             (AppendResult::Accepted, Some(sum)) => {
                 return self.commit_sum(batch, sum).await.map(Some);
             }
-            (AppendResult::Void, Some(sum)) => {
+            (AppendResult::Void | AppendResult::Revoked, Some(sum)) => {
                 self.record_conflict(batch);
                 self.running_sum.discard_checkpoint(sum);
             }

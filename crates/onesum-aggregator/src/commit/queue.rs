@@ -71,7 +71,7 @@ pub(crate) struct PendingUpload {
 pub(crate) struct Reply(oneshot::Sender<()>);
 
 impl Reply {
-    /// Reports that the round's log has the answer: a verdict on the device, no room, or the close.
+    /// Reports that the ledger has the answer: a verdict, a revocation, no room, or the close.
     pub fn settle(self) {
         let _request_has_ended = self.0.send(());
     }

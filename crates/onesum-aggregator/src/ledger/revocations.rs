@@ -2,19 +2,27 @@
 //!
 //! The list can have a million ids, so it has a task of its own, and a change rereads only its
 //! shard: the ids with the same first byte.
+//!
+//! Invariant: no batch adds a device to a round while the ledger lists it. Each batch requires the
+//! version of the list that its entries were checked against.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use onesum_protocol::DeviceId;
 use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
 
 use super::keys;
 use super::view::LedgerView;
 use crate::error::Result;
 use crate::retry::FailureLog;
+
+/// A command can change all 256 shards, and uploads wait until they have been read.
+const CONCURRENT_SHARD_READ_COUNT: usize = 32;
 
 pub(crate) struct Revocations {
     ledger: Arc<dyn Ledger>,
@@ -22,6 +30,8 @@ pub(crate) struct Revocations {
     shards: RwLock<BTreeMap<u8, Vec<DeviceId>>>,
     /// The shards' versions before they were last read, once they have been.
     shard_versions: Mutex<Option<BTreeMap<u8, Version>>>,
+    /// The copy holds every change up to this `revocations_version` of a head, and possibly later ones.
+    loaded_version: watch::Sender<Option<Version>>,
 }
 
 impl Revocations {
@@ -30,6 +40,7 @@ impl Revocations {
             ledger,
             shards: RwLock::default(),
             shard_versions: Mutex::default(),
+            loaded_version: watch::Sender::default(),
         }
     }
 
@@ -42,6 +53,30 @@ impl Revocations {
         self.shards.read().values().map(Vec::len).sum()
     }
 
+    /// Waits until the copy holds every change that `view` shows now. Returns a version of the list
+    /// that equals the copy for as long as the ledger has that version.
+    pub async fn wait_until_loaded(&self, view: &LedgerView) -> Option<Version> {
+        let get_shown_version = || view.head()?.revocations_version;
+        let (target, mut versions) = (get_shown_version(), self.loaded_version.subscribe());
+        loop {
+            let version = *versions.borrow_and_update();
+            // A restore of the ledger can lower the version.
+            if version >= target.min(get_shown_version()) {
+                return version;
+            }
+            // This fails only if the sender is dropped, and `self` holds it.
+            let _ = versions.changed().await;
+        }
+    }
+
+    /// Extends `transaction` to fail unless the list has `version`.
+    pub fn require_version(transaction: Transaction, version: Option<Version>) -> Transaction {
+        match version {
+            Some(version) => transaction.require_version(keys::REVOCATIONS, version),
+            None => transaction.require_absent(keys::REVOCATIONS),
+        }
+    }
+
     /// Updates the copy after each change that `view` shows, until a fatal error.
     pub async fn follow_changes(&self, view: &LedgerView, failures: &FailureLog) -> Result<()> {
         let mut version = None;
@@ -51,6 +86,7 @@ impl Revocations {
             failures
                 .retry_step("revocations", || self.load_changes())
                 .await?;
+            self.loaded_version.send_replace(version);
         }
     }
 
@@ -59,19 +95,26 @@ impl Revocations {
         let versions = self.read_shard_versions().await?;
         let known_versions = self.shard_versions.lock().clone();
         if let Some(known_versions) = known_versions {
-            for (first_byte, version) in &versions {
-                if known_versions.get(first_byte) != Some(version) {
-                    let id_prefix = format!("{first_byte:02x}");
-                    let shard = read_revoked_devices(&*self.ledger, &id_prefix).await?;
-                    self.shards.write().insert(*first_byte, shard);
-                }
-            }
+            // A restore of the ledger can remove a shard.
+            let changed: BTreeSet<u8> = (versions.keys().chain(known_versions.keys()).copied())
+                .filter(|first_byte| known_versions.get(first_byte) != versions.get(first_byte))
+                .collect();
+            (stream::iter(changed).map(|first_byte| self.load_shard(first_byte)))
+                .buffer_unordered(CONCURRENT_SHARD_READ_COUNT)
+                .try_collect::<()>()
+                .await?;
         } else {
             let device_ids = read_revoked_devices(&*self.ledger, "").await?;
             let shards = device_ids.chunk_by(|left, right| left.0[0] == right.0[0]);
             *self.shards.write() = shards.map(|ids| (ids[0].0[0], ids.to_vec())).collect();
         }
         *self.shard_versions.lock() = Some(versions);
+        Ok(())
+    }
+
+    async fn load_shard(&self, first_byte: u8) -> Result<()> {
+        let shard = read_revoked_devices(&*self.ledger, &format!("{first_byte:02x}")).await?;
+        self.shards.write().insert(first_byte, shard);
         Ok(())
     }
 
