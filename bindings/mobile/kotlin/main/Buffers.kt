@@ -12,3 +12,7 @@ internal fun requireNativeOrder(buffer: ByteBuffer) =
         "the buffer's order is ${buffer.order()}; expected ${ByteOrder.nativeOrder()}. " +
             "Call order(ByteOrder.nativeOrder()) before putting or getting values"
     }
+
+/** The generated code calls this on every output. Native code would write to a read-only view, and fault on a read-only mapping. */
+internal fun requireWritable(buffer: ByteBuffer) =
+    buffer.also { require(!it.isReadOnly) { "the output buffer is read-only; expected a writable buffer" } }

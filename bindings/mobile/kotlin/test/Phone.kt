@@ -77,6 +77,7 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
         return participant.awaitModel(stack, selection).use { model ->
             val tensor = model.listTensors().single()
             val elements = allocateBuffer(tensor.byteCount.toInt()).also { model.copyTensor(tensor.name, it) }
+            assertInvalidOutputsRefused(elements) { model.copyTensor(tensor.name, it) }
             val hasher = ModelHasher().apply { addTensor(tensor.name, DataType.FLOAT32, tensor.shape.map { it.toUInt() }, elements) }
             check(hasher.computeDigest(model.getSettings()!!.toByteArray()) == model.getDigest())
             check(hashModel(readBuffer(File(model.getPath()))) == model.getDigest())
@@ -101,12 +102,12 @@ private class App(val directory: File, stackName: String, val weight: UInt, val 
         if (result.getAbortReason() == null) {
             check(result.getModelDigest() == participant.openModel(result.getRound()).use { it.getDigest() })
             val sum = allocateBuffer(participant.getTask().dimension.toInt() * Long.SIZE_BYTES)
-            assertByteOrderRefused { result.copySum(sum.slice()) }
+            assertInvalidOutputsRefused(sum, result::copySum)
             result.copySum(sum)
             writeBuffer(directory.resolve("sum.bin"), sum)
             val mean = allocateBuffer(directory.resolve("tensor.bin").length().toInt())
             result.decodeMean().use {
-                assertByteOrderRefused { it.copyTensor(TENSOR_NAME, mean.slice()) }
+                assertInvalidOutputsRefused(mean) { output -> it.copyTensor(TENSOR_NAME, output) }
                 it.copyTensor(TENSOR_NAME, mean)
             }
             writeBuffer(directory.resolve("mean.bin"), mean)

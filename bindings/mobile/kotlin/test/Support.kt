@@ -38,3 +38,10 @@ fun Participant.quantizeFloats(elements: ByteBuffer, weight: UInt, model: String
 
 fun assertByteOrderRefused(call: () -> Unit) =
     assertContains(assertFailsWith<IllegalArgumentException>(block = call).message!!, "BIG_ENDIAN")
+
+/** Checks that [copyTo] refuses a big-endian and a read-only view of the valid [output]. */
+fun assertInvalidOutputsRefused(output: ByteBuffer, copyTo: (ByteBuffer) -> Unit) {
+    assertByteOrderRefused { copyTo(output.slice()) }
+    val readOnlyOutput = output.asReadOnlyBuffer().order(ByteOrder.nativeOrder())
+    assertContains(assertFailsWith<IllegalArgumentException> { copyTo(readOnlyOutput) }.message!!, "read-only")
+}

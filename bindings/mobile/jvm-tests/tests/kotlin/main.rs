@@ -44,6 +44,24 @@ fn upload_matches_its_commitment_although_another_thread_writes_the_buffer() {
     );
 }
 
+#[test]
+#[ignore = "needs a JVM; run make test-mobile"]
+fn a_buffer_that_the_caller_drops_outlives_the_native_call() {
+    run_native_memory_test("unreachable-buffer");
+}
+
+#[test]
+#[ignore = "needs a JVM; run make test-mobile"]
+fn a_closed_object_is_refused_as_an_argument() {
+    run_native_memory_test("closed-argument");
+}
+
+fn run_native_memory_test(case_name: &str) {
+    let (directory, _) = create_enrolled_directory(99);
+    let last_line = Jvm::start("NativeMemoryTest", directory.path(), &[case_name]).read_line();
+    assert_eq!(last_line.as_deref(), Some("passed"));
+}
+
 fn create_enrolled_directory(element_count: usize) -> (TempDir, Fixture) {
     let (directory, schema) = (
         TempDir::new().unwrap(),
