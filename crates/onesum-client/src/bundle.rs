@@ -13,6 +13,8 @@ use onesum_protocol::{
     Document, EpochChain, EpochError, MigrationRequired, Receipt, RoundNumber, Task, Trust,
     VerificationError, Version, compute_max_opening_size, join_result, split_result,
 };
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{MAX_SMALL_FILE_BYTES, parse_versioned_json, read_file};
@@ -53,6 +55,8 @@ pub enum BundleError {
     NotABundle(PathBuf),
     #[error("{} exists and is neither an empty directory nor just a result bundle; choose another path", .0.display())]
     Occupied(PathBuf),
+    #[error("{} is the working directory, which a bundle would replace; name a directory inside it", .0.display())]
+    WorkingDirectory(PathBuf),
     #[error("{MANIFEST_FILE} has version {actual}, but its round has version {expected}")]
     WrongVersion { expected: u32, actual: u32 },
     #[error("the bundle has {OPENING_FILE}, but a version 1 round has no opening")]
@@ -138,6 +142,12 @@ impl Bundle {
 
     /// Checks that [`Self::write`] would destroy nothing at `directory` but an older bundle.
     pub fn check_destination(directory: &Path) -> Result<(), ClientError> {
+        if let (Ok(destination), Ok(working_directory)) =
+            (fs::canonicalize(directory), fs::canonicalize("."))
+            && destination == working_directory
+        {
+            return Err(BundleError::WorkingDirectory(directory.into()).into());
+        }
         let names = fs::read_dir(directory).and_then(|entries| {
             entries
                 .map(|entry| Ok(entry?.file_name()))
@@ -161,8 +171,8 @@ impl Bundle {
         }
     }
 
-    /// Writes the bundle to `directory`, in place of an older one. A crash never leaves a partial
-    /// or mixed bundle there.
+    /// Writes the bundle to `directory`, in place of an older one. After a crash or an error, the
+    /// older or the new bundle is there.
     pub fn write(&self, directory: &Path, task: &Task) -> Result<(), ClientError> {
         Self::check_destination(directory)?;
         let result = self
@@ -230,9 +240,22 @@ fn replace_directory<'a>(
         file.sync_all()?;
     }
     sync_directory(&staged)?;
-    if directory.exists() {
-        fs::rename(&directory, scratch.path().join("old"))?;
+    match directory.exists() {
+        true => exchange_directories(&staged, &directory)?,
+        false => fs::rename(&staged, &directory)?,
     }
-    fs::rename(&staged, &directory)?;
     sync_directory(parent)
+}
+
+/// Moves `staged` to `target`, and the old `target` into the parent of `staged`.
+fn exchange_directories(staged: &Path, target: &Path) -> io::Result<()> {
+    match renameat_with(CWD, staged, CWD, target, RenameFlags::EXCHANGE) {
+        // NFS has no atomic exchange.
+        Err(Errno::INVAL | Errno::NOTSUP | Errno::NOSYS) => {
+            let old = staged.with_file_name("old");
+            fs::rename(target, &old)?;
+            fs::rename(staged, target).or_else(|error| fs::rename(&old, target).and(Err(error)))
+        }
+        result => Ok(result?),
+    }
 }
