@@ -24,6 +24,8 @@ pub(crate) struct Follower {
     wait: Wait,
     next_round: RoundNumber,
     follower: ProcessLocal<OutcomeFollower>,
+    /// An item that is not yet delivered, with the round after it.
+    fetched: Option<(Py<PyAny>, RoundNumber)>,
 }
 
 #[pymethods]
@@ -39,10 +41,40 @@ impl Follower {
     }
 
     fn __next__(&mut self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+        if self.fetched.is_none() {
+            self.fetched = self.fetch_item(py)?;
+        }
+        // The interpreter would run a pending signal's handler after the return, and drop the item.
+        py.check_signals()?;
+        Ok(self.fetched.take().map(|(item, next_round)| {
+            self.next_round = next_round;
+            item
+        }))
+    }
+}
+
+impl Follower {
+    pub fn new(client: Py<Client>, item: Item, first_round: RoundNumber, wait: Wait) -> Self {
+        Self {
+            client,
+            item,
+            wait,
+            next_round: first_round,
+            follower: ProcessLocal::EMPTY,
+            fetched: None,
+        }
+    }
+
+    /// Returns the item of `next_round`, and the round after it.
+    fn fetch_item(&mut self, py: Python<'_>) -> PyResult<Option<(Py<PyAny>, RoundNumber)>> {
         let (client, wait) = (self.client.get(), self.wait);
         let follower = self
             .follower
             .get_or_create(|| Ok(client.get_inner(py)?.follow_outcomes(self.next_round)))?;
+        // The previous call's export may have raised after the fetch.
+        if follower.next_round() != self.next_round {
+            *follower = client.get_inner(py)?.follow_outcomes(self.next_round);
+        }
         let item =
             match self.item {
                 Item::Outcome => block_on(py, stop_at_pending(follower.fetch_next_outcome(wait)))?
@@ -61,21 +93,7 @@ impl Follower {
                         }
                     }),
             };
-        let item = item.transpose()?;
-        self.next_round = follower.next_round();
-        Ok(item)
-    }
-}
-
-impl Follower {
-    pub fn new(client: Py<Client>, item: Item, first_round: RoundNumber, wait: Wait) -> Self {
-        Self {
-            client,
-            item,
-            wait,
-            next_round: first_round,
-            follower: ProcessLocal::EMPTY,
-        }
+        Ok(item.transpose()?.map(|item| (item, follower.next_round())))
     }
 }
 

@@ -1,6 +1,8 @@
 """Threads, signals, child processes and the cluster's lifetime."""
 
+import _thread
 import multiprocessing
+import operator
 import signal
 import socket
 import subprocess
@@ -37,6 +39,20 @@ def test_a_waiting_call_releases_the_gil_and_obeys_ctrl_c(cluster: onesum.LocalC
     signal.signal(signal.SIGINT, previous_handler)
     cluster.close_round()
     assert next(follower).round_number == round_number
+
+
+def test_a_follower_skips_no_round_if_a_signal_arrives_during_a_short_call(
+    client: onesum.Client, published_round: PublishedRound
+) -> None:
+    follower = client.follow_outcomes(published_round.number)
+    # Nothing between these two calls runs bytecode, so the signal is pending during the second.
+    calls = map(operator.methodcaller("__call__"), [_thread.interrupt_main, follower.__next__])
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt):
+        list(calls)
+    signal.signal(signal.SIGINT, previous_handler)
+    assert follower.next_round_number == published_round.number
+    assert next(follower).round_number == published_round.number
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
