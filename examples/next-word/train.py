@@ -112,7 +112,7 @@ def train_variant(name: str, corpus: Corpus, arguments: argparse.Namespace) -> l
             epsilon = guarantee.compute_epsilon(DELTA)
             print_record(variant=name, zcdp=guarantee.zcdp, epsilon=epsilon, delta=DELTA)
             for device in devices:
-                device.set_privacy_budget(1.001 * guarantee.zcdp)
+                device.set_privacy_budget(guarantee.zcdp)
         (cluster.directory / "schema.json").write_text(schema.to_json(), "utf-8")
         save_state(cluster.directory / "trainer.npz", ServerOptimizer(model), 1)
         fleet = Fleet(client, schema, devices, corpus.device_passages, arguments.cores)

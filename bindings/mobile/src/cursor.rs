@@ -3,6 +3,7 @@
 //! The cursor is the request's id, so it survives the process without a write to disk. Nothing that
 //! correctness needs is in it: losing it costs one lookup.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onesum_client::{ClientError, RequestError};
@@ -26,6 +27,9 @@ const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
 
 /// A transfer turns to the aggregators after this many failures for each cache.
 const FAILURES_PER_CACHE: u32 = 4;
+
+/// A minority's absence claim is believed once a URL has made it this often, while the others kept failing.
+const MAX_ABSENCE_CLAIM_COUNT: usize = 7;
 
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +103,12 @@ pub(crate) struct Cursor {
     /// The URLs that have confirmed the witness.
     #[serde(default)]
     witnessed_url_indexes: Vec<u32>,
+    /// The URL of each absence claim since the last success.
+    #[serde(default)]
+    absence_url_indexes: Vec<u32>,
+    /// Whether no earlier request of the upload exists, so none can still be accepted.
+    #[serde(default)]
+    pub(crate) is_first_request: bool,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -130,6 +140,8 @@ impl Cursor {
             has_fetched_epochs: false,
             rollback: None,
             witnessed_url_indexes: Vec::new(),
+            absence_url_indexes: Vec::new(),
+            is_first_request: false,
             delay: Duration::ZERO,
         }
     }
@@ -191,13 +203,24 @@ impl Cursor {
         }
     }
 
-    /// Counts an error, unless it is a final refusal, which ends the transfer.
+    /// Counts an error, unless it is a final refusal of the aggregators, which ends the transfer.
     pub(crate) fn record_error(
         &mut self,
         error: RequestError,
         retry_after: Option<Duration>,
         limits: RetryLimits,
     ) -> Result<()> {
+        let is_unconfirmed = match error.is_absence_claim() {
+            true => !self.confirm_absence(limits),
+            false => {
+                let is_refusal = !error.is_retryable()
+                    && !matches!(error.code(), None | Some(ErrorCode::NotFound));
+                is_refusal && self.leave_caches(limits)
+            }
+        };
+        if is_unconfirmed {
+            return Ok(());
+        }
         let error = match ClientError::from(error) {
             ClientError::Reply(error) => error,
             refusal => return Err(refusal.into()),
@@ -216,6 +239,34 @@ impl Cursor {
         // Only a missing reply leaves open that the device's own link is at fault.
         self.is_at_prefix_holder &= matches!(error, RequestError::Connection(_));
         self.record_failure(&error.to_string(), retry_after, limits)
+    }
+
+    /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.
+    /// Otherwise the next request goes to another aggregator.
+    pub(crate) fn confirm_absence(&mut self, limits: RetryLimits) -> bool {
+        if self.leave_caches(limits) {
+            return false;
+        }
+        let (url_index, url_count) = (self.url_index % limits.url_count, limits.url_count as usize);
+        self.absence_url_indexes.push(url_index);
+        (self.is_at_prefix_holder, self.invalid_reply_count) = (false, 0);
+        self.rotate_url(limits);
+        let indexes = &self.absence_url_indexes;
+        let claimant_count = indexes.iter().collect::<BTreeSet<_>>().len();
+        let claim_count = indexes.iter().filter(|&&index| index == url_index).count();
+        // The URLs take turns, so all were asked between two claims of one.
+        claimant_count >= url_count
+            || (2 * claimant_count > url_count && claim_count > 1)
+            || claim_count >= MAX_ABSENCE_CLAIM_COUNT
+    }
+
+    /// Sends the rest of the transfer to the aggregators. Returns whether it was at a cache.
+    fn leave_caches(&mut self, limits: RetryLimits) -> bool {
+        let was_at_cache = self.is_at_cache(limits);
+        if was_at_cache {
+            self.cache_failure_count = u32::MAX;
+        }
+        was_at_cache
     }
 
     /// Counts a failure, and chooses the next request's URL and delay.
@@ -249,7 +300,7 @@ impl Cursor {
     fn explain_failure(&self, last_error: OnesumError) -> OnesumError {
         self.rollback.as_ref().map_or(last_error, |reason| {
             OnesumError::Rollback(format!(
-                "the service is behind what this device has seen, so nothing was uploaded: {reason}"
+                "the service is behind what this device has seen, so it gets no upload: {reason}"
             ))
         })
     }

@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use onesum_client::{
-    ClientError, Gap, RequestError, check_round_status, check_status, compute_list_size,
-    find_previous_round, record_progress, requires_inclusion_proof, verify_outcome, verify_proof,
+    ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
+    find_previous_round, record_progress, requires_inclusion_proof, verify_outcome,
+    verify_outcome_reply, verify_proof,
 };
 use onesum_protocol::api::{
     ErrorCode, build_members_path, build_outcome_path, build_proof_path, build_sum_path,
@@ -28,7 +29,8 @@ const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 /// Bounds the request rate if an aggregator answers a long poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// An empty file: an aggregator has no certificate for the round, which is in a verified gap.
+/// An empty file: the aggregators had no certificate for the round, which is in a verified gap. The
+/// restore of a backup can return one, so each download asks again.
 const GAP_KIND: &str = "gap";
 
 #[uniffi::export]
@@ -109,6 +111,12 @@ impl Participant {
             Ok((status, body)) => self.check_file(&expectation, status, &body)?.map(|()| body),
             Err(error) => Err(error),
         };
+        let checked = checked.map_err(|error| match error {
+            RequestError::RoundInGap(gap) if file == ResultFile::PreviousOutcome => {
+                gap.to_lost_outcome()
+            }
+            error => error,
+        });
         if let Err(error) = &checked
             && let Some(step) = self.plan_extra_request(&mut cursor, error)?
         {
@@ -119,7 +127,12 @@ impl Participant {
                 self.store_download(round, file.get_kind(), &body)?;
                 cursor.record_success();
             }
-            Err(RequestError::RoundInGap(_)) => self.store.write(round, GAP_KIND, &[])?,
+            Err(RequestError::RoundInGap(_)) => {
+                if cursor.confirm_absence(self.limits) {
+                    self.store.write(round, GAP_KIND, &[])?;
+                    return Ok(Step::Downloaded { round: round.0 });
+                }
+            }
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
                 cursor.record_success();
                 cursor.rotate_url(self.limits);
@@ -202,7 +215,8 @@ impl Participant {
 
     /// Returns the gap that ended the round's download, if any did.
     pub(crate) fn find_gap(&self, task: &Task, round: RoundNumber) -> Option<Gap> {
-        Gap::find(task, round).filter(|_| self.store.contains(round, GAP_KIND))
+        let has_outcome = self.store.contains(round, ResultFile::Outcome.get_kind());
+        Gap::find(task, round).filter(|_| !has_outcome && self.store.contains(round, GAP_KIND))
     }
 
     pub(crate) fn request_missing_file(
@@ -243,9 +257,6 @@ impl Participant {
         needs_members: bool,
     ) -> Result<Option<(ResultFile, Expectation)>> {
         let (receipt, task) = (self.find_receipt(round)?, self.load_trust()?.task);
-        if self.find_gap(&task, round).is_some() {
-            return Ok(None);
-        }
         let Some(bytes) = self.read_result_file(round, ResultFile::Outcome)? else {
             return Ok(Some((ResultFile::Outcome, Expectation::Outcome(round))));
         };
@@ -310,8 +321,8 @@ impl Participant {
         body: &[u8],
     ) -> Result<Result<(), RequestError>> {
         let task = self.load_trust()?.task;
-        let outcome = check_round_status(&task, round, status, body)
-            .and_then(|body| Ok(verify_outcome(&task, round, body)?));
+        let witness = self.witnesses.load_witness(&task)?;
+        let outcome = verify_outcome_reply(&task, &witness, round, status, body);
         match outcome.map(|outcome| record_progress(&self.witnesses, &task, Some(&outcome))) {
             Ok(Err(ClientError::Rollback(error))) => Ok(Err(error.into())),
             Ok(recorded) => Ok(Ok(recorded?)),

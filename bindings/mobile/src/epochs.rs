@@ -7,7 +7,7 @@ use onesum_client::{
     RequestError, WitnessStore, load_latest_trust, record_progress, verify_epochs_reply,
 };
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH};
-use onesum_protocol::{Document, Trust};
+use onesum_protocol::{Document, RoundNumber, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::Cursor;
@@ -24,6 +24,11 @@ const EVIDENCE_FILE: &str = "witness";
 pub(crate) enum ExtraRequest {
     Epochs,
     Witness,
+    /// The open round, before the upload to `round` is resent from `offset`.
+    OpenRound {
+        round: RoundNumber,
+        offset: u64,
+    },
 }
 
 impl Participant {
@@ -72,33 +77,38 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
-        match request {
+        let result = match request {
+            ExtraRequest::OpenRound { round, offset } => match self.verify_round_reply(reply)? {
+                Ok(_) => return self.resend_pending_upload(cursor, round, offset),
+                Err(error) => Err(error),
+            },
             ExtraRequest::Witness => {
                 if reply.is_ok_and(|(status, _)| status == 204) {
                     cursor.record_witness_delivery(self.limits);
                 }
                 cursor.is_at_prefix_holder = false;
                 cursor.record_failure("the aggregator is behind", retry_after, self.limits)?;
+                Ok(())
             }
             ExtraRequest::Epochs => {
                 let trust = self.load_trust()?;
-                match reply.and_then(|(status, body)| verify_epochs_reply(&trust, status, &body)) {
-                    Ok(trust) => {
-                        record_progress(&self.witnesses, &trust.task, None)?;
-                        cursor.has_fetched_epochs = true;
-                    }
+                let result = match reply
+                    .and_then(|(status, body)| verify_epochs_reply(&trust, status, &body))
+                {
+                    Ok(trust) => Ok(record_progress(&self.witnesses, &trust.task, None)?),
                     // An aggregator of release 0.2 has no epochs.
-                    Err(error) if error.code() == Some(ErrorCode::NotFound) => {
-                        cursor.has_fetched_epochs = true;
-                    }
-                    Err(error) => {
-                        if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
-                            return Ok(step);
-                        }
-                        cursor.record_error(error, retry_after, self.limits)?;
-                    }
-                }
+                    Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(()),
+                    Err(error) => Err(error),
+                };
+                cursor.has_fetched_epochs |= result.is_ok();
+                result
             }
+        };
+        if let Err(error) = result {
+            if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
+                return Ok(step);
+            }
+            cursor.record_error(error, retry_after, self.limits)?;
         }
         self.resume_transfer(cursor)
     }

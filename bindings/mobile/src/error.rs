@@ -50,13 +50,13 @@ pub enum OnesumError {
     /// Final: the round reached its member limit without this device.
     #[error("{0}")]
     RoundFull(String),
-    /// Final: the operator revoked the device.
+    /// The operator revoked the device. An upload with an earlier request stays pending.
     #[error("{0}")]
     Revoked(String),
     /// Final: the round has a different update of this device.
     #[error("{0}")]
     ConflictingUpdate(String),
-    /// Final: the service no longer keeps the round.
+    /// Final: the service no longer keeps the round, or has lost it.
     #[error("{0}")]
     ResultExpired(String),
     /// The round was aborted, so it has no sum to copy or decode.
@@ -82,7 +82,7 @@ pub enum OnesumError {
     /// Final: the upload arrived intact and failed validation, so this device miscomputed it.
     #[error("{0}")]
     InvalidUpload(String),
-    /// The service is behind what this device has seen, so nothing was uploaded. An update that was
+    /// The service is behind what this device has seen, so it gets no upload. An update that was
     /// not yet prepared stays usable. Try again later.
     #[error("{0}")]
     Rollback(String),
@@ -120,7 +120,8 @@ impl From<ClientError> for OnesumError {
                 Self::PrivacyBudgetExceeded
             }
             ClientError::PrivacyBudget(_) => Self::InvalidArgument,
-            ClientError::ForeignSchema => Self::InvalidConfig,
+            ClientError::ForeignSchema | ClientError::UntrustedReceiptKey(_) => Self::InvalidConfig,
+            ClientError::CredentialReplaced(_) => Self::AlreadyPrepared,
             ClientError::ConflictingUpdate(_) => Self::ConflictingUpdate,
             ClientError::Refused(problem) => match problem.code {
                 ErrorCode::RoundClosed => Self::RoundClosed,
@@ -128,7 +129,7 @@ impl From<ClientError> for OnesumError {
                 ErrorCode::WrongModel => Self::WrongModel,
                 ErrorCode::InvalidUpload => Self::InvalidUpload,
                 ErrorCode::Revoked => Self::Revoked,
-                ErrorCode::ResultExpired => Self::ResultExpired,
+                ErrorCode::ResultExpired | ErrorCode::OutcomeLost => Self::ResultExpired,
                 _ => Self::InvalidReply,
             },
             ClientError::Verification(VerificationError::ReceiptOmitted(_)) => Self::ReceiptOmitted,

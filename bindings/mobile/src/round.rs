@@ -70,19 +70,12 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
-        let trust = self.load_trust()?;
-        let verify_reply = |(status, body): (u16, Vec<u8>)| {
-            onesum_client::OpenRound::verify_reply(&trust, status, &body)
-        };
-        let error = match reply.and_then(verify_reply) {
-            Ok(round) => match round.record_progress(&self.witnesses) {
-                Ok(()) => {
-                    let round = Arc::new(OpenRound(round));
-                    return Ok(Step::RoundFound { round });
-                }
-                Err(ClientError::Rollback(error)) => error.into(),
-                Err(error) => return Err(error.into()),
-            },
+        let error = match self.verify_round_reply(reply)? {
+            Ok(round) => {
+                return Ok(Step::RoundFound {
+                    round: Arc::new(round),
+                });
+            }
             Err(error) => error,
         };
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
@@ -90,6 +83,27 @@ impl Participant {
         }
         cursor.record_error(error, retry_after, self.limits)?;
         Ok(self.request_round(&cursor))
+    }
+
+    /// Verifies an announcement, and adds it to the witness. The outer error is the device's, and the
+    /// inner one the server's.
+    pub(crate) fn verify_round_reply(
+        &self,
+        reply: Result<(u16, Vec<u8>), RequestError>,
+    ) -> Result<Result<OpenRound, RequestError>> {
+        let trust = self.load_trust()?;
+        let round = reply.and_then(|(status, body)| {
+            onesum_client::OpenRound::verify_reply(&trust, status, &body)
+        });
+        match round.map(|round| {
+            round
+                .record_progress(&self.witnesses)
+                .map(|()| OpenRound(round))
+        }) {
+            Ok(Err(ClientError::Rollback(error))) => Ok(Err(error.into())),
+            Ok(recorded) => Ok(Ok(recorded?)),
+            Err(error) => Ok(Err(error)),
+        }
     }
 
     pub(crate) fn request_round(&self, cursor: &Cursor) -> Step {

@@ -4,7 +4,8 @@
 //! stored receipt is never replaced. The body is deleted only after the record says it is not needed.
 
 use onesum_client::{
-    ClientError, DeviceStore, RequestError, TrainingToken, UploadStep, UploadTicket, prepare_upload,
+    ClientError, DeviceStore, RequestError, TrainingToken, UploadStep, UploadTicket, WitnessStore,
+    check_round_status, prepare_upload,
 };
 use onesum_crypto::is_body_intact;
 use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update, v1};
@@ -12,6 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::buffer::copy_elements;
 use crate::cursor::{Cursor, Operation};
+use crate::epochs::ExtraRequest;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
 use crate::model::parse_model;
@@ -36,7 +38,7 @@ pub enum UploadStatus {
     Saved,
     /// The update will never be a member. `resumeUpload` throws the reason.
     Refused,
-    /// The round expired before a receipt arrived, so the update may or may not have been a member.
+    /// The round expired or was lost before a receipt arrived, so the update may or may not have been a member.
     /// `resumeUpload` throws `ResultExpired` and deletes the upload.
     Expired,
 }
@@ -125,7 +127,7 @@ impl Participant {
 impl Participant {
     pub(crate) fn advance_upload(
         &self,
-        cursor: Cursor,
+        mut cursor: Cursor,
         round: RoundNumber,
         was_lookup: bool,
         reply: Result<HttpReply, RequestError>,
@@ -136,9 +138,12 @@ impl Participant {
         let State::Pending(ticket) = state else {
             return self.report_state(state);
         };
+        let is_first_request = std::mem::take(&mut cursor.is_first_request);
         let result = self.interpret_exchange(cursor, &ticket, was_lookup, exchange);
         if let Err(error) = &result
             && let Some(refusal) = Refusal::from_error(error)
+            // If the revocation is undone, a delayed earlier request can still be accepted.
+            && (is_first_request || !matches!(refusal, Refusal::Revoked))
         {
             self.finish_upload(round, State::Refused(refusal, error.to_string()))?;
         }
@@ -149,6 +154,20 @@ impl Participant {
     pub(crate) fn continue_upload(&self, cursor: Cursor, round: RoundNumber) -> Result<Step> {
         match self.require_record(round)?.state {
             State::Pending(ticket) => Ok(self.request_lookup(cursor, &ticket)),
+            state => self.report_state(state),
+        }
+    }
+
+    /// Sends the body from `offset` on, unless the upload has ended meanwhile.
+    pub(crate) fn resend_pending_upload(
+        &self,
+        cursor: Cursor,
+        round: RoundNumber,
+        offset: u64,
+    ) -> Result<Step> {
+        let _lock = self.lock_directory()?;
+        match self.require_record(round)?.state {
+            State::Pending(ticket) => self.resend_body(cursor, &ticket, offset),
             state => self.report_state(state),
         }
     }
@@ -203,7 +222,8 @@ impl Participant {
             is_clipped: upload.is_clipped,
         };
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
-        let cursor = self.create_upload_cursor(&upload.ticket);
+        let mut cursor = self.create_upload_cursor(&upload.ticket);
+        cursor.is_first_request = true;
         Ok(self.request_upload(cursor, &upload.ticket, BODY_KIND, 0))
     }
 
@@ -226,7 +246,14 @@ impl Participant {
     ) -> Result<Step> {
         let step = match reply {
             Ok((status, body)) => {
-                ticket.interpret_reply(&self.load_trust()?, &*self.open_device()?, status, &body)
+                let trust = self.load_trust()?;
+                if check_round_status(&trust.task, ticket.round, status, &body)
+                    .is_err_and(|error| error.is_absence_claim())
+                    && !cursor.confirm_absence(self.limits)
+                {
+                    return Ok(self.request_lookup(cursor, ticket));
+                }
+                ticket.interpret_reply(&trust, &*self.open_device()?, status, &body)
             }
             Err(error) => Err(ClientError::Reply(error)),
         };
@@ -243,7 +270,18 @@ impl Participant {
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
                 cursor.record_prefix(offset);
-                return self.resend_body(cursor, ticket, offset);
+                if self
+                    .witnesses
+                    .load_witness(&self.trust.task)?
+                    .outcome
+                    .is_none()
+                {
+                    return self.resend_body(cursor, ticket, offset);
+                }
+                // The service may have been reverted since it showed the witnessed outcome.
+                let round = ticket.round;
+                cursor.extra_request = Some(ExtraRequest::OpenRound { round, offset });
+                return Ok(self.request_round(&cursor));
             }
             Ok(UploadStep::Send { offset }) => {
                 cursor.record_prefix(offset);
@@ -290,22 +328,31 @@ impl Participant {
                 "round {round} closed when the task was migrated to protocol version 2"
             )));
         }
-        let body = self.store.read(round, BODY_KIND, layout.upload_size())?;
-        let Some(body) =
-            body.filter(|body| is_body_intact(layout, body, &ticket.entry.body_digest.0))
+        // Release 0.2 stored the hash's padding after the body.
+        let max_bytes = layout.upload_size() + layout.hash_padding_size();
+        let stored = self
+            .store
+            .read(round, BODY_KIND, max_bytes)?
+            .unwrap_or_default();
+        let Some(body) = stored
+            .get(..layout.upload_size())
+            .filter(|body| is_body_intact(layout, body, &ticket.entry.body_digest.0))
         else {
             return Err(OnesumError::Storage(format!(
                 "{} is missing or damaged; call deleteRound, and prepare the same update again while round {round} is open",
                 self.store.build_path(round, BODY_KIND).display()
             )));
         };
-        if offset == 0 {
+        if offset == 0 && body.len() == stored.len() {
             return Ok(self.request_upload(cursor, ticket, BODY_KIND, 0));
         }
         let kind = format!("{SUFFIX_KIND_PREFIX}{offset}");
         self.store.delete(round, SUFFIX_KIND_PREFIX)?;
-        // `interpret_reply` limits the offset to the upload's size.
-        self.store.write(round, &kind, &body[offset as usize..])?;
+        self.store.write(
+            round,
+            &kind,
+            body.get(offset as usize..).unwrap_or_default(),
+        )?;
         Ok(self.request_upload(cursor, ticket, &kind, offset))
     }
 
@@ -347,7 +394,10 @@ impl Participant {
             round: ticket.round,
             is_lookup: offset.is_none(),
         };
-        let headers = ticket.build_headers(offset.unwrap_or(0)).into_iter();
+        let headers = ticket
+            .build_headers(offset.unwrap_or(0))
+            .into_iter()
+            .chain(offset.map(|_| self.trust.build_receipt_keys_header()));
         HttpRequest {
             headers: headers.map(|(name, value)| (name.into(), value)).collect(),
             ..self.build_request(&cursor, &ticket.build_path())

@@ -272,6 +272,7 @@ impl Client {
         Ok(PreparedUpload {
             inner,
             base_path,
+            receipt_keys_header: self.trust.build_receipt_keys_header(),
             device: Arc::clone(&device.0),
         })
     }

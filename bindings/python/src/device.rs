@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_client::{DeviceFile, DeviceStore, PrivacyBudget, TrainingToken};
+use onesum_client::{DeviceFile, DeviceStore, TrainingToken};
 use onesum_protocol::{Credential, DeviceId, Document};
-use onesum_tensors::DEFAULT_DISHONEST_SHARE;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -54,19 +53,16 @@ impl Device {
     }
 
     /// From now on, refuses every update without noise, and every round that would raise the device's
-    /// zCDP above `max_zcdp`. The device file keeps the budget.
-    #[pyo3(signature = (max_zcdp, *, dishonest_share = DEFAULT_DISHONEST_SHARE))]
+    /// zCDP above `max_zcdp`. The device file keeps the budget. Without `dishonest_share`, that stays as
+    /// it is, or is 0.05 at first.
+    #[pyo3(signature = (max_zcdp, *, dishonest_share = None))]
     fn set_privacy_budget(
         &self,
         py: Python<'_>,
         max_zcdp: f64,
-        dishonest_share: f64,
+        dishonest_share: Option<f64>,
     ) -> PyResult<()> {
-        let budget = PrivacyBudget {
-            max_zcdp,
-            dishonest_share,
-        };
-        py.detach(|| self.0.set_privacy_budget(budget))
+        py.detach(|| self.0.update_privacy_budget(max_zcdp, dishonest_share))
             .into_py_result()
     }
 

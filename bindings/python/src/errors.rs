@@ -76,7 +76,9 @@ impl IntoPyErr for ClientError {
             | Self::Assignment(AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest) => {
                 PyValueError::new_err(message)
             }
-            Self::ForeignCredential | Self::Assignment(_) => CredentialError::new_err(message),
+            Self::ForeignCredential | Self::CredentialReplaced(_) | Self::Assignment(_) => {
+                CredentialError::new_err(message)
+            }
             Self::Submission(SubmissionError::NotSelected(_)) => {
                 convert_refusal(message, ErrorCode::NotSelected)
             }
@@ -112,9 +114,11 @@ impl IntoPyErr for ClientError {
             Self::Verification(RustVerificationError::Aborted(reason)) => {
                 RoundAbortedError::new_err((message, format_abort_reason(reason)))
             }
-            Self::Verification(_) | Self::Epoch(_) | Self::MissingFile(_) | Self::Receipt(_) => {
-                VerificationError::new_err(message)
-            }
+            Self::Verification(_)
+            | Self::Epoch(_)
+            | Self::MissingFile(_)
+            | Self::Receipt(_)
+            | Self::UntrustedReceiptKey(_) => VerificationError::new_err(message),
             Self::Device(error) => error.into_py_err(),
             Self::Bundle(_) | Self::File(_) | Self::MigrationRequired(_) => {
                 FileError::new_err(message)

@@ -42,6 +42,7 @@ pub(crate) fn prepare_oversized_upload(
     Ok(PreparedUpload {
         inner: onesum_client::PreparedUpload::from_submission(&round, submission),
         base_path: base_path.into_py_result()?,
+        receipt_keys_header: trust.0.build_receipt_keys_header(),
         device: Arc::clone(&device.0),
     })
 }

@@ -61,6 +61,7 @@ impl OpenRound {
 pub(crate) struct PreparedUpload {
     pub inner: onesum_client::PreparedUpload,
     pub base_path: String,
+    pub receipt_keys_header: (&'static str, String),
     /// The device whose witness each send is checked against.
     pub device: Arc<DeviceFile>,
 }
@@ -82,7 +83,9 @@ impl PreparedUpload {
     /// The request's headers, apart from Content-Length.
     #[getter]
     fn headers(&self) -> Vec<(&'static str, String)> {
-        self.inner.ticket.build_headers(0)
+        let mut headers = self.inner.ticket.build_headers(0);
+        headers.push(self.receipt_keys_header.clone());
+        headers
     }
 
     /// A copy of the request's body.

@@ -131,8 +131,8 @@ impl Client {
 
     /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail.
     ///
-    /// An aggregator's error that a cache passed on is returned, unless it shows a wrong route.
-    /// Otherwise every outage of the service would send the whole fleet past the caches.
+    /// A cache's refusal is never final. Only an aggregator's temporary error that a cache passed on
+    /// is returned, or every outage of the service would send the whole fleet past the caches.
     pub(crate) async fn fetch_cacheable<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         aggregators: Aggregators,
@@ -140,12 +140,19 @@ impl Client {
     ) -> Result<T, ClientError> {
         if let Some(caches) = &self.caches {
             match fetch(aggregators.redirect_to(caches)).await {
-                Err(error @ ClientError::RequestsFailed(_))
-                    if matches!(error.code(), None | Some(ErrorCode::NotFound)) => {}
+                Err(error) if !error.code().is_some_and(ErrorCode::is_retryable) => {}
                 result => return result,
             }
         }
         fetch(aggregators).await
+    }
+
+    /// Returns a client that asks only the aggregators, unless this one has no download URL either.
+    pub(crate) fn bypass_caches(&self) -> Option<Self> {
+        self.caches.as_ref().map(|_| Self {
+            caches: None,
+            ..self.clone()
+        })
     }
 
     pub(crate) fn with_witness(&self, witness: Witness) -> Aggregators {
@@ -180,14 +187,18 @@ impl Client {
         run_blocking(move || record_progress(&*device, &trust.task, outcome.as_ref())).await
     }
 
-    /// Passes `result` on. If it is a gap, the device first stores the epoch that proves it.
+    /// Passes `result` on. If it is a gap, the device first stores the epoch that proves it, and the
+    /// gap is extended over the epochs after it that have no certificate.
     pub(crate) async fn record_gap<T>(
         &self,
         result: Result<T, ClientError>,
     ) -> Result<T, ClientError> {
-        if let Err(ClientError::RoundInGap(_)) = result {
-            self.record_progress(None).await?;
-        }
-        result
+        let Err(ClientError::RoundInGap(gap)) = result else {
+            return result;
+        };
+        self.record_progress(None).await?;
+        Err(ClientError::RoundInGap(
+            Box::pin(self.extend_gap(gap)).await?,
+        ))
     }
 }

@@ -2,13 +2,15 @@
 
 use std::fmt;
 
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    Digest, Document, EpochChain, EpochError, Hashable, RoundNumber, Task, Trust,
+    Digest, Document, EpochChain, EpochError, Hashable, RoundNumber, Task, Trust, VerifiedOutcome,
+    Witness,
 };
 
 use crate::reply::check_status;
-use crate::{RequestError, RollbackError};
+use crate::witness::{merge_progress, proves_outcome};
+use crate::{RequestError, RollbackError, verify_outcome};
 
 /// A round without a certificate in the gap of a verified epoch. It counts as aborted, and so does
 /// every later round before `next_round`.
@@ -23,18 +25,32 @@ pub struct Gap {
 }
 
 impl Gap {
-    /// Returns the gap of `task` that contains `round`.
+    /// Returns the gap of `task` that contains `round`. It ends with the round's own epoch: the signed
+    /// gap of a later recovery may span epochs that have certificates.
     pub fn find(task: &Task, round: RoundNumber) -> Option<Self> {
-        task.find_gap(round).map(|epoch| Self {
-            round,
-            next_round: epoch.gap().end,
-            epoch_digest: epoch.digest(),
-        })
+        task.find_gap(round)?;
+        let mut epochs = task.to_chain().0.into_iter().map(|link| link.epoch);
+        epochs
+            .find(|epoch| round < epoch.gap().end)
+            .map(|epoch| Self {
+                round,
+                next_round: epoch.gap().end,
+                epoch_digest: epoch.digest(),
+            })
     }
 
     /// The last round of the gap.
     pub fn last_round(&self) -> RoundNumber {
         self.next_round.previous().unwrap_or(self.round)
+    }
+
+    /// Returns the error for a round that is known to have a certificate, and so is not aborted.
+    pub fn to_lost_outcome(&self) -> RequestError {
+        let detail = format!(
+            "round {} has an outcome, but the service has lost its certificate; only the restore of a backup can return it",
+            self.round
+        );
+        RequestError::Problem(Problem::new(ErrorCode::OutcomeLost, detail))
     }
 }
 
@@ -70,6 +86,28 @@ pub fn check_round_status<'a>(
             .map_or(RequestError::UnprovenGap(round), RequestError::RoundInGap),
         _ => error,
     })
+}
+
+/// Verifies the reply to a request for the outcome of `round`, and checks it against the device's
+/// witness. Neither `outcome_pending` nor `round_in_gap` is believed for a round that it shows finished.
+pub fn verify_outcome_reply(
+    task: &Task,
+    known: &Witness,
+    round: RoundNumber,
+    status: u16,
+    body: &[u8],
+) -> Result<VerifiedOutcome, RequestError> {
+    let body = check_round_status(task, round, status, body).map_err(|error| match error {
+        _ if !proves_outcome(known, task, round) => error,
+        RequestError::RoundInGap(gap) => gap.to_lost_outcome(),
+        _ if error.code() == Some(ErrorCode::OutcomePending) => {
+            RollbackError::MissingOutcome(round).into()
+        }
+        _ => error,
+    })?;
+    let outcome = verify_outcome(task, round, body)?;
+    merge_progress(&mut known.clone(), task, Some(&outcome))?;
+    Ok(outcome)
 }
 
 /// Tells an authentic chain that is superseded from an invalid one.

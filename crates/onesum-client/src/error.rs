@@ -6,7 +6,7 @@ use onesum_crypto::UpdateError;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
     AnnouncementError, AssignmentError, CertificateError, DecodeError, EpochError,
-    MigrationRequired, ModelDigest, Receipt, ReceiptError, RoundNumber, SubmissionError,
+    MigrationRequired, ModelDigest, PublicKey, Receipt, ReceiptError, RoundNumber, SubmissionError,
     VerificationError,
 };
 use url::Url;
@@ -30,6 +30,15 @@ pub enum ClientError {
         "the device's credential was not issued by this task's enrolment authority; check that the device file and the trust file belong together"
     )]
     ForeignCredential,
+    #[error(
+        "the aggregator signs receipts with key {0}, which is not in the trust file's receipt_keys; nothing was sent, so install the task's current trust file and submit the same update"
+    )]
+    UntrustedReceiptKey(PublicKey),
+    /// A second id would make the device a member twice. An update that was not yet prepared is still unused.
+    #[error(
+        "this device has prepared an upload for round {0} under another credential; nothing was sent, and it can join a later round"
+    )]
+    CredentialReplaced(RoundNumber),
     #[error(
         "the update's noise was sized for another schema_digest or norm_bound than the task's, so its guarantee would not hold; nothing was sent"
     )]
@@ -112,9 +121,9 @@ pub enum ClientError {
         requested: RoundNumber,
         open: RoundNumber,
     },
-    /// Nothing was sent to that round. An update that was not yet prepared is still unused.
+    /// No body is sent to a service in that state. An update that was not yet prepared is still unused.
     #[error(
-        "the service is behind what this client has seen, as after a restore from a snapshot or a copy: {0}. Nothing was uploaded to that round; try again later, and if this persists the operator must run `onesum recover`"
+        "the service is behind what this client has seen, as after a restore from a snapshot or a copy: {0}. It gets no upload in that state; try again later, and if this persists the operator must run `onesum recover`"
     )]
     Rollback(RollbackError),
     /// Final, also for a device with a receipt for the round.
@@ -208,7 +217,7 @@ pub enum RequestError {
     Decode(#[from] DecodeError),
     #[error(transparent)]
     Announcement(#[from] AnnouncementError),
-    #[error(transparent)]
+    #[error("{0}; the update may be saved, so ask again with the task's current trust file")]
     Receipt(#[from] ReceiptError),
     #[error("the reply is for another task or epoch than the trust file's")]
     UnknownTask,
@@ -263,25 +272,34 @@ impl RequestError {
         )
     }
 
+    /// Whether the reply says that a round's certificate or files do not exist. That is unsigned, and
+    /// any aggregator that serves them disproves it, so ask the others before believing it.
+    pub fn is_absence_claim(&self) -> bool {
+        matches!(self, Self::RoundInGap(_))
+            || matches!(
+                self.code(),
+                Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
+            )
+    }
+
     /// Whether this is a fact about the round or the device, not about one URL.
     pub(crate) fn is_final_refusal(&self) -> bool {
         use ErrorCode::{
-            InvalidUpload, ModelConflict, ModelNotPublished, ResultExpired, Revoked, RoundClosed,
-            RoundFull, WrongModel,
+            InvalidUpload, ModelConflict, ModelNotPublished, Revoked, RoundClosed, RoundFull,
+            WrongModel,
         };
         match self {
+            _ if self.is_absence_claim() => true,
             Self::Problem(problem) => matches!(
                 problem.code,
                 RoundClosed
                     | RoundFull
                     | Revoked
-                    | ResultExpired
                     | InvalidUpload
                     | WrongModel
                     | ModelConflict
                     | ModelNotPublished
             ),
-            Self::RoundInGap(_) => true,
             _ => false,
         }
     }

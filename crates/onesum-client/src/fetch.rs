@@ -9,20 +9,20 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     Digest, Document, MemberList, Receipt, ReceiptError, ReceiptStatement, RoundNumber, Verdict,
-    VerificationError, VerifiedOutcome, VerifiedSum, compute_max_result_size,
+    VerificationError, VerifiedOutcome, VerifiedSum, Witness, compute_max_result_size,
 };
 use onesum_runtime::run_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::network::Aggregators;
 use crate::reply::{check_status, parse_json};
 use crate::result::{
     check_receipt, compute_list_size, find_previous_round, get_abort_reason,
-    requires_inclusion_proof, verify_outcome, verify_proof,
+    requires_inclusion_proof, verify_proof,
 };
 use crate::{
-    Bundle, Client, ClientError, Progress, RequestError, ResultFiles, RoundResult, Wait,
-    check_round_status,
+    Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
+    check_round_status, verify_outcome_reply,
 };
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
@@ -105,54 +105,95 @@ impl Client {
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
-        let poll = |urls| self.poll_outcome(urls, round, wait);
-        let polling = self.fetch_cacheable(self.begin_operation().await?, poll);
-        let outcome = self.record_gap(polling.await).await?;
-        self.record_progress(Some(&outcome)).await?;
-        Ok(outcome)
+        loop {
+            let witness = self.load_witness().await?;
+            let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
+            let polling = self.fetch_cacheable(self.with_witness(witness.clone()), poll);
+            let outcome = self.record_gap(polling.await).await?;
+            match self.record_progress(Some(&outcome)).await {
+                // Another process has advanced the witness since it was loaded.
+                Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}
+                result => return result.map(|()| outcome),
+            }
+        }
+    }
+
+    /// Extends `gap` to the first epoch that has a certificate or is in no gap.
+    pub(crate) async fn extend_gap(&self, mut gap: Gap) -> Result<Gap, ClientError> {
+        while self
+            .get_latest_trust()
+            .task
+            .find_gap(gap.next_round)
+            .is_some()
+        {
+            let witness = self.load_witness().await?;
+            let aggregators = self.with_witness(witness.clone());
+            match self
+                .poll_outcome(aggregators, &witness, gap.next_round, Wait::NonBlocking)
+                .await
+            {
+                Err(ClientError::RoundInGap(next)) => {
+                    gap = Gap {
+                        round: gap.round,
+                        ..next
+                    }
+                }
+                // The shorter gap is true too, and a request for its next round meets any error again.
+                _ => break,
+            }
+        }
+        Ok(gap)
     }
 
     async fn poll_outcome(
         &self,
         aggregators: Aggregators,
+        witness: &Witness,
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
         let parse = |status, body: &[u8]| {
             let task = &self.get_latest_trust().task;
-            match check_round_status(task, round, status, body) {
-                Ok(body) => Ok(Ok(verify_outcome(task, round, body)?)),
+            match verify_outcome_reply(task, witness, round, status, body) {
                 Err(RequestError::Problem(problem))
                     if problem.code == ErrorCode::OutcomePending =>
                 {
                     Ok(Err(problem))
                 }
-                Err(error) => Err(error),
+                result => result.map(Ok),
             }
         };
-        let path = build_outcome_path(round);
-        let pending = match aggregators.fetch(&path, parse).await {
-            Ok(Ok(outcome)) => return Ok(outcome),
-            Ok(Err(problem)) => ClientError::Refused(problem),
-            Err(error) => return Err(error),
-        };
-        if wait == Wait::NonBlocking {
-            return Err(pending);
-        }
-        aggregators.report_progress(Progress::WaitingForOutcome { round });
-        let path = &format!("{path}?wait_ms={}", LONG_POLL_WAIT.as_millis());
+        let path = &build_outcome_path(round);
+        let long_poll_path = &format!("{path}?wait_ms={}", LONG_POLL_WAIT.as_millis());
         let poll_until_final = |half: Aggregators| async move {
             loop {
-                let started_at = Instant::now();
-                let polling = half.poll(path, LONG_POLL_WAIT, half.options.outage_timeout, parse);
-                if let Ok(outcome) = polling.await? {
+                let (started_at, timeout) = (Instant::now(), half.options.outage_timeout);
+                if let Ok(outcome) = half
+                    .poll(long_poll_path, LONG_POLL_WAIT, timeout, parse)
+                    .await?
+                {
                     return Ok(outcome);
                 }
                 half.rotate_urls();
                 sleep_until(started_at + MIN_POLL_INTERVAL).await;
             }
         };
-        aggregators.race_halves(poll_until_final).await
+        loop {
+            match aggregators.fetch(path, parse).await? {
+                Ok(outcome) => return Ok(outcome),
+                Err(pending) if wait == Wait::NonBlocking => {
+                    return Err(ClientError::Refused(pending));
+                }
+                Err(_) => aggregators.report_progress(Progress::WaitingForOutcome { round }),
+            }
+            match aggregators.race_halves(poll_until_final).await {
+                // Only half of the URLs were asked.
+                Err(ClientError::RoundInGap(_) | ClientError::Refused(_)) => {
+                    sleep(MIN_POLL_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Fetches the sum of a published round, and checks its range and opening.
@@ -254,10 +295,13 @@ impl Client {
         &self,
         outcome: &VerifiedOutcome,
     ) -> Result<Option<VerifiedOutcome>, ClientError> {
-        match find_previous_round(outcome) {
-            // The outcome exists, so "pending" can only come from an aggregator that lags.
-            Some(round) => Ok(Some(self.fetch_outcome(round, Wait::UntilFinal).await?)),
-            None => Ok(None),
+        let Some(round) = find_previous_round(outcome) else {
+            return Ok(None);
+        };
+        // The outcome exists, so "pending" can only come from an aggregator that lags.
+        match self.fetch_outcome(round, Wait::UntilFinal).await {
+            Err(ClientError::RoundInGap(gap)) => Err(gap.to_lost_outcome().into()),
+            result => result.map(Some),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Walks the outcome chain in order, as a trainer or an auditor does.
 
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{RoundNumber, VerifiedOutcome};
 
 use crate::result::get_abort_reason;
@@ -65,7 +66,14 @@ impl OutcomeFollower {
     }
 
     async fn fetch_linked_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
-        let outcome = self.client.fetch_outcome(self.next_round, wait).await?;
+        let mut result = self.client.fetch_outcome(self.next_round, wait).await;
+        // The caller takes a pending outcome for the end of the chain, which no cache may decide.
+        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending))
+            && let Some(client) = self.client.bypass_caches()
+        {
+            result = client.fetch_outcome(self.next_round, wait).await;
+        }
+        let outcome = result?;
         if self.previous.is_none() {
             self.previous = self.client.fetch_previous_outcome(&outcome).await?;
         }

@@ -42,7 +42,7 @@ pub use device::{
     MemoryDevice, PrivacyBudget, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate,
     Witnesses,
 };
-pub use epochs::{Gap, check_round_status, verify_epochs_reply};
+pub use epochs::{Gap, check_round_status, verify_epochs_reply, verify_outcome_reply};
 pub use error::{ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,

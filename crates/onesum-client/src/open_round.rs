@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
-    Announcement, Certificate, Descriptor, ModelDigest, Outcome, Round, Task, Trust,
+    Announcement, Certificate, Descriptor, ModelDigest, Outcome, PublicKey, Round, Task, Trust,
     VerificationError, Witness,
 };
 
 use crate::reply::{check_status, parse_json};
-use crate::witness::admit_round;
+use crate::witness::{admit_round, check_last_outcome};
 use crate::{ClientError, RequestError, RollbackError, WitnessStore};
 
 /// The time for preparing an upload and opening a connection.
@@ -37,6 +37,8 @@ pub struct OpenRound {
     pub remaining: Duration,
     /// Whether the trust file says that the task has models.
     has_models: bool,
+    /// The aggregator's receipt key, if the trust file lacks it.
+    untrusted_receipt_key: Option<PublicKey>,
     certificates: Arc<Certificates>,
 }
 
@@ -121,6 +123,9 @@ impl OpenRound {
                 last_outcome,
             }),
             has_models: trust.has_models == Some(true),
+            untrusted_receipt_key: current
+                .receipt_key
+                .filter(|key| !trust.receipt_keys.contains(key)),
             announced_model: current.model_digest,
             duration: convert_milliseconds(current.duration_ms),
             remaining: convert_milliseconds(current.remaining_ms),
@@ -128,13 +133,15 @@ impl OpenRound {
     }
 
     /// Adds the round's epoch and the latest outcome to the device's witness. Fails with
-    /// [`ClientError::Rollback`] unless the round is after that witness.
+    /// [`ClientError::Rollback`] unless the round is after that witness, and the aggregator has
+    /// the witnessed outcome. Call it as soon as the reply has arrived.
     pub fn record_progress(&self, store: &dyn WitnessStore) -> Result<(), ClientError> {
         store.update_witness(self.round.task(), &|known| self.check_witness(known))
     }
 
     pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
-        self.certificates.admit_round(known, &self.round)
+        self.certificates.admit_round(known, &self.round)?;
+        check_last_outcome(known, self.certificates.last_outcome.as_ref())
     }
 
     /// Whether the round is paused until the trainer assigns its model.
@@ -143,8 +150,12 @@ impl OpenRound {
     }
 
     /// Returns the round for an update that was trained on `own`, the digest that this device
-    /// computed. Fails if the round would refuse it, so ask before preparing the update.
+    /// computed. Fails if the round would refuse it, or its receipt would not verify, so ask before
+    /// preparing the update.
     pub fn bind_model(&self, own: ModelDigest) -> Result<BoundRound, ClientError> {
+        if let Some(key) = self.untrusted_receipt_key {
+            return Err(ClientError::UntrustedReceiptKey(key));
+        }
         if self.has_models && own == ModelDigest::NONE {
             return Err(ClientError::ModelRequired);
         }

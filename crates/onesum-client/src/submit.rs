@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{
-    DeviceId, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError, Update,
+    DeviceId, Digest, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError,
+    Update,
 };
 use onesum_runtime::run_blocking;
 use tokio::time::sleep;
@@ -93,10 +94,12 @@ impl Client {
         options: &SubmitOptions,
     ) -> Result<Receipt, ClientError> {
         let (device_id, task) = (store.device().id(), &self.get_latest_trust().task);
-        let (source_hash, model_digest) = (checked.source_hash, checked.model_digest);
+        let (identity, model_digest) = (checked.identity, checked.model_digest);
         // Zero tensors belong to no round, so only a named round identifies a rerun.
         let first_attempt = history.find_first_attempt(checked.hash).or_else(|| {
-            let round = options.round.filter(|_| checked.has_zero_source())?;
+            let round = options
+                .round
+                .filter(|_| identity.source_hash == Digest::default())?;
             history.find_zero_source(task, round)
         });
         // With noise, a lookup of the earlier receipt would tell the server that the tensors repeat.
@@ -120,7 +123,7 @@ impl Client {
                 {
                     let receipt = self.recover_receipt(first.round, device_id).await?;
                     return match receipt
-                        .filter(|receipt| history.is_receipt_for(&receipt.statement, source_hash))
+                        .filter(|receipt| history.is_receipt_for(&receipt.statement, identity))
                     {
                         Some(receipt) if requested_round == first.round => Ok(receipt),
                         receipt => Err(ClientError::UpdateReused {
@@ -139,7 +142,7 @@ impl Client {
             && let Some(receipt) = self.fetch_receipt(round.number(), device_id).await?
         {
             let history = run_blocking(move || store.load_history()).await?;
-            return match history.is_receipt_for(&receipt.statement, source_hash) {
+            return match history.is_receipt_for(&receipt.statement, identity) {
                 true => Ok(receipt),
                 false => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
             };
@@ -148,25 +151,18 @@ impl Client {
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
-        let writer = Arc::clone(&store);
         let upload =
-            run_blocking(move || prepare_checked_upload(&*writer, &round, &update, checked))
-                .await?;
-        let receipt = self.send_upload(&upload).await?;
-        let ticket = upload.ticket;
-        run_blocking(move || ticket.accept_receipt(&*store, receipt)).await
+            run_blocking(move || prepare_checked_upload(&*store, &round, &update, checked)).await?;
+        self.send_upload(&upload, true).await
     }
 
-    /// Uploads an already prepared body, and returns the verified receipt of exactly its entry.
+    /// Uploads an already prepared body, and returns the verified receipt of its entry.
     ///
     /// A device calls it [`with_device`](Self::with_device), so that a stored upload never goes to a
-    /// round that the device has seen end.
+    /// service that is behind its witness. It then also gets the receipt of an earlier attempt with
+    /// the same update.
     pub async fn upload(&self, upload: &PreparedUpload) -> Result<Receipt, ClientError> {
-        let receipt = self.send_upload(upload).await?;
-        if receipt.statement.entry_digest != upload.ticket.entry.digest() {
-            return Err(ClientError::ConflictingUpdate(Box::new(receipt)));
-        }
-        Ok(receipt)
+        self.send_upload(upload, false).await
     }
 
     /// Fetches the open round and checks its announcement against the trust file, and against the
@@ -193,12 +189,15 @@ impl Client {
     }
 
     /// Fetches the verified receipt of whichever entry of the device is in `round`, if any is.
+    ///
+    /// For the [client's own device](Self::with_device), it uses the id that the device had then.
     pub async fn fetch_receipt(
         &self,
         round: RoundNumber,
         device_id: DeviceId,
     ) -> Result<Option<Receipt>, ClientError> {
         use ErrorCode::{NoReceipt, RoundClosed, RoundFull};
+        let device_id = self.resolve_device_id(round, device_id).await?;
         let parse = |status, body: &[u8]| {
             let trust = self.get_latest_trust();
             match check_round_status(&trust.task, round, status, body) {
@@ -216,20 +215,65 @@ impl Client {
         self.record_gap(aggregators.fetch(&path, parse).await).await
     }
 
-    async fn send_upload(&self, upload: &PreparedUpload) -> Result<Receipt, ClientError> {
-        let aggregators = self.begin_operation().await?;
-        let sending = aggregators.upload(&self.latest_trust, self.device.as_ref(), upload);
-        self.record_gap(sending.await).await
+    /// Returns the id under which the device that now has `device_id` joined `round`.
+    async fn resolve_device_id(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+    ) -> Result<DeviceId, ClientError> {
+        let Some(store) = self
+            .device
+            .clone()
+            .filter(|store| store.device().id() == device_id)
+        else {
+            return Ok(device_id);
+        };
+        self.load_witness().await?;
+        let history = run_blocking(move || store.load_history()).await?;
+        let attempt = history.find_attempt_in(
+            self.get_latest_trust().task.for_round(round).digest(),
+            round,
+        );
+        Ok(attempt
+            .and_then(|attempt| attempt.device_id)
+            .unwrap_or(device_id))
     }
 
-    /// Like [`Self::fetch_receipt`], but a round that has expired or is in a gap has no receipt.
+    async fn send_upload(
+        &self,
+        upload: &PreparedUpload,
+        is_round_checked: bool,
+    ) -> Result<Receipt, ClientError> {
+        let aggregators = self.begin_operation().await?;
+        let sending = aggregators.upload(
+            &self.latest_trust,
+            self.device.as_ref(),
+            upload,
+            is_round_checked,
+        );
+        let (receipt, ticket) = (self.record_gap(sending.await).await?, upload.ticket);
+        match self.device.clone() {
+            _ if receipt.statement.entry_digest == ticket.entry.digest() => Ok(receipt),
+            Some(store) => run_blocking(move || ticket.accept_receipt(&*store, receipt)).await,
+            None => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
+        }
+    }
+
+    /// Like [`Self::fetch_receipt`], but a round that has expired, is lost or is in a gap has no receipt.
     async fn recover_receipt(
         &self,
         round: RoundNumber,
         device_id: DeviceId,
     ) -> Result<Option<Receipt>, ClientError> {
         match self.fetch_receipt(round, device_id).await {
-            Err(error) if error.code() == Some(ErrorCode::ResultExpired) => Ok(None),
+            Err(error)
+                if matches!(
+                    error.code(),
+                    Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
+                ) =>
+            {
+                Ok(None)
+            }
             Err(ClientError::RoundInGap(_)) => Ok(None),
             result => result,
         }

@@ -155,7 +155,8 @@ impl UploadTicket {
     /// Interprets the reply to an upload or a lookup. May read `store`.
     ///
     /// [`ClientError::Refused`], [`ClientError::RoundInGap`] and [`ClientError::ConflictingUpdate`]
-    /// are final. After [`ClientError::Reply`] only another aggregator is worth trying, unless it
+    /// are final, but confirm an [absence claim](RequestError::is_absence_claim) with the other
+    /// aggregators. After [`ClientError::Reply`] only another aggregator is worth trying, unless it
     /// [suggests a new epoch](RequestError::suggests_new_epoch).
     pub fn interpret_reply(
         &self,
@@ -242,10 +243,8 @@ impl UploadTicket {
             return Ok(receipt);
         }
         let history = store.load_history()?;
-        match history.find_source_hash(entry_digest) {
-            Some(source_hash) if history.is_receipt_for(&receipt.statement, source_hash) => {
-                Ok(receipt)
-            }
+        match history.find_identity(entry_digest) {
+            Some(identity) if history.is_receipt_for(&receipt.statement, identity) => Ok(receipt),
             _ => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
         }
     }
@@ -282,6 +281,8 @@ pub(crate) fn prepare_checked_upload(
         model_digest: round.model_digest(),
         zcdp,
         has_zero_source: checked.has_zero_source(),
+        noiseless_hash: checked.identity.noiseless_hash,
+        device_id: Some(store.device().id()),
     };
     store.record_upload(
         round.task(),

@@ -54,15 +54,16 @@ impl Client {
         trainer_key: &SigningKey,
     ) -> Result<(), ClientError> {
         let trust = self.get_latest_trust();
-        let result = (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
+        let mut result =
+            (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
         // An assignment signs the epoch, so that is how an aggregator refuses one of an earlier epoch.
         if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::InvalidSignature))
             && let Ok(latest) = self.fetch_epochs().await
             && latest.task.digest() != trust.task.digest()
         {
-            return (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
+            result = (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
         }
-        result
+        self.record_gap(result).await
     }
 
     async fn send_assignment(

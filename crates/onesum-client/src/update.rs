@@ -9,19 +9,36 @@ use crate::ClientError;
 pub(crate) struct CheckedUpdate {
     /// The hash that ties the update to one round: of the caller's values, before noise and clipping.
     pub(crate) hash: Digest,
-    /// The hash that every encoding of the same training result has. It is `hash`, except that it is
-    /// zero for zero tensors with noise.
-    pub(crate) source_hash: Digest,
+    pub(crate) identity: UpdateIdentity,
     /// The hash of the values with their noise.
     pub(crate) values_hash: Digest,
     pub(crate) model_digest: ModelDigest,
     pub(crate) is_clipped: bool,
 }
 
+/// What two encodings of one update have in common, so that the receipt of either is that of both.
+#[derive(Clone, Copy)]
+pub(crate) struct UpdateIdentity {
+    /// [`CheckedUpdate::hash`], except that it is zero for zero tensors with noise.
+    pub(crate) source_hash: Digest,
+    /// See [`Attempt::noiseless_hash`](crate::Attempt::noiseless_hash).
+    pub(crate) noiseless_hash: Option<Digest>,
+}
+
+impl UpdateIdentity {
+    pub(crate) fn is_same_update(self, other: Self) -> bool {
+        self.source_hash == other.source_hash
+            && self
+                .noiseless_hash
+                .zip(other.noiseless_hash)
+                .is_none_or(|(own, other)| own == other)
+    }
+}
+
 impl CheckedUpdate {
     /// See [`Attempt::has_zero_source`](crate::Attempt::has_zero_source).
     pub(crate) fn has_zero_source(&self) -> bool {
-        self.source_hash != self.hash
+        self.identity.source_hash != self.hash
     }
 }
 
@@ -49,11 +66,18 @@ pub(crate) fn check_update(
     }
     let values_hash = hash_update(device.signing_key(), values);
     let hash = update.source_hash().unwrap_or(values_hash);
+    let (source_hash, noiseless_hash) = match update.noise() {
+        Some(noise) => (
+            update.source_hash().unwrap_or_default(),
+            noise.noiseless_hash,
+        ),
+        None => (hash, values_hash),
+    };
     Ok(CheckedUpdate {
         hash,
-        source_hash: match update.noise() {
-            Some(_) => update.source_hash().unwrap_or_default(),
-            None => hash,
+        identity: UpdateIdentity {
+            source_hash,
+            noiseless_hash: Some(noiseless_hash),
         },
         values_hash,
         model_digest: bound,

@@ -7,8 +7,8 @@
 //! Every function takes statements that are already verified, and does no network I/O.
 
 use onesum_protocol::{
-    Certificate, Descriptor, Digest, EpochError, Hashable, Outcome, Round, RoundNumber, Task,
-    Trust, VerifiedOutcome, Witness,
+    Certificate, Descriptor, Digest, EpochError, Hashable, Outcome, Round, RoundNumber, Statement,
+    Task, Trust, VerifiedOutcome, Witness,
 };
 
 use crate::{ClientError, WitnessStore};
@@ -35,19 +35,22 @@ pub enum RollbackError {
     ConflictingDescriptor(RoundNumber),
     #[error("the outcome of round {0} contradicts the outcome that this device holds")]
     ConflictingOutcome(RoundNumber),
+    #[error("the aggregator lacks the outcome of round {0}, which this device has witnessed")]
+    MissingOutcome(RoundNumber),
 }
 
 impl RollbackError {
     /// Returns what to `POST` to the aggregator that caused this error.
     ///
     /// The descriptor names a round that the device prepared an upload for, so it is included only
-    /// if nothing else shows the contradiction.
+    /// if nothing else shows the contradiction. An outcome of an earlier epoch shows none.
     pub fn select_evidence(&self, mut known: Witness) -> Witness {
         let needs_descriptor = matches!(
             self,
             Self::LaterRoundOpened { .. } | Self::ConflictingDescriptor(_)
         );
         known.descriptor.take_if(|_| !needs_descriptor);
+        known.outcome = find_current_outcome(&known).cloned();
         known
     }
 }
@@ -65,11 +68,44 @@ pub fn record_progress(
     task: &Task,
     outcome: Option<&VerifiedOutcome>,
 ) -> Result<(), ClientError> {
-    store.update_witness(task, &|known| match merge_epochs(known, task) {
+    store.update_witness(task, &|known| merge_progress(known, task, outcome))
+}
+
+/// Applies [`record_progress`] to `known`.
+pub(crate) fn merge_progress(
+    known: &mut Witness,
+    task: &Task,
+    outcome: Option<&VerifiedOutcome>,
+) -> Result<(), RollbackError> {
+    match merge_epochs(known, task) {
         Err(RollbackError::Epoch(EpochError::Outdated { .. })) => Ok(()),
         Err(error) => Err(error),
         Ok(()) => merge_outcome(known, task, outcome.map(VerifiedOutcome::certificate)),
+    }
+}
+
+/// Whether `known` holds the outcome of `round`, or a later one of its epoch, whose chain includes it.
+pub(crate) fn proves_outcome(known: &Witness, task: &Task, round: RoundNumber) -> bool {
+    (known.outcome.as_ref()).is_some_and(|held| {
+        let descriptor = &held.statement.descriptor;
+        round <= descriptor.round && descriptor.task_digest == task.for_round(round).digest()
     })
+}
+
+/// Checks that an aggregator whose latest outcome is `last_outcome` is not behind `known`.
+///
+/// Only a reply that has just arrived must pass, since the witness may advance afterwards.
+pub(crate) fn check_last_outcome(
+    known: &Witness,
+    last_outcome: Option<&Certificate<Outcome>>,
+) -> Result<(), RollbackError> {
+    let get_round = |certificate: &Certificate<Outcome>| certificate.statement.round();
+    match find_current_outcome(known).map(get_round) {
+        Some(round) if last_outcome.map(get_round) < Some(round) => {
+            Err(RollbackError::MissingOutcome(round))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Adds what came with the open `round` to `known`, and checks that the round is after it.
@@ -93,7 +129,7 @@ pub(crate) fn check_upload(
     task_digest: Digest,
     round: RoundNumber,
 ) -> Result<(), RollbackError> {
-    if (known.epochs.0.last()).is_some_and(|link| link.epoch.digest() != task_digest) {
+    if !is_latest_epoch(known, task_digest) {
         return Err(RollbackError::EpochEnded(round));
     }
     let finished = (known.outcome.as_ref()).map(|outcome| outcome.statement.round());
@@ -109,12 +145,25 @@ pub(crate) fn check_upload(
     }
 }
 
-/// A recovery replaces whatever was known before it: its owners may have given those rounds up.
+fn is_latest_epoch(known: &Witness, task_digest: Digest) -> bool {
+    (known.epochs.0.last()).is_none_or(|link| link.epoch.digest() == task_digest)
+}
+
+/// Returns the witnessed outcome, unless a recovery has ended its epoch.
+fn find_current_outcome(known: &Witness) -> Option<&Certificate<Outcome>> {
+    (known.outcome.as_ref())
+        .filter(|held| is_latest_epoch(known, held.statement.descriptor.task_digest))
+}
+
+/// A recovery gives up the open round. An outcome stands, unless the new epoch takes its round.
 fn merge_epochs(known: &mut Witness, task: &Task) -> Result<(), RollbackError> {
     let epochs = task.to_chain();
     (known.epochs.check_successor(&epochs)).map_err(RollbackError::Epoch)?;
     if epochs.recovery_count() > known.epochs.recovery_count() {
-        *known = Witness::default();
+        known.descriptor = None;
+        known
+            .outcome
+            .take_if(|held| !held.statement.belongs_to(task));
     }
     known.epochs = epochs;
     Ok(())
@@ -133,7 +182,7 @@ fn merge_outcome(
     };
     let outcome = &certificate.statement;
     check_descriptor(known, &outcome.descriptor)?;
-    let held = known.outcome.as_ref().map(|held| &held.statement);
+    let held = find_current_outcome(known).map(|held| &held.statement);
     if held.is_some_and(|held| are_contradictory(held, outcome) || are_contradictory(outcome, held))
     {
         return Err(RollbackError::ConflictingOutcome(outcome.round()));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AssignmentError, DecodeError, DeviceId, Digest, Document, EntryError,
-    MigrationRequired, ModelDigest, RoundNumber, Task, Trust,
+    MigrationRequired, ModelDigest, PublicKey, RoundNumber, Task, Trust,
 };
 
 /// The request header that carries an upload's [`Entry`](crate::Entry), in base64.
@@ -24,6 +24,10 @@ pub const OFFSET_HEADER: &str = "onesum-offset";
 /// The request header with the [`ModelDigest`] that an upload's entry signed, in hexadecimal.
 /// Without it, the digest is [`ModelDigest::NONE`].
 pub const MODEL_HEADER: &str = "onesum-model";
+
+/// The request header with the receipt keys that an uploading device trusts: the first 8 hexadecimal
+/// digits of each, separated by commas. An aggregator with another key refuses the upload.
+pub const RECEIPT_KEYS_HEADER: &str = "onesum-receipt-keys";
 
 /// The request header that carries the signed [`ModelAssignment`](crate::ModelAssignment) of a
 /// published model, in base64.
@@ -44,6 +48,17 @@ impl Trust {
         let url_key = self.url_key.ok_or(MigrationRequired)?;
         Ok(format!("{TASKS_PATH}/{}", url_key.to_segment()))
     }
+
+    /// Returns the name and the value of [`RECEIPT_KEYS_HEADER`].
+    pub fn build_receipt_keys_header(&self) -> (&'static str, String) {
+        let prefixes: Vec<_> = self.receipt_keys.iter().map(format_key_prefix).collect();
+        (RECEIPT_KEYS_HEADER, prefixes.join(","))
+    }
+}
+
+/// Formats `key` as an element of [`RECEIPT_KEYS_HEADER`].
+pub fn format_key_prefix(key: &PublicKey) -> String {
+    hex::encode(&key.0[..4])
 }
 
 /// `GET` returns [`CurrentRound`].
@@ -183,6 +198,9 @@ pub struct CurrentRound {
     /// The latest outcome certificate, in base64, for the device's [`Witness`](crate::Witness).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_outcome: Option<String>,
+    /// The key that signs this aggregator's receipts. Releases before 0.4 do not name it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt_key: Option<PublicKey>,
 }
 
 /// The coming rounds. It is unsigned, and the same for every device. Times are relative.
@@ -406,6 +424,8 @@ pub enum ErrorCode {
     NotSelected,
     /// The operator revoked the device.
     Revoked,
+    /// The upload's [`RECEIPT_KEYS_HEADER`] lacks this aggregator's receipt key.
+    UntrustedReceiptKey,
     /// `Content-Length` is missing, or is not the rest of the task's upload size.
     WrongLength,
     /// The body ended or went silent early. The upload can resume.
@@ -461,6 +481,11 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// Whether the same request may succeed later.
+    pub fn is_retryable(self) -> bool {
+        self.classify().1
+    }
+
     /// Returns the HTTP status, and whether a retry may succeed.
     fn classify(self) -> (u16, bool) {
         match self {
@@ -477,7 +502,10 @@ impl ErrorCode {
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
             Self::IncompleteBody => (408, true),
             Self::WrongOffset | Self::Superseded | Self::ModelPending => (409, true),
-            Self::ConflictingUpdate | Self::WrongModel | Self::ModelConflict => (409, false),
+            Self::ConflictingUpdate
+            | Self::WrongModel
+            | Self::ModelConflict
+            | Self::UntrustedReceiptKey => (409, false),
             Self::InvalidUpload => (422, false),
             Self::RoundClosed
             | Self::RoundFull

@@ -53,6 +53,8 @@ pub struct UpdateNoise {
     pub norm_bound: u64,
     /// The zCDP of a sum, times the number of its members that add their noise. It is finite.
     pub zcdp_alone: f64,
+    /// The [`hash_update`] of all values before the noise, which every encoding of the update shares.
+    pub noiseless_hash: Digest,
 }
 
 impl Eq for UpdateNoise {}

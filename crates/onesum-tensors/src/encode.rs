@@ -81,11 +81,13 @@ impl Schema {
             .filter(|&hash| hash != Digest::default());
         let noise_with_bound = noise_plan.zip(self.compute_norm_bound());
         let noise = noise_with_bound.map(|(plan, norm_bound)| {
+            let noiseless_hash = hash_update(device_key, &values);
             plan.add_noise(&mut values);
             UpdateNoise {
                 schema_digest: self.digest(),
                 norm_bound,
                 zcdp_alone: plan.compute_zcdp_alone(),
+                noiseless_hash,
             }
         });
         Ok(EncodedUpdate {

@@ -219,7 +219,7 @@ fn expired_result_ends_the_transfer() {
     let (app, publication) = create_member();
     let request = download_until(&app, &publication, "2/sum").unwrap();
     assert_error!(
-        app.reply(&request, build_problem(ErrorCode::ResultExpired)),
+        app.refuse_at_each_url(&request, ErrorCode::ResultExpired),
         ResultExpired
     );
 }

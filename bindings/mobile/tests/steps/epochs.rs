@@ -20,6 +20,8 @@ struct Service {
     encoded_chain: Vec<u8>,
     requests: Vec<HttpRequest>,
     witnesses: Vec<Witness>,
+    /// A request whose URL contains both texts gets this error.
+    refusals: Vec<([String; 2], ErrorCode)>,
 }
 
 impl Service {
@@ -31,6 +33,7 @@ impl Service {
             encoded_chain: fixture.trust.task.to_chain().to_bytes(),
             requests: Vec::new(),
             witnesses: Vec::new(),
+            refusals: Vec::new(),
         }
     }
 
@@ -65,6 +68,10 @@ impl Service {
     }
 
     fn serve_request(&mut self, request: &HttpRequest) -> HttpReply {
+        let is_match = |texts: &[String; 2]| texts.iter().all(|text| request.url.contains(text));
+        if let Some(&(_, code)) = self.refusals.iter().find(|(texts, _)| is_match(texts)) {
+            return build_problem(code);
+        }
         let base_path = self.fixture.trust.build_base_path().unwrap();
         let path = request.url.split_once(&base_path).unwrap().1;
         match path.split(['/', '?']).collect::<Vec<_>>()[1..] {
@@ -129,15 +136,21 @@ fn a_round_that_was_found_earlier_takes_no_update_once_it_has_ended() {
     let app = App::create();
     let (round, update) = (app.find_round(RoundNumber::FIRST), generate_update(1));
     let outcomes = [build_first_outcome(&app.fixture)];
-    Service::new(&app.fixture, ROUND, &outcomes)
-        .find_round(&app)
-        .unwrap();
+    let mut service = Service::new(&app.fixture, ROUND, &outcomes);
+    let Ok(Step::RoundFound { round: next_round }) =
+        service.run_transfer(&app, app.launch().find_round())
+    else {
+        panic!("expected a round");
+    };
     let values = bytemuck::cast_slice(&update);
     assert_error!(
         app.launch().prepare_integers(&round, values, None, None),
         Rollback
     );
-    app.save_upload(app.prepare(ROUND, &update));
+    app.save_upload(
+        app.launch()
+            .prepare_integers(&next_round, values, None, None),
+    );
 }
 
 #[test]
@@ -260,4 +273,101 @@ fn an_unproven_gap_or_a_forged_chain_changes_nothing() {
     );
     assert_eq!(service.find_round(&app), Ok(1));
     assert!(app.list_files().is_empty());
+}
+
+#[test]
+fn a_service_without_the_witnessed_outcome_gets_the_witness_and_no_upload() {
+    let app = App::create();
+    app.prepare(ROUND, &generate_update(1)).unwrap();
+    let mut service = Service::new(&app.fixture, ROUND, &[build_first_outcome(&app.fixture)]);
+    service.find_round(&app).unwrap();
+
+    let participant = app.launch();
+    for step in [
+        participant.find_round(),
+        participant.resume_upload(ROUND.0).unwrap(),
+        participant.download_result(1, false).unwrap(),
+    ] {
+        let mut reverted = Service::new(&app.fixture, ROUND, &[]);
+        reverted.refusals = vec![(["".into(), "/outcome".into()], ErrorCode::OutcomePending)];
+        assert_error!(reverted.run_transfer(&app, step), Rollback);
+        assert_eq!(reverted.witnesses.len(), app.config.urls.len());
+    }
+
+    let mut request = expect_request(participant.resume_upload(ROUND.0));
+    for _ in 0..2 {
+        request = expect_request(app.reply(&request, service.serve_request(&request)));
+    }
+    assert_eq!(request.method, "PUT");
+}
+
+/// Returns a service whose gap starts at round 1, and holds the certificates of two rounds.
+fn recover_with_certificates_in_gap(fixture: &Fixture) -> Service {
+    let first = build_first_outcome(fixture);
+    let round = fixture.derive_round(ROUND);
+    let second = fixture.build_aborted_outcome(&round, first.digest(), &MemberList::default());
+    Service::new(
+        &fixture.recover(None, RECOVERED_ROUND),
+        RECOVERED_ROUND,
+        &[first, second],
+    )
+}
+
+fn download_abort_reason(
+    app: &App,
+    service: &mut Service,
+) -> Result<Option<AbortReason>, OnesumError> {
+    service.download_result(app, ROUND)?;
+    Ok(app.launch().verify_result(ROUND.0)?.get_abort_reason())
+}
+
+#[test]
+fn one_aggregator_with_the_certificate_outweighs_a_cache_and_all_others() {
+    use ErrorCode::{OutcomeLost, ResultExpired, RoundInGap};
+    for code in [RoundInGap, ResultExpired, OutcomeLost] {
+        let mut app = App::create();
+        app.config.download_urls = vec!["https://cache.invalid".into()];
+        let mut service = recover_with_certificates_in_gap(&app.fixture);
+        service.refusals = (app.config.download_urls.iter().chain(&app.config.urls[1..]))
+            .map(|url| ([url.clone(), "/outcome".into()], code))
+            .collect();
+        assert_eq!(
+            download_abort_reason(&app, &mut service),
+            Ok(Some(AbortReason::TooFewMembers))
+        );
+    }
+}
+
+#[test]
+fn a_certificate_that_returns_replaces_a_stored_gap() {
+    let app = App::create();
+    let mut service = recover_with_certificates_in_gap(&app.fixture);
+    let second = service.outcomes.pop();
+    assert_eq!(
+        download_abort_reason(&app, &mut service),
+        Ok(Some(AbortReason::RoundInGap))
+    );
+    service.outcomes.extend(second);
+    assert_eq!(
+        download_abort_reason(&app, &mut service),
+        Ok(Some(AbortReason::TooFewMembers))
+    );
+}
+
+#[test]
+fn a_round_that_is_known_to_have_a_certificate_is_never_a_gap() {
+    for (lost_index, is_witnessed) in [(0, false), (1, true)] {
+        let app = App::create();
+        let mut service = recover_with_certificates_in_gap(&app.fixture);
+        if is_witnessed {
+            let mut original = Service::new(&app.fixture, ROUND.next(), &service.outcomes);
+            original.find_round(&app).unwrap();
+        }
+        service.outcomes.remove(lost_index);
+        assert_error!(
+            download_abort_reason(&app, &mut service),
+            ResultExpired,
+            "certificate"
+        );
+    }
 }

@@ -73,6 +73,18 @@ impl App {
         self.launch().handle_reply(&request.id, reply)
     }
 
+    /// Answers `request`, and the next request at each other URL, with `code`.
+    fn refuse_at_each_url(
+        &self,
+        request: &HttpRequest,
+        code: ErrorCode,
+    ) -> Result<Step, OnesumError> {
+        let first_step = self.reply(request, build_problem(code));
+        (1..self.config.urls.len()).fold(first_step, |step, _| {
+            self.reply(&expect_request(step), build_problem(code))
+        })
+    }
+
     fn fail(&self, request: &HttpRequest) -> Result<Step, OnesumError> {
         self.launch()
             .handle_failure(&request.id, "connection reset".into())

@@ -127,8 +127,11 @@ fn final_refusal_is_remembered_and_uses_up_the_update() {
 fn expired_round_is_not_reported_as_a_refusal() {
     let app = App::create();
     let lookup = expect_request(app.fail(&expect_request(app.prepare(ROUND, &generate_update(1)))));
-    for _ in 0..2 {
-        let step = app.reply(&lookup, build_problem(ErrorCode::ResultExpired));
+    let code = ErrorCode::ResultExpired;
+    for step in [
+        app.refuse_at_each_url(&lookup, code),
+        app.reply(&lookup, build_problem(code)),
+    ] {
         assert_error!(step, ResultExpired);
         assert_status(&app, UploadStatus::Expired);
     }
@@ -278,4 +281,37 @@ fn assert_status(app: &App, status: UploadStatus) {
             is_clipped: false
         }])
     );
+}
+
+#[test]
+fn revocation_is_not_final_while_an_earlier_request_may_arrive() {
+    let app = App::create();
+    let first = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let lookup = expect_request(app.fail(&first));
+    let second = expect_request(app.reply(&lookup, build_problem(ErrorCode::NoReceipt)));
+    assert_error!(
+        app.reply(&second, build_problem(ErrorCode::Revoked)),
+        Revoked
+    );
+    assert_status(&app, UploadStatus::Pending);
+
+    let lookup = expect_request(app.launch().resume_upload(ROUND.0));
+    app.grant_receipt(&lookup, &get_entry(&first)).unwrap();
+    assert_status(&app, UploadStatus::Saved);
+}
+
+#[test]
+fn padded_body_of_release_0_2_is_resent_without_its_padding() {
+    let app = App::create();
+    let path = expect_request(app.prepare(ROUND, &generate_update(1)))
+        .body_path
+        .unwrap();
+    let body = fs::read(&path).unwrap();
+    let padding = vec![0; app.fixture.trust.task.layout().hash_padding_size()];
+    assert!(!padding.is_empty());
+    fs::write(&path, [&body[..], &padding].concat()).unwrap();
+
+    let lookup = expect_request(app.launch().resume_upload(ROUND.0));
+    let upload = expect_request(app.reply(&lookup, build_problem(ErrorCode::NoReceipt)));
+    assert!(fs::read(upload.body_path.unwrap()).unwrap() == body);
 }

@@ -9,9 +9,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use onesum_crypto::Layout;
 use onesum_protocol::api::{
-    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, decode_base64,
+    CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, RECEIPT_KEYS_HEADER,
+    decode_base64, format_key_prefix,
 };
-use onesum_protocol::{DeviceId, Document, Entry, ModelDigest};
+use onesum_protocol::{DeviceId, Document, Entry, ModelDigest, PublicKey};
 use onesum_transport::BodyReader;
 
 use super::reply::{DevicePath, NO_STORE, reject_request};
@@ -52,9 +53,26 @@ async fn put_update(
 ) -> RequestResult<Vec<u8>> {
     let entry = parse_entry(&headers, device_id)?
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
+    check_receipt_key(&headers, submissions.receipts.receipt_key.public_key())?;
     let offset = parse_offset(&headers, submissions.staging.layout())?;
     let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, offset, body);
     Ok(receipt.await?.to_bytes())
+}
+
+/// Refuses a device that could not verify its receipt, and so would take a saved update for a failure.
+fn check_receipt_key(headers: &HeaderMap, receipt_key: PublicKey) -> RequestResult<()> {
+    let Some(value) = headers.get(RECEIPT_KEYS_HEADER) else {
+        return Ok(());
+    };
+    let own_prefix = format_key_prefix(&receipt_key);
+    let mut prefixes = value.to_str().unwrap_or_default().split(',');
+    if prefixes.any(|prefix| prefix.trim().eq_ignore_ascii_case(&own_prefix)) {
+        return Ok(());
+    }
+    let detail = format!(
+        "the aggregator signs receipts with key {receipt_key}, which is not in the {RECEIPT_KEYS_HEADER} header; install the task's current trust file, and repeat the upload"
+    );
+    Err(RequestError::new(ErrorCode::UntrustedReceiptKey, detail))
 }
 
 fn parse_entry(headers: &HeaderMap, device_id: DeviceId) -> RequestResult<Option<Entry>> {

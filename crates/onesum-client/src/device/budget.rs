@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attempt, History};
 
+/// Exceeds the relative rounding error of a sum over the longest history, so that a budget of exactly N
+/// rounds admits N.
+const ROUNDING_TOLERANCE: f64 = 1e-9;
+
 /// The most zCDP that all of a device's rounds with noise may cost together. A device that has a
 /// budget also refuses every update without noise.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +73,7 @@ impl PrivacyBudget {
     ) -> Result<(), BudgetError> {
         attempt.zcdp.ok_or(BudgetError::NoNoise)?;
         let total = (self.compose_attempts(history.attempts().iter().chain([attempt]))?).zcdp;
-        if total > self.max_zcdp {
+        if total > self.max_zcdp * (1.0 + ROUNDING_TOLERANCE) {
             return Err(BudgetError::Exceeded {
                 spent: self.compute_spent(history)?.zcdp,
                 total,

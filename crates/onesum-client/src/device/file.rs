@@ -23,9 +23,12 @@ use super::{
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, lock_file};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
-/// About 700,000 attempts: one in every 180 s round for four years.
+/// Version 4 changed only the attempts, so a device of release 0.3 can use a newly enrolled file.
+const VERSION_WITHOUT_ATTEMPTS: u32 = 3;
+
+/// About 500,000 attempts: one in every 180 s round for almost three years.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
 /// A device's state on disk, with mode 0600. Any number of processes may share the file.
@@ -64,13 +67,17 @@ impl DeviceFile {
         Ok(Contents::read(path)?.decode_key(path)?.public_key())
     }
 
-    /// Stores the credential for the file's key, in place of any other. The history is kept.
+    /// Stores the credential for the file's key, in place of any other. The history is kept, and the
+    /// new id joins no round that has an attempt under an earlier one.
     pub fn install_credential(
         path: impl AsRef<Path>,
         credential: Credential,
     ) -> Result<Self, DeviceError> {
         let path = resolve_path(path.as_ref())?;
         let mut file = LockedFile::open(&path)?;
+        if let Ok(previous) = file.contents.decode_device(&path) {
+            file.contents.history.fill_device_ids(previous.id());
+        }
         file.contents.credential = Some(encode_base64(&credential));
         let device = file.contents.decode_device(&path)?;
         file.save_contents()?;
@@ -132,8 +139,22 @@ impl DeviceFile {
     /// From now on, refuses every update without noise, and every round that would exceed `budget`.
     /// The file keeps it, in place of any earlier one. Rounds before this call count too.
     pub fn set_privacy_budget(&self, budget: PrivacyBudget) -> Result<(), ClientError> {
-        budget.check_limits()?;
+        self.update_privacy_budget(budget.max_zcdp, Some(budget.dishonest_share))
+    }
+
+    /// Like [`Self::set_privacy_budget`]. Without `dishonest_share`, it keeps that of the stored budget.
+    pub fn update_privacy_budget(
+        &self,
+        max_zcdp: f64,
+        dishonest_share: Option<f64>,
+    ) -> Result<(), ClientError> {
         let mut file = self.lock_contents()?;
+        let stored = (file.contents.privacy_budget).unwrap_or(PrivacyBudget::new(max_zcdp));
+        let budget = PrivacyBudget {
+            max_zcdp,
+            dishonest_share: dishonest_share.unwrap_or(stored.dishonest_share),
+        };
+        budget.check_limits()?;
         if file.contents.privacy_budget.replace(budget) != Some(budget) {
             file.save_contents()?;
         }
@@ -366,7 +387,11 @@ impl Contents {
 
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
-        (self.version, self.binding) = (VERSION, Some(binding));
+        self.version = match self.history.attempts() {
+            [] => VERSION_WITHOUT_ATTEMPTS,
+            _ => VERSION,
+        };
+        self.binding = Some(binding);
         // A first pass without the key sizes the buffer, since growing it would leave a copy behind.
         let private_key = std::mem::take(&mut self.private_key);
         let length = serde_json::to_vec_pretty(self).expect(INFALLIBLE).len() + private_key.len();

@@ -7,10 +7,11 @@
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
 
-use onesum_protocol::{Digest, ModelDigest, ReceiptStatement, RoundNumber, Task};
+use onesum_protocol::{DeviceId, Digest, ModelDigest, ReceiptStatement, RoundNumber, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
+use crate::update::UpdateIdentity;
 
 /// One prepared upload.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +41,13 @@ pub struct Attempt {
     /// the noise, and so differs between two encodings of one training result.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_zero_source: bool,
+    /// The hash of all values before any noise. Unlike `update_hash` it covers the weight and the
+    /// metrics. Releases before 0.4 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noiseless_hash: Option<Digest>,
+    /// The id in the entry. Releases before 0.4 did not record it, and it is then the current one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device_id: Option<DeviceId>,
 }
 
 impl Attempt {
@@ -78,7 +86,8 @@ impl History {
         &self.0
     }
 
-    /// Appends `attempt`, unless its update belongs to another round or model.
+    /// Appends `attempt`, unless its update belongs to another round or model, or its round has an
+    /// attempt under another id.
     pub fn push(&mut self, attempt: Attempt) -> Result<(), ClientError> {
         if let Some(first) = self.find_first_attempt(attempt.update_hash) {
             if !(attempt.descriptor_digest).is_some_and(|digest| first.is_in_round(digest)) {
@@ -89,8 +98,21 @@ impl History {
             }
             first.check_model(attempt.model_digest)?;
         }
+        let earlier = self.find_attempt_in(attempt.task_digest, attempt.round);
+        if (earlier.and_then(|earlier| earlier.device_id))
+            .is_some_and(|id| Some(id) != attempt.device_id)
+        {
+            return Err(ClientError::CredentialReplaced(attempt.round));
+        }
         self.0.push(attempt);
         Ok(())
+    }
+
+    /// Records `device_id` in each attempt that has none, before the credential is replaced.
+    pub(super) fn fill_device_ids(&mut self, device_id: DeviceId) {
+        for attempt in &mut self.0 {
+            attempt.device_id.get_or_insert(device_id);
+        }
     }
 
     /// Finds the attempt that tied an update to its round.
@@ -106,32 +128,49 @@ impl History {
         update_hash != Digest::default() && self.find_first_attempt(update_hash).is_none()
     }
 
-    /// Returns the source hash of the update behind an entry.
-    pub(crate) fn find_source_hash(&self, entry_digest: Digest) -> Option<Digest> {
+    /// Identifies the update behind an entry.
+    pub(crate) fn find_identity(&self, entry_digest: Digest) -> Option<UpdateIdentity> {
         self.find_attempt(entry_digest)
-            .map(Attempt::get_source_hash)
+            .map(|attempt| UpdateIdentity {
+                source_hash: attempt.get_source_hash(),
+                noiseless_hash: attempt.noiseless_hash,
+            })
     }
 
     pub(crate) fn find_attempt(&self, entry_digest: Digest) -> Option<&Attempt> {
         (self.0.iter()).rfind(|attempt| attempt.entry_digest == entry_digest)
     }
 
-    /// Whether `receipt` is for any entry that was prepared from the given source.
-    pub(crate) fn is_receipt_for(&self, receipt: &ReceiptStatement, source_hash: Digest) -> bool {
-        self.find_source_hash(receipt.entry_digest) == Some(source_hash)
+    /// Whether `receipt` is for any entry that was prepared from the given update.
+    pub(crate) fn is_receipt_for(
+        &self,
+        receipt: &ReceiptStatement,
+        identity: UpdateIdentity,
+    ) -> bool {
+        self.find_identity(receipt.entry_digest)
+            .is_some_and(|saved| saved.is_same_update(identity))
     }
 
-    /// Finds an attempt in `round` that [`Attempt::has_zero_source`].
+    /// Finds an attempt in `round` whose update was zero before any noise.
     pub(crate) fn find_zero_source(&self, task: &Task, round: RoundNumber) -> Option<&Attempt> {
         let task_digest = task.for_round(round).digest();
         self.0.iter().find(|attempt| {
-            attempt.has_zero_source && (attempt.task_digest, attempt.round) == (task_digest, round)
+            attempt.get_source_hash() == Digest::default()
+                && (attempt.task_digest, attempt.round) == (task_digest, round)
         })
     }
 
     pub(crate) fn has_attempt_in(&self, task_digest: Digest, round: RoundNumber) -> bool {
+        self.find_attempt_in(task_digest, round).is_some()
+    }
+
+    pub(crate) fn find_attempt_in(
+        &self,
+        task_digest: Digest,
+        round: RoundNumber,
+    ) -> Option<&Attempt> {
         self.0
             .iter()
-            .any(|attempt| (attempt.task_digest, attempt.round) == (task_digest, round))
+            .find(|attempt| (attempt.task_digest, attempt.round) == (task_digest, round))
     }
 }

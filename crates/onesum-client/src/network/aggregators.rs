@@ -42,6 +42,8 @@ pub struct Aggregators {
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// Set for requests whose replies depend on the epoch.
     pub(super) known_progress: Option<Arc<KnownProgress>>,
+    /// Whether the URLs are download URLs, which get no witness and decide no refusal.
+    pub(super) is_cache: bool,
     pub(crate) options: ClientOptions,
 }
 
@@ -71,6 +73,7 @@ impl Aggregators {
             preferred_index: Arc::default(),
             reply_times: Arc::default(),
             known_progress: None,
+            is_cache: false,
             options,
         })
     }
@@ -96,10 +99,11 @@ impl Aggregators {
         }
     }
 
-    /// Returns `other` for the operation that this was prepared for.
+    /// Returns the caches `other` for the operation that this was prepared for.
     pub(crate) fn redirect_to(&self, other: &Self) -> Self {
         Self {
             known_progress: self.known_progress.clone(),
+            is_cache: true,
             ..other.clone()
         }
     }

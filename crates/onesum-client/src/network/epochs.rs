@@ -90,7 +90,7 @@ impl Aggregators {
         rollback: &RollbackError,
         known: &Witness,
     ) {
-        if failover.has_witness() {
+        if self.is_cache || failover.has_witness() {
             return;
         }
         let body = rollback.select_evidence(known.clone()).to_bytes().into();

@@ -3,6 +3,9 @@
 //! Each URL backs off on its own, so a healthy one is tried at once. A URL that served invalid data
 //! is not tried again. The operation fails when no URL is left, or when it has made no progress for
 //! its retry timeout and every URL has been tried.
+//!
+//! An [absence claim](RequestError::is_absence_claim) ends the operation only once every URL has been
+//! tried: at once if most of them made it, and otherwise when the operation would fail anyway.
 
 use std::time::Duration;
 
@@ -101,7 +104,8 @@ impl<'a> Failover<'a> {
         let is_overdue = (self.failing_since)
             .is_some_and(|since| ready_at.max(Instant::now()) - since >= self.retry_timeout);
         let has_tried_all = self.urls.iter().all(|state| state.last_error.is_some());
-        (!is_overdue || !has_tried_all).then_some((url_index, ready_at))
+        let is_absent = 2 * self.list_absence_claims().count() > self.urls.len();
+        (!(is_overdue || is_absent) || !has_tried_all).then_some((url_index, ready_at))
     }
 
     /// Makes `url_index` the current URL, and the first of later operations.
@@ -161,12 +165,34 @@ impl<'a> Failover<'a> {
         error: RequestError,
         retry_after: Option<Duration>,
     ) -> Result<(), ClientError> {
-        if error.is_final_refusal() {
+        let is_cache = self.aggregators.is_cache;
+        if error.is_absence_claim() && !is_cache {
+            self.record_absence_claim(error);
+            return Ok(());
+        }
+        if error.is_final_refusal() || (is_cache && matches!(error, RequestError::Rollback(_))) {
             return Err(error.into());
         }
         self.urls[self.url_index].is_excluded = !error.is_retryable();
         self.delay_url(error, retry_after);
         Ok(())
+    }
+
+    fn record_absence_claim(&mut self, claim: RequestError) {
+        if self.list_absence_claims().next().is_none() {
+            self.failing_since = Some(Instant::now());
+            self.retry_timeout = self.aggregators.options.retry_timeout;
+        }
+        let state = &mut self.urls[self.url_index];
+        (state.is_excluded, state.last_error) = (true, Some(claim));
+    }
+
+    fn list_absence_claims(&self) -> impl Iterator<Item = &RequestError> {
+        (self
+            .urls
+            .iter()
+            .filter_map(|state| state.last_error.as_ref()))
+        .filter(|error| error.is_absence_claim())
     }
 
     /// Records a failure that may not be the current URL's fault, so never excludes it.
@@ -209,6 +235,9 @@ impl<'a> Failover<'a> {
     }
 
     pub(super) fn summarize_failures(&self) -> ClientError {
+        if let Some(claim) = self.list_absence_claims().next() {
+            return claim.clone().into();
+        }
         if let Some(rollback) = &self.rollback {
             return ClientError::Rollback(rollback.clone());
         }

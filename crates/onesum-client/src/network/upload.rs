@@ -14,7 +14,7 @@ use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use http::Method;
 use http::header::CONTENT_LENGTH;
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode};
 use onesum_protocol::{Receipt, Witness};
 use onesum_runtime::run_blocking;
 use tokio::sync::{Notify, oneshot};
@@ -22,10 +22,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::aggregators::Reply;
 use super::failover::Failover;
-use super::{Aggregators, BodyStream, LatestTrust};
+use super::{Aggregators, BodyStream, KnownProgress, LatestTrust};
 use crate::reply::parse_error;
 use crate::{
-    ClientError, DeviceStore, PreparedUpload, Progress, RequestError, RollbackError, UploadStep,
+    ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, RequestError, RollbackError,
+    UploadStep,
 };
 
 /// One second's worth at 0.5 Mbit/s.
@@ -61,12 +62,14 @@ pub const ROUTE_HEADER: &str = "onesum-route";
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
     ///
-    /// With a `device`, each send is first checked against its witness.
+    /// With a `device`, each send is first checked against its witness. `is_round_checked` says that
+    /// the open round's announcement has just been checked too.
     pub(crate) async fn upload(
         &self,
         trust: &LatestTrust,
         device: Option<&Arc<dyn DeviceStore>>,
         upload: &PreparedUpload,
+        is_round_checked: bool,
     ) -> Result<Receipt, ClientError> {
         let uploader = Uploader {
             aggregators: self,
@@ -80,6 +83,7 @@ impl Aggregators {
             spent_bytes: 0,
             sends_without_progress: 0,
             may_restart: true,
+            is_round_checked,
         };
         uploader.run().await
     }
@@ -103,6 +107,8 @@ struct Uploader<'a> {
     sends_without_progress: u32,
     /// Whether `wrong_digest` is still put down to a corrupted prefix.
     may_restart: bool,
+    /// Whether the service has shown the witnessed outcome since the last failure, which may be a revert.
+    is_round_checked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -147,6 +153,18 @@ impl Uploader<'_> {
                     continue;
                 }
             }
+            if let NextRequest::Send { offset } = request
+                && !self.is_round_checked
+                && let Err(error) = self.check_open_round(url_index).await?
+            {
+                if offset > 0 && matches!(error, RequestError::Connection(_)) {
+                    self.prefix_holder = Some(url_index);
+                }
+                self.failover.record_failure(error, None)?;
+                request = NextRequest::LookUp;
+                continue;
+            }
+            self.is_round_checked = matches!(request, NextRequest::Send { .. });
             let reply = match request {
                 NextRequest::Send { .. } if self.is_budget_spent() => {
                     return Err(self.failover.summarize_failures());
@@ -217,6 +235,41 @@ impl Uploader<'_> {
         .await
     }
 
+    /// Checks that `url_index` has the witnessed outcome, if there is one. The outer error is the
+    /// device's, and the inner one the aggregator's.
+    async fn check_open_round(
+        &mut self,
+        url_index: usize,
+    ) -> Result<Result<(), RequestError>, ClientError> {
+        let (Some(device), trust) = (self.device.cloned(), self.trust.get_trust()) else {
+            return Ok(Ok(()));
+        };
+        let witness = run_blocking(move || device.load_witness(&trust.task)).await?;
+        if witness.outcome.is_none() {
+            return Ok(Ok(()));
+        }
+        let timeout = self.failover.get_reply_timeout();
+        let reply = match self
+            .aggregators
+            .get(url_index, CURRENT_ROUND_PATH, &[], timeout)
+            .await
+        {
+            Ok(reply) => reply,
+            Err(error) => return Ok(Err(error)),
+        };
+        let parse = || {
+            let open = OpenRound::verify_reply(&self.trust.get_trust(), reply.status, &reply.body)?;
+            Ok(open.check_witness(&mut witness.clone())?)
+        };
+        let aggregators = self.aggregators.with_known_progress(KnownProgress {
+            trust: self.trust.clone(),
+            witness: witness.clone(),
+        });
+        Ok(aggregators
+            .reconcile_reply(&mut self.failover, url_index, parse)
+            .await)
+    }
+
     /// Chooses the next step, given that `url_index` holds `offset` bytes and has no receipt.
     fn plan_resumption(
         &mut self,
@@ -262,6 +315,7 @@ impl Uploader<'_> {
         let total_bytes = body.len() as u64;
         let offset = offset.min(total_bytes);
         let mut headers = self.build_headers(url_index, offset);
+        headers.push(self.trust.get_trust().build_receipt_keys_header());
         headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
         let progress = Arc::new(SendProgress::default());
         // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.

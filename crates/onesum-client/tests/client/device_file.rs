@@ -30,6 +30,8 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         model_digest: ModelDigest([update_number; 32]),
         zcdp: None,
         has_zero_source: false,
+        noiseless_hash: None,
+        device_id: None,
     }
 }
 
@@ -228,8 +230,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 3", "\"version\": 4"))
-            .contains("format version 4")
+        describe_error(&text.replace("\"version\": 4", "\"version\": 5"))
+            .contains("format version 5")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use crate::mock::{Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION};
 use crate::witness::submit_value;
 
-const FIRST_ROUND: u64 = 1_000_001;
+pub const FIRST_ROUND: u64 = 1_000_001;
 
 #[tokio::test(start_paused = true)]
 async fn a_device_follows_a_recovery() {
@@ -40,7 +40,7 @@ async fn a_device_follows_a_recovery() {
     assert_eq!(result.await.unwrap().member_count(), 1);
 }
 
-fn expect_gap<T>(result: Result<T, ClientError>) -> (u64, u64) {
+pub fn expect_gap<T>(result: Result<T, ClientError>) -> (u64, u64) {
     match result.map(drop) {
         Err(ClientError::RoundInGap(Gap {
             round, next_round, ..
@@ -82,8 +82,8 @@ async fn a_follower_yields_the_certificates_in_a_gap_and_skips_the_rest() {
     assert_eq!(result.round().0, 2 * FIRST_ROUND);
     assert_eq!(
         recovered.count_requests(""),
-        6,
-        "five outcomes and the chain"
+        5 + 2 * NODE_COUNT,
+        "four outcomes, the chain, and each aggregator's word on the gap of each epoch"
     );
 }
 

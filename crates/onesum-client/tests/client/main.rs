@@ -1,5 +1,6 @@
 //! The client against a mock service. Most tests run in tokio's virtual time.
 
+mod absence;
 mod awaited_model;
 mod bundle;
 mod clipping;
@@ -10,6 +11,7 @@ mod mock;
 mod model;
 mod npy;
 mod privacy;
+mod repeats;
 mod restore;
 mod results;
 mod schedule;

@@ -30,7 +30,7 @@ fn build_schema(noise_multiplier: f64) -> Schema {
     Schema::from_json(&text).unwrap()
 }
 
-fn build_fixture(schema: &Schema, min_member_count: u32) -> Fixture {
+pub fn build_fixture(schema: &Schema, min_member_count: u32) -> Fixture {
     Fixture::with_parameters(|parameters| {
         parameters.dimension = schema.dimension() as u32;
         parameters.norm_bound = schema.select_norm_bound(None).ok();
@@ -222,4 +222,29 @@ async fn a_rerun_has_the_same_receipt_and_requests_for_a_valid_and_an_invalid_re
     });
     let request_counts = join_all(request_counts).await;
     assert_eq!(request_counts[0], request_counts[1]);
+}
+
+#[test]
+fn a_budget_of_exactly_some_rounds_admits_that_many() {
+    let phone = Phone::new();
+    for round in 1..=45 {
+        let update = phone.encode_update(f64::from(round) / 200.0);
+        let prepare_within = |round_count| {
+            let max_zcdp = phone
+                .schema
+                .compute_guarantee(round_count, 0.05)
+                .unwrap()
+                .zcdp;
+            phone
+                .file
+                .set_privacy_budget(PrivacyBudget::new(max_zcdp))
+                .unwrap();
+            phone.prepare_update(round.into(), &update)
+        };
+        assert!(matches!(
+            prepare_within(round - 1),
+            Err(ClientError::PrivacyBudget(BudgetError::Exceeded { .. }))
+        ));
+        prepare_within(round).unwrap();
+    }
 }

@@ -404,3 +404,15 @@ async fn the_time_estimate_covers_the_proof_of_a_full_size_update() {
         assert_eq!(open.has_time_for_upload(uplink), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_untrusted_receipt_key_leaves_the_update_unused() {
+    let mut fixture = Mock::new(1).fixture.clone();
+    fixture.receipt_key = onesum_protocol::SigningKey::generate();
+    let mock = Mock::with_fixture(fixture);
+    let device = mock.build_device();
+    let error = (crate::witness::submit_value(&mock, &device, 1).await).unwrap_err();
+    assert_eq!(mock.count_members(), 0);
+    assert!(device.load_history().unwrap().attempts().is_empty());
+    assert!(error.to_string().contains("current trust file"), "{error}");
+}

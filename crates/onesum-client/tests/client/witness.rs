@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, MAX_WITNESS_COUNT, RollbackError, SubmitOptions, Wait,
-    WitnessStore, prepare_upload,
+    ClientError, DeviceFile, DeviceStore, MAX_WITNESS_COUNT, MemoryDevice, RollbackError,
+    SubmitOptions, Wait, WitnessStore, prepare_upload,
 };
 use onesum_protocol::api::{CurrentRound, ErrorCode};
 use onesum_protocol::testing::Fixture;
@@ -244,4 +244,78 @@ async fn a_device_file_keeps_the_witnesses_of_its_latest_tasks() {
         let witness = device.load_witness(&mock.fixture.trust.task).unwrap();
         assert_eq!(witness.outcome.is_some(), index > 0);
     }
+}
+
+/// Returns a device that holds the outcome of round 1, and has uploaded nothing.
+async fn witness_first_outcome(mock: &Arc<Mock>) -> Arc<MemoryDevice> {
+    let (device, round) = (mock.build_device(), mock.abort_round().round());
+    let client = mock.build_client(1).with_device(device.clone());
+    client
+        .fetch_outcome(round, Wait::NonBlocking)
+        .await
+        .unwrap();
+    device
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_or_missing_result_sends_the_witness_to_the_aggregators() {
+    for (has_outcome, has_cache) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (device, copy) = (witness_first_outcome(&Mock::new(1)).await, Mock::new(1));
+        copy.state.lock().ratchet_id = 1;
+        if has_outcome {
+            copy.abort_round();
+        }
+        let client = match has_cache {
+            true => copy.build_cached_client(),
+            false => copy.build_client(NODE_COUNT),
+        };
+        let client = client.with_device(device);
+        expect_rollback(
+            client
+                .fetch_outcome(RoundNumber::FIRST, Wait::NonBlocking)
+                .await,
+        );
+        assert_eq!(copy.count_requests("POST node9"), 0);
+        assert_eq!(copy.state.lock().witnesses.len(), NODE_COUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_round_without_the_witnessed_outcome_gets_the_witness_and_no_upload() {
+    let (device, copy) = (witness_first_outcome(&Mock::new(1)).await, Mock::new(1));
+    copy.close_round();
+    expect_rollback(submit_value(&copy, &device, 1).await);
+    assert_eq!(copy.state.lock().witnesses.len(), NODE_COUNT);
+    assert!(device.load_history().unwrap().attempts().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stored_upload_is_not_sent_to_a_service_without_the_witnessed_outcome() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let device = witness_first_outcome(&mock).await;
+    let round = mock.fixture.derive_round(RoundNumber(2));
+    let upload = prepare_upload(&*device, &round, &[1]).unwrap();
+    let build_client = |mock: &Arc<Mock>| mock.build_client(1).with_device(device.clone());
+    reverted.close_round();
+    expect_rollback(build_client(&reverted).upload(&upload).await);
+    assert_eq!(
+        (
+            reverted.count_requests("PUT"),
+            reverted.count_requests("POST")
+        ),
+        (0, 1)
+    );
+    build_client(&mock).upload(&upload).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_not_resumed_at_a_service_that_was_reverted_meanwhile() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let device = witness_first_outcome(&mock).await;
+    reverted.close_round();
+    reverted.inject_once("/current", Fault::Answer(200, mock.describe_open_round()));
+    reverted.inject_once("PUT", Fault::RefuseConnection);
+    expect_rollback(submit_value(&reverted, &device, 1).await);
+    assert_eq!(reverted.count_members(), 0);
+    assert_eq!(reverted.state.lock().witnesses.len(), NODE_COUNT);
 }

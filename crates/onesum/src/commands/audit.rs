@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use onesum_client::Wait;
 
-use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
+use super::client_arguments::{ClientArguments, RoundRange, is_round_expired, skip_expired};
 use super::result_summary::{ResultSummary, print_gap};
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -36,6 +36,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     range.check_order()?;
     let mut follower = client.follow_outcomes(range.from);
     runtime::block_on_current_thread(async {
+        let mut audited_round = None;
         while let Some(outcome) = range.fetch_next_outcome(&mut follower, wait).await? {
             let outcome = match outcome {
                 Ok(outcome) => outcome,
@@ -47,8 +48,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             let round = outcome.outcome().round();
             let audit = skip_expired(client.audit_round(round, None, Wait::UntilFinal).await);
             let summary = match audit.with_context(|| format!("round {round}"))? {
-                Some((result, _)) => ResultSummary::from_result(&result),
-                None => ResultSummary::from_outcome(&outcome),
+                Some((result, _)) => {
+                    audited_round = Some(round);
+                    ResultSummary::from_result(&result)
+                }
+                None => {
+                    if let Some(earlier_round) = audited_round.take()
+                        && !is_round_expired(&client, earlier_round).await?
+                    {
+                        bail!(
+                            "round {round}: the aggregators say that it has expired, but they retain the earlier round {earlier_round}"
+                        );
+                    }
+                    ResultSummary::from_outcome(&outcome)
+                }
             };
             display.suspend(|| summary.print(arguments.json))?;
         }

@@ -8,7 +8,7 @@ use onesum_client::{
     Client, ClientError, ClientOptions, Gap, OutcomeFollower, Wait, read_trust_file,
 };
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{RoundNumber, VerifiedOutcome};
+use onesum_protocol::{DeviceId, RoundNumber, VerifiedOutcome};
 use url::Url;
 
 use crate::progress::ProgressDisplay;
@@ -117,6 +117,20 @@ pub fn skip_expired<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clie
         Err(error) if error.code() == Some(ErrorCode::ResultExpired) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Returns `None` for a round whose certificate or files the service has lost.
+pub fn skip_lost<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
+        Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Asks the aggregators, past any cache, whether `round` has passed its retention.
+pub async fn is_round_expired(client: &Client, round: RoundNumber) -> Result<bool, ClientError> {
+    let lookup = skip_lost(client.fetch_receipt(round, DeviceId([0; 16])).await);
+    Ok(skip_expired(lookup)?.is_none())
 }
 
 /// Parses a round's number.

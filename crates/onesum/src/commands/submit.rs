@@ -7,8 +7,8 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, PrivacyBudget, SubmitOptions, hash_model_file, npy,
-    read_receipt_file, write_file_atomically,
+    ClientError, DeviceFile, DeviceStore, SubmitOptions, hash_model_file, npy, read_receipt_file,
+    write_file_atomically,
 };
 use onesum_protocol::{Document, ModelDigest, Receipt, RoundNumber};
 use serde_json::json;
@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let device =
         Arc::new(DeviceFile::open(&arguments.device)?.with_update_file(&arguments.update)?);
     if let Some(max_zcdp) = arguments.privacy_budget {
-        device.set_privacy_budget(PrivacyBudget::new(max_zcdp))?;
+        device.update_privacy_budget(max_zcdp, None)?;
     }
     let path = &arguments.receipt;
     check_receipt_path(path)

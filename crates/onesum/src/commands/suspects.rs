@@ -13,7 +13,9 @@ use onesum_protocol::{DeviceId, MemberList, RoundNumber};
 use serde::Serialize;
 use serde_json::json;
 
-use super::client_arguments::{ClientArguments, RoundRange, skip_expired};
+use super::client_arguments::{
+    ClientArguments, RoundRange, is_round_expired, skip_expired, skip_lost,
+};
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -86,7 +88,7 @@ async fn find_suspects(
     let mut refusals = Vec::new();
     for round in rounds.clone() {
         display.show_step(format!("reading the refusals of round {round}"));
-        let uploads = skip_expired(fetch_retained_refusals(client, round).await);
+        let uploads = fetch_retained_refusals(client, round).await;
         let Some(uploads) = uploads.with_context(|| format!("round {round}"))? else {
             break;
         };
@@ -115,19 +117,24 @@ async fn find_suspects(
     Ok(suspects)
 }
 
-/// Returns the part of each recovery's gap that follows the certificates at its start.
+/// Returns the rounds of each ended epoch that follow its last certificate.
 async fn fetch_uncertified_ranges(client: &Client) -> Result<Vec<Range<RoundNumber>>, ClientError> {
-    let mut ranges = Vec::new();
-    for link in client.get_latest_trust().task.to_chain().0 {
-        let mut range = link.epoch.gap();
-        while !range.is_empty() {
-            match client.fetch_outcome(range.start, Wait::NonBlocking).await {
-                Ok(_) => range.start = range.start.next(),
-                Err(ClientError::RoundInGap(_)) => break,
+    let (trust, mut ranges) = (client.get_latest_trust(), Vec::new());
+    let mut epoch_start = RoundNumber::FIRST;
+    for link in trust.task.to_chain().0 {
+        let epoch_end = link.epoch.gap().end;
+        // Within an epoch, exactly a suffix of the rounds answers `round_in_gap`.
+        let (mut low, mut high) = (epoch_start, epoch_end);
+        while low < high {
+            let round = RoundNumber(low.0.midpoint(high.0));
+            match skip_lost(client.fetch_outcome(round, Wait::NonBlocking).await) {
+                Ok(_) => low = round.next(),
+                Err(ClientError::RoundInGap(_)) => high = round,
                 Err(error) => return Err(error),
             }
         }
-        ranges.push(range);
+        ranges.push(low..epoch_end);
+        epoch_start = epoch_end;
     }
     Ok(ranges)
 }
@@ -148,27 +155,27 @@ fn iterate_backwards(
     })
 }
 
-/// Fails with `result_expired` if `round` is no longer retained.
+/// Returns `None` if `round` is no longer retained.
 async fn fetch_retained_refusals(
     client: &Client,
     round: RoundNumber,
-) -> Result<Vec<RefusedUpload>, ClientError> {
-    let uploads = client.fetch_refusals(round).await?;
-    if uploads.is_empty() {
-        // An expired round's list is empty too, but a lookup of any device in it fails.
-        client.fetch_receipt(round, DeviceId([0; 16])).await?;
-    }
-    Ok(uploads)
+) -> Result<Option<Vec<RefusedUpload>>, ClientError> {
+    let uploads = skip_expired(skip_lost(client.fetch_refusals(round).await))?;
+    let uploads = uploads.flatten().unwrap_or_default();
+    // An expired round's list is empty too.
+    let is_expired = uploads.is_empty() && is_round_expired(client, round).await?;
+    Ok((!is_expired).then_some(uploads))
 }
 
-/// Returns an empty list unless `round` is published and retained.
+/// Returns an empty list unless `round` is published, retained and not lost.
 async fn fetch_published_members(
     client: &Client,
     round: RoundNumber,
 ) -> Result<MemberList, ClientError> {
-    match client.fetch_outcome(round, Wait::NonBlocking).await {
-        Ok(outcome) if outcome.outcome().verdict.abort_reason().is_none() => {
-            Ok(skip_expired(client.fetch_members(&outcome).await)?.unwrap_or_default())
+    match skip_lost(client.fetch_outcome(round, Wait::NonBlocking).await) {
+        Ok(Some(outcome)) if outcome.outcome().verdict.abort_reason().is_none() => {
+            let members = skip_expired(skip_lost(client.fetch_members(&outcome).await))?;
+            Ok(members.flatten().unwrap_or_default())
         }
         Err(error) if error.code() != Some(ErrorCode::OutcomePending) => Err(error),
         _ => Ok(MemberList::default()),

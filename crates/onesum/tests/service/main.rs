@@ -7,6 +7,7 @@ mod backup_manifest;
 mod browser;
 #[path = "../support/cache.rs"]
 mod cache;
+mod client_verdicts;
 mod copies;
 mod crashes;
 mod harness;

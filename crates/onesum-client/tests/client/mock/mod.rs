@@ -10,6 +10,7 @@ use onesum_client::{Client, ClientOptions, MemoryDevice};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{EpochChain, RoundNumber, Trust};
 use parking_lot::Mutex;
+use url::Url;
 
 pub use faults::{Fault, LoggedRequest, Rule};
 pub use rounds::{FinishedRound, PUBLISHED_DIMENSION, PUBLISHED_MODEL, get_published_round};
@@ -42,10 +43,24 @@ impl Mock {
 
     /// Creates a client of the first `node_count` aggregators, which starts at node 0 and epoch 0.
     pub fn build_client(self: &Arc<Self>, node_count: usize) -> Client {
+        self.build_client_with_caches(node_count, Vec::new())
+    }
+
+    /// Creates a client of all aggregators, with `node9` as its download URL.
+    pub fn build_cached_client(self: &Arc<Self>) -> Client {
+        self.build_client_with_caches(NODE_COUNT, vec!["http://node9.invalid".parse().unwrap()])
+    }
+
+    fn build_client_with_caches(
+        self: &Arc<Self>,
+        node_count: usize,
+        download_urls: Vec<Url>,
+    ) -> Client {
         let urls =
             (0..node_count).map(|node| format!("http://node{node}.invalid").parse().unwrap());
         let options = ClientOptions {
             shuffle_urls: false,
+            download_urls,
             ..ClientOptions::default()
         };
         Client::with_transport(self.get_trust_file(), urls.collect(), self.clone(), options)
