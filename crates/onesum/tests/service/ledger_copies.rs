@@ -60,8 +60,12 @@ async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
     service.run_operator_command("close 1");
     cohort.assert_published(&client).await;
 
-    // Adopting the other ledger stops the aggregators of the first.
-    (service.workspace).expect_success("restore --config task/aggregator-1/config.toml");
+    // The other ledger is adopted only while the first is idle. That stops the first's aggregators.
+    let restore = "restore --config task/aggregator-1/config.toml";
+    (service.workspace).expect_failure(restore, 1, "stop those aggregators");
+    service.cluster.pause(AGGREGATORS[0]).unwrap();
+    service.workspace.expect_success(restore);
+    service.cluster.resume(AGGREGATORS[0]).unwrap();
     wait_until("the node has exited", || {
         !service.cluster.is_running(AGGREGATORS[0])
     });
