@@ -6,6 +6,7 @@ use bytes::Bytes;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 use onesum_storage::Ledger;
+use onesum_transport::ConnectionHandle;
 use tokio::time::Instant;
 
 use crate::error::Result;
@@ -56,16 +57,36 @@ impl Models {
         self.commit_assignment(&signed.statement).await
     }
 
+    /// Reads a published file for a download on `connection`.
+    pub async fn load_model_file(
+        &self,
+        round: RoundNumber,
+        digest: ModelDigest,
+        connection: Option<&ConnectionHandle>,
+    ) -> RequestResult<Bytes> {
+        match self.files.load_file(round, digest, connection).await {
+            Err(error) if error.problem.code == ErrorCode::ModelNotPublished => {
+                self.check_ledger().await?;
+                self.files.load_file(round, digest, connection).await
+            }
+            result => result,
+        }
+    }
+
+    /// Compares the ledger with the replicas. A restored one can lack a round's outcome, or its model.
+    async fn check_ledger(&self) -> RequestResult<()> {
+        self.readiness.check_started()?;
+        let check = (self.ledger_checks).wait_for_check(Absence::Record, Instant::now());
+        self.readiness.apply_timeout(check).await
+    }
+
     /// Returns a current head.
     async fn check_assignment(&self, signed: &Signed<ModelAssignment>) -> RequestResult<Arc<Head>> {
         let assignment = signed
             .verify_assignment(&self.trust)
             .map_err(Problem::from)?;
         let round = assignment.round;
-        self.readiness.check_started()?;
-        // A restored ledger can lack the round's outcome, or its model.
-        let check = (self.ledger_checks).wait_for_check(Absence::Record, Instant::now());
-        self.readiness.apply_timeout(check).await?;
+        self.check_ledger().await?;
         let head = apply_storage_timeout(self.view.refresh()).await??;
         let open_round = head.open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {

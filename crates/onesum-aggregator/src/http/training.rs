@@ -16,6 +16,7 @@ use onesum_transport::ConnectionHandle;
 use super::files::serve_file;
 use super::reply::{ModelPath, NO_STORE, RoundPath, read_request_body, reject_request};
 use crate::models::Models;
+use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::RefusalReader;
 
@@ -23,6 +24,7 @@ use crate::results::RefusalReader;
 const MAX_BODY_BYTES: usize = 1_024;
 
 pub(super) fn build_routes(models: Models, refusals: RefusalReader) -> Router {
+    let refusal_state = (Arc::new(refusals), Arc::clone(&models.readiness));
     Router::new()
         .route("/rounds/{round}/model", put(put_model))
         .route(
@@ -32,7 +34,7 @@ pub(super) fn build_routes(models: Models, refusals: RefusalReader) -> Router {
         .with_state(Arc::new(models))
         .route(
             "/rounds/{round}/refusals",
-            get(get_refusals).with_state(Arc::new(refusals)),
+            get(get_refusals).with_state(refusal_state),
         )
 }
 
@@ -92,14 +94,15 @@ async fn get_model_file(
     connection: Option<Extension<ConnectionHandle>>,
     headers: HeaderMap,
 ) -> RequestResult<Response> {
-    let load = (models.files).load_file(round, digest, connection.as_deref());
+    let load = models.load_model_file(round, digest, connection.as_deref());
     serve_file(digest, load, &headers).await
 }
 
 async fn get_refusals(
-    State(refusals): State<Arc<RefusalReader>>,
+    State((refusals, readiness)): State<(Arc<RefusalReader>, Arc<Readiness>)>,
     RoundPath(round): RoundPath,
 ) -> RequestResult<impl IntoResponse> {
+    readiness.check_started()?;
     let uploads = apply_storage_timeout(refusals.read_refusals(round)).await??;
     Ok((NO_STORE, Json(uploads)))
 }

@@ -2,6 +2,7 @@
 
 use onesum_protocol::api::{self, CheckInReply, ErrorCode};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_storage::testing::MemoryLedger;
 use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
@@ -78,4 +79,27 @@ async fn only_the_file_that_the_trainer_signed_is_stored_and_offered() {
             (pair[0].round.next(), pair[0].deadline_in_ms)
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_an_empty_ledger_reports_no_model_and_no_refusal_as_absent() {
+    let mut cluster = Cluster::with_models(2);
+    let node = cluster.start_node().await;
+    let (round, digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
+    let signed = cluster.enclave.fixture.assign_model(round, digest);
+    assert_eq!(put_file(&node, round, &signed, FILE).await, None);
+
+    // A snapshot has another id.
+    cluster.ledger = MemoryLedger::new().create_snapshot();
+    let other = cluster.spawn_node().await;
+    let view = other.state.upgrade().unwrap().view.clone();
+    view.wait_for(|_| true).await;
+    let file_path = api::build_model_file_path(round, digest);
+    for path in [&file_path, &api::build_refusals_path(round)] {
+        assert_eq!(
+            get_code(other.get(path).await),
+            Some(ErrorCode::Unavailable)
+        );
+    }
+    assert_eq!(node.get(&file_path).await.unwrap(), FILE);
 }
