@@ -45,7 +45,7 @@ async fn record_round() -> Vec<Exchange> {
         task_digest: descriptor.task_digest,
         round: number,
         members: members.read().to_set(),
-        is_final: true,
+        exclusion: onesum_enclave::message::Exclusion::All,
     };
     let watermark = Signed::sign(watermark, &fixture.receipt_key);
     quorum.swap_watermark(0, None, watermark).await.unwrap();

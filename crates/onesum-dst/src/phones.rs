@@ -8,11 +8,11 @@ use onesum_client::{
     Client, ClientError, DeviceStore, MemoryDevice, PreparedUpload, SubmitOptions, Wait,
     prepare_upload,
 };
-use onesum_protocol::api::{ErrorCode, RefusedUpload};
+use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::testing::prepare_faulty_submission;
 use onesum_protocol::{DeviceId, ModelDigest, Receipt, Round, RoundNumber};
 use onesum_sim::discrepancy::{Discrepancy, check_refusal};
-use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord, Reply};
+use onesum_sim::history::{AttemptResult, DownloadRecord, Event, PhoneRecord};
 use onesum_sim::{Behavior, Population, Recorder, Scenario, derive_update};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -163,21 +163,7 @@ impl Phones {
     pub fn flush_records(&self) {
         for (mut record, recorder) in self.finished.lock().drain(..) {
             record.exchanges.append(&mut recorder.exchanges.lock());
-            self.remove_lost_refusals(&mut record);
             self.cluster.history.record(Event::Phone(record));
-        }
-    }
-
-    /// No watermark covers a refusal, so a rollback of the ledger can undo it without an abort. The
-    /// device's valid upload can then join.
-    fn remove_lost_refusals(&self, record: &mut PhoneRecord) {
-        if record.behavior == Behavior::RacesInvalidUpload
-            && self.cluster.rollbacks.may_have_lost_log(record.round)
-        {
-            for exchange in &mut record.exchanges {
-                (exchange.reply)
-                    .take_if(|reply| *reply == Reply::Problem(ErrorCode::InvalidUpload));
-            }
         }
     }
 

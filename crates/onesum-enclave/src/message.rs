@@ -340,7 +340,7 @@ impl Status {
     }
 }
 
-/// A prefix of a round's member list for which receipts may exist. A ledger without it has lost data.
+/// A prefix of a round's verdicts that devices may have been told. A ledger without it has lost data.
 ///
 /// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -351,8 +351,41 @@ pub struct Watermark {
     pub round: RoundNumber,
     /// The committed prefix.
     pub members: MemberSet,
-    /// Whether `members` is the closed round's whole list.
-    pub is_final: bool,
+    /// What it says of the other devices.
+    pub exclusion: Exclusion,
+}
+
+/// Which devices can no longer join a watermark's round.
+///
+/// Release 0.3 had a `bool` in its place, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Exclusion {
+    /// The round is open, and has refused no device.
+    None,
+    /// The round is closed, so the watermark has its whole member list.
+    All,
+    /// The round is open, and has refused `count` devices.
+    Refused {
+        /// At least 1.
+        count: u32,
+        /// The end of a hash chain over their ids, in the order of the round's log.
+        digest: Digest,
+    },
+}
+
+impl Exclusion {
+    /// Whether the round is closed.
+    pub fn is_final(self) -> bool {
+        self == Self::All
+    }
+
+    /// Counts the refused devices that this names.
+    pub fn count_refusals(self) -> u32 {
+        match self {
+            Self::None | Self::All => 0,
+            Self::Refused { count, .. } => count,
+        }
+    }
 }
 
 impl Hashable for Watermark {

@@ -137,7 +137,7 @@ fn list_requests() -> Vec<Request> {
         task_digest: FIXTURE.trust.task.digest(),
         round: ROUND,
         members: RELEASE.members,
-        is_final: false,
+        exclusion: onesum_enclave::message::Exclusion::None,
     };
     let registry = inspect_replica(&start_caught_up(1))
         .status

@@ -23,6 +23,8 @@ mod watermark;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
-pub use onesum_enclave::message::{LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Watermark};
+pub use onesum_enclave::message::{
+    Exclusion, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,
+};
 pub use quorum::Quorum;
 pub use status::ReplicaState;

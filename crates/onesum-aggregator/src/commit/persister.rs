@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use onesum_protocol::Entry;
+use onesum_quorum::Exclusion;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
 
@@ -150,10 +151,7 @@ impl Persister<'_> {
         batch: &mut CheckedBatch,
         sum: StoredSum,
     ) -> Result<AppendedBatch> {
-        let extent = Extent {
-            member_count: batch.log.count_members(),
-            is_final: false,
-        };
+        let extent = Extent::new(batch.log.count_members(), Exclusion::None);
         // This frees the staging slots, and lets the node report its flush.
         let replies: Vec<_> =
             (batch.accepted.drain(..).map(|upload| upload.pending.reply)).collect();

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::jitter::Jitter;
-use crate::ledger::{CoveredPrefix, Extent, Head, LedgerView, ProcessId, RoundLog};
+use crate::ledger::{Extent, Head, LedgerView, ProcessId, RoundLog};
 use crate::retry::FailureLog;
 
 /// The shortest time between two watermarks of a node, unless the commit interval is shorter.
@@ -94,10 +94,8 @@ impl CoveragePublisher {
             Coverage::RoundFinished => return Ok(()),
         }
         let head = self.view.wait_for(|_| true).await;
-        let members = log.members().read().to_prefix_set(extent.member_count);
-        if let Some(members) = members.filter(|_| needs_coverage(&head, log, extent)) {
-            let is_final = extent.is_final;
-            let write = head.build_coverage(log.round(), CoveredPrefix { members, is_final });
+        if needs_coverage(&head, log, extent) {
+            let write = head.build_coverage(log.round(), log.get_prefix(extent));
             let status = self.ledger.commit(write).await?;
             self.view.wait_for_commit(status).await?;
         }

@@ -2,7 +2,7 @@
 //!
 //! A receipt is derived from the ledger's log or from a certified member list, never from the
 //! progress of a request. So a receipt cannot precede its commit, and every node gives the same one.
-//! Until the outcome, each final answer but a failed validation waits for a watermark that implies it.
+//! Until the outcome, each final answer waits for a watermark that implies it.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use onesum_protocol::api::RefusalReason;
 use onesum_protocol::{
     DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
+use onesum_quorum::Exclusion;
 use tokio::time::Instant;
 
 use super::watermarks::{Coverage, Watermarks};
@@ -107,10 +108,8 @@ impl Receipts {
 
     /// Returns `None` if the round got its outcome meanwhile.
     async fn search_log(&self, log: &RoundLog, device_id: DeviceId) -> Result<Option<Membership>> {
-        if let Some(reason) = log.find_refusal(device_id) {
-            return Ok(Some(Membership::Refused(reason)));
-        }
         let was_complete = log.is_complete();
+        let refusal = log.find_refusal(device_id);
         let (member, member_count) = {
             let members = log.members().read();
             let index = members.find_index(device_id);
@@ -119,23 +118,25 @@ impl Receipts {
                 members.count(),
             )
         };
-        let (member_count, is_final) = match member {
-            Some((index, _)) => (index + 1, false),
-            None if was_complete => (member_count, true),
-            None if member_count >= self.task.parameters().max_clients => (member_count, false),
-            None => return Ok(Some(Membership::Undecided)),
-        };
-        let extent = Extent {
-            member_count,
-            is_final,
+        let extent = match (member, refusal) {
+            (Some((index, _)), _) => Extent::new(index + 1, Exclusion::None),
+            (_, Some((_, extent))) => extent,
+            _ if was_complete => Extent::new(member_count, Exclusion::All),
+            _ if member_count >= self.task.parameters().max_clients => {
+                Extent::new(member_count, Exclusion::None)
+            }
+            _ => return Ok(Some(Membership::Undecided)),
         };
         let coverage = self.watermarks.wait_for_extent(log, extent).await;
         match (coverage, member) {
             (Coverage::Durable, Some((_, entry))) => {
                 Ok(Some(self.sign_receipt(log.round(), &entry)))
             }
-            (Coverage::Durable, None) if was_complete => Ok(Some(Membership::Closed)),
-            (Coverage::Durable, None) => Ok(Some(Membership::Full)),
+            (Coverage::Durable, None) => Ok(Some(match refusal {
+                Some((reason, _)) => Membership::Refused(reason),
+                None if was_complete => Membership::Closed,
+                None => Membership::Full,
+            })),
             (Coverage::LedgerBehind, _) => Err(AggregatorError::RoundRecovering(log.round())),
             (Coverage::RoundFinished, _) => Ok(None),
         }

@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use onesum_crypto::{ProvenUpload, StagedUpload};
 use onesum_protocol::api::{CurrentRound, ErrorCode, Problem, encode_base64};
-use onesum_protocol::{
-    DeviceId, Entry, Hashable, ModelDigest, Receipt, Round, RoundNumber, ValidEntry,
-};
+use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, RoundNumber, ValidEntry};
 use onesum_transport::BodyReader;
 use prometheus::Histogram;
 use tokio::time::Instant;
@@ -166,7 +164,11 @@ impl Submissions {
         self.check_member_memory(round)?;
         // This precedes the entry's signatures, which would be most of the cost of a refusal.
         let arrival = self.check_admission(round, entry.device_id())?;
-        let valid_entry = self.validate_entry(&announced.round.clone().with_model(model), entry)?;
+        let round_with_model = announced.round.clone().with_model(model);
+        let valid_entry = (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
+        if let Some(receipt) = self.check_revocation(round, entry).await? {
+            return Ok(receipt);
+        }
         self.readiness.check_readiness()?;
         if is_overdue {
             let detail =
@@ -201,8 +203,13 @@ impl Submissions {
             .apply_timeout(self.validate_and_commit(round, &valid_entry, upload, check))
             .await?
             .map_err(|error| RequestError::new(ErrorCode::Unavailable, error))?;
-        // The log has an answer, so `None` would mean that the view has gone back.
-        let receipt = (self.find_receipt(round, entry).await?).ok_or(Unready::Starting)?;
+        let Some(receipt) = self.find_receipt(round, entry).await? else {
+            // Only a revocation ends an upload without an answer in the log.
+            let detail =
+                "the device was revoked and reinstated during this upload; upload it again";
+            return (self.check_revocation(round, entry).await?)
+                .ok_or_else(|| RequestError::new(ErrorCode::Unavailable, detail));
+        };
         self.receipt_seconds
             .observe(received_at.elapsed().as_secs_f64());
         Ok(receipt)
@@ -309,13 +316,36 @@ impl Submissions {
         Err(RequestError::new(code, detail))
     }
 
-    fn validate_entry(&self, round: &Round, entry: &Entry) -> RequestResult<ValidEntry> {
-        let valid_entry = round.validate_entry(entry).map_err(Problem::from)?;
-        if self.revocations.is_revoked(entry.device_id()) {
-            let detail = "the operator has revoked this device";
-            return Err(RequestError::new(ErrorCode::Revoked, detail));
-        }
-        Ok(valid_entry)
+    /// Returns `None` unless the device is revoked. A revoked device gets the receipt of an attempt
+    /// that any node committed before the revocation, or else a refusal.
+    async fn check_revocation(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
+    ) -> RequestResult<Option<Receipt>> {
+        let check = async {
+            let is_revoked = async || {
+                self.revocations.wait_until_loaded(&self.view).await;
+                self.revocations.is_revoked(entry.device_id())
+            };
+            if !is_revoked().await {
+                return Ok(None);
+            }
+            // The view may lack a batch that precedes the revocation, or a later reinstatement.
+            (self
+                .receipts
+                .find_current_membership(round, entry.device_id()))
+            .await?;
+            let is_still_revoked = is_revoked().await;
+            match self.find_receipt(round, entry).await? {
+                None if is_still_revoked => {
+                    let detail = "the operator has revoked this device";
+                    Err(RequestError::new(ErrorCode::Revoked, detail))
+                }
+                receipt => Ok(receipt),
+            }
+        };
+        self.readiness.apply_timeout(check).await?
     }
 
     async fn stage_body(

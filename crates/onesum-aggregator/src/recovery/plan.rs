@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use onesum_protocol::RoundNumber;
-use onesum_quorum::{SharedMembers, Watermark};
+use onesum_quorum::{Exclusion, SharedMembers, Watermark};
 
 use crate::ledger::matches_watermark;
 
@@ -18,13 +18,15 @@ pub(super) struct Progress {
 }
 
 /// Returns the least progress that includes `ledger` and agrees with the evidence: the latest
-/// `certified_round`, and authentic `watermarks`.
+/// `certified_round`, and authentic `watermarks`. `can_stay_open` says whether a watermark's round was
+/// open, and its log has the watermark's refusals.
 ///
 /// Evidence follows the ledger's writes. So for an intact ledger that was read after the evidence,
 /// the result equals `ledger`.
 pub(super) fn plan_recovery(
     ledger: &Progress,
     get_members: impl Fn(RoundNumber) -> SharedMembers,
+    can_stay_open: impl Fn(&Watermark) -> bool,
     certified_round: Option<RoundNumber>,
     watermarks: &[Watermark],
 ) -> Progress {
@@ -38,11 +40,17 @@ pub(super) fn plan_recovery(
         if round < plan.pending_round {
             continue;
         }
-        let is_lost = !matches_watermark(&get_members(round).read(), watermark);
+        // A round that lost a refusal ends with the watermark's members, since any later one could
+        // be the refused device.
+        let mut watermark = *watermark;
+        if watermark.exclusion != Exclusion::None && !can_stay_open(&watermark) {
+            watermark.exclusion = Exclusion::All;
+        }
+        let is_lost = !matches_watermark(&get_members(round).read(), &watermark);
         if is_lost {
             plan.lost_rounds.insert(round);
         }
-        let must_close = is_lost || watermark.is_final;
+        let must_close = is_lost || watermark.exclusion.is_final();
         plan.open_round = plan
             .open_round
             .max(if must_close { round.next() } else { round });
@@ -60,6 +68,15 @@ mod tests {
 
     /// Round 2 is closed with members 0 and 1, and round 3 is open with the same.
     fn plan(certified_round: u64, marks: &[(u64, &[usize], bool)]) -> (u64, u64, Vec<u64>) {
+        plan_with_exclusion(certified_round, marks, Exclusion::None)
+    }
+
+    /// Each watermark that is not final has `exclusion`, and no log has a refusal.
+    fn plan_with_exclusion(
+        certified_round: u64,
+        marks: &[(u64, &[usize], bool)],
+        exclusion: Exclusion,
+    ) -> (u64, u64, Vec<u64>) {
         let fixture = Fixture::new(1);
         let entries = build_entries(&fixture, &fixture.derive_round(RoundNumber::FIRST), 0..3);
         let get_members =
@@ -70,7 +87,7 @@ mod tests {
                 task_digest: fixture.trust.task.digest(),
                 round: RoundNumber(round),
                 members: share_members(&members).read().to_set(),
-                is_final,
+                exclusion: if is_final { Exclusion::All } else { exclusion },
             }
         };
         let watermarks: Vec<_> = marks.iter().map(build_watermark).collect();
@@ -80,9 +97,15 @@ mod tests {
             lost_rounds: BTreeSet::new(),
         };
         let certified_round = Some(RoundNumber(certified_round));
-        let plan = plan_recovery(&ledger, get_members, certified_round, &watermarks);
+        let plan = plan_recovery(
+            &ledger,
+            get_members,
+            |_| false,
+            certified_round,
+            &watermarks,
+        );
         assert_eq!(
-            plan_recovery(&plan, get_members, certified_round, &watermarks),
+            plan_recovery(&plan, get_members, |_| false, certified_round, &watermarks),
             plan
         );
         let lost_rounds = plan.lost_rounds.iter().map(|round| round.0).collect();
@@ -116,6 +139,14 @@ mod tests {
         assert_eq!(plan(1, &[(3, &[0, 1], true)]), (2, 4, vec![]));
         assert_eq!(plan(1, &[(4, &[], false)]), (2, 4, vec![]));
         assert_eq!(plan(1, &[(3, &[0], true)]), (2, 4, vec![3]));
+    }
+
+    #[test]
+    fn a_lost_refusal_closes_the_round_and_loses_it_only_if_members_followed() {
+        let (count, digest) = (1, Default::default());
+        let plan = |marks| plan_with_exclusion(1, marks, Exclusion::Refused { count, digest });
+        assert_eq!(plan(&[(3, &[0, 1], false)]), (2, 4, vec![]));
+        assert_eq!(plan(&[(3, &[0], false)]), (2, 4, vec![3]));
     }
 
     #[test]

@@ -198,6 +198,9 @@ impl Reconciler {
         let plan = plan_recovery(
             &progress,
             get_members,
+            |watermark| {
+                (self.view.get_log(watermark.round)).is_ok_and(|log| log.can_stay_open(watermark))
+            },
             certified_round,
             &evidence.watermarks,
         );

@@ -197,7 +197,7 @@ async fn a_coverage_record_of_another_history_covers_nothing() {
             count: 1,
             root: Digest([1; 32]),
         },
-        is_final: false,
+        exclusion: onesum_quorum::Exclusion::None,
     };
     let late_write = (cluster.read_head().await).build_coverage(RoundNumber::FIRST, prefix);
     let _applied = cluster.ledger.commit(late_write).await.unwrap();

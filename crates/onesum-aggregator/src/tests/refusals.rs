@@ -1,5 +1,7 @@
 //! Which uploads a node refuses, and with which error.
 
+mod finality;
+
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, Device, Digest, Entry, RoundNumber, SigningKey, Verdict};
 use onesum_quorum::testing::TestReplicas;

@@ -350,7 +350,7 @@ async fn a_watermark_that_no_aggregator_signed_aborts_nothing() {
             count: 5_000,
             ..MemberSet::default()
         },
-        is_final: true,
+        exclusion: onesum_quorum::Exclusion::All,
     };
     let forged = Signed::sign(forged, &cluster.enclave.fixture.voting_keys[0]);
     cluster

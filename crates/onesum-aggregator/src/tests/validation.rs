@@ -18,11 +18,11 @@ fn prepare_faulty_phones(cluster: &Cluster, round: &Round) -> Vec<Phone> {
         .collect()
 }
 
-async fn fetch_refusals(node: &TestNode, round: RoundNumber) -> Vec<RefusedUpload> {
+pub async fn fetch_refusals(node: &TestNode, round: RoundNumber) -> Vec<RefusedUpload> {
     serde_json::from_slice(&node.get(&api::build_refusals_path(round)).await.unwrap()).unwrap()
 }
 
-async fn assert_refused(node: &TestNode, phone: &Phone) {
+pub async fn assert_refused(node: &TestNode, phone: &Phone) {
     let problem = wait_for_value(async || {
         Some(node.upload(phone).await.unwrap_err()).filter(|problem| !problem.retry)
     });

@@ -19,7 +19,7 @@ impl SealChecker {
     /// Takes the exchanges in the order of their ends.
     pub fn add_exchange(&mut self, exchange: &ReplicaExchange) {
         match (&exchange.request, &exchange.reply) {
-            (_, Reply::Watermark(Some(held))) if held.statement.is_final => {
+            (_, Reply::Watermark(Some(held))) if held.statement.exclusion.is_final() => {
                 let seals = self.seals.entry(held.statement.round).or_default();
                 seals.push((held.statement.members, exchange.replica_index));
             }

@@ -110,7 +110,7 @@ async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up
             task_digest: round.task().digest(),
             round: FIRST_ROUND,
             members: MemberSet::default(),
-            is_final: false,
+            exclusion: onesum_quorum::Exclusion::None,
         };
         let watermark = Signed::sign(watermark, &enclave.fixture.receipt_key);
         let swap = quorum.swap_watermark(absent_index as u8, None, watermark.clone());

@@ -60,7 +60,7 @@ fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
             count,
             ..MemberSet::default()
         },
-        is_final: false,
+        exclusion: onesum_quorum::Exclusion::None,
     };
     Signed::sign(watermark, &SigningKey::from_seed(&[1; 32]))
 }
