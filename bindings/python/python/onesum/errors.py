@@ -122,7 +122,7 @@ class UnavailableError(OnesumError):
 
 
 class RollbackError(UnavailableError):
-    """The service is behind what the device has seen, so nothing was uploaded to it."""
+    """The service is behind what the device has seen, so it gets no upload."""
 
 
 class WaitTimeoutError(OnesumError, TimeoutError):
