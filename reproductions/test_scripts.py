@@ -28,7 +28,7 @@ BUG_EXIT_CODE = 1
 
 
 def run_script(name):
-    """Returns the exit code, and prints the output."""
+    """Prints the output, and returns the exit code."""
     with TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
             [sys.executable, DIRECTORY / name],
@@ -53,7 +53,7 @@ def run_script(name):
 
 
 @pytest.mark.parametrize("name", sorted(SCRIPTS | KNOWN_ISSUES))
-def test_script(name):
+def test_script(name, capsys):
     assert name in SCRIPTS
     if name not in KNOWN_ISSUES:
         assert run_script(name) == 0
@@ -62,5 +62,6 @@ def test_script(name):
     for _ in range(MAX_KNOWN_ISSUE_RUNS):
         exit_codes.append(run_script(name))
         if exit_codes[-1] == BUG_EXIT_CODE:
-            pytest.xfail(f"known issue; exit codes {exit_codes}")
+            last_line = capsys.readouterr().out.strip().rpartition("\n")[2]
+            pytest.xfail(f"exit codes {exit_codes}: {last_line[:200]}")
     pytest.fail(f"the README lists {name} as a known issue, but its exit codes were {exit_codes}")
