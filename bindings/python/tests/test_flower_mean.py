@@ -5,8 +5,8 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
-from flwr.app import ConfigRecord, Context, RecordDict
-from flwr.common import FitIns, ndarrays_to_parameters, parameters_to_ndarrays
+from flwr.app import ConfigRecord, Context, Message, RecordDict
+from flwr.common import Code, FitIns, FitRes, Status, ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.compat.common import recorddict_compat
 from flwr.server import LegacyContext
 from flwr.server import strategy as legacy_strategy
@@ -18,6 +18,7 @@ from flwr.supercore.run import Run
 import onesum
 from onesum.flower import OnesumStrategy, OnesumWorkflow, _strategy, _workflow, name_tensors
 from onesum.flower._tensors import build_array_record, read_baseline
+from onesum.flower._update import UpdateEncoder
 
 MODEL = {name: np.float32([value]) for name, value in {"query": 1, "key": 2, "value": 3}.items()}
 
@@ -109,3 +110,13 @@ def test_a_server_optimizer_does_not_compute_in_float16(monkeypatch):
     tensor = run_strategy(FedAdam(fraction_evaluate=0, tau=1e-9), model)["weight"].numpy()
     assert tensor.dtype == np.float16
     assert tensor[0] == 0.5 < tensor[1] < 1
+
+
+def test_a_legacy_metric_may_have_the_name_of_the_weight(device):
+    tensors = [np.float32([0.5])]
+    schema = onesum.Schema(name_tensors(tensors), clip=1, max_weight=10, noise_multiplier=0)
+    result = FitRes(Status(Code.OK, ""), ndarrays_to_parameters(tensors), 7, {"num_examples": 9})
+    reply = Message(recorddict_compat.fitres_to_recorddict(result, True), 1, "train")
+    encoder = UpdateEncoder(schema, device, "11" * 32, {}, "num-examples")
+    assert schema.decode_sum(encoder.encode_reply(reply).values.astype(np.int64)).total_weight == 7
+    assert not any("num_examples" in record for record in reply.content.values())

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from flwr.app import ArrayRecord, Message, RecordDict
+from flwr.app import ArrayRecord, ConfigRecord, Message, RecordDict
 
 from onesum import Device, EncodedUpdate, InvalidUpdateError, Schema
 from onesum.flower._reply import FIT_STATUS_KEY, check_success
@@ -13,6 +13,7 @@ from onesum.flower._tensors import Tensors, name_tensors, subtract_baseline
 
 # The weight's name in the replies of a `Client` or a `NumPyClient`.
 LEGACY_WEIGHT_KEY = "num_examples"
+FIT_METRICS_RECORD_KEY = "fitres.metrics"
 
 # `Schema.encode` computes this metric itself.
 IS_CLIPPED_METRIC = "is_clipped"
@@ -35,6 +36,8 @@ class UpdateEncoder:
         check_success(reply)
         content = reply.content
         weight_key = LEGACY_WEIGHT_KEY if FIT_STATUS_KEY in content else self.weighted_by_key
+        # A legacy weight has its own record, and an app may repeat it as a metric.
+        content.config_records.get(FIT_METRICS_RECORD_KEY, ConfigRecord()).pop(weight_key, None)
         metric_names = self._list_metric_names()
         numbers = {name: remove_number(content, name) for name in {weight_key, *metric_names}}
         if not numbers[weight_key].is_integer():

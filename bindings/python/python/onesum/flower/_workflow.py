@@ -16,8 +16,7 @@ from onesum import Client, Schema
 from onesum.flower._averager import Average, Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
 from onesum.flower._tensors import name_tensors, restore_types, widen_types
-
-FIT_METRICS_RECORD_KEY = "fitres.metrics"
+from onesum.flower._update import FIT_METRICS_RECORD_KEY
 
 logger = logging.getLogger(__name__)
 
