@@ -1,6 +1,6 @@
 //! Decodes the status and body of an HTTP reply. Nothing here trusts the reply.
 
-use onesum_protocol::api::Problem;
+use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{DeviceId, Document, Receipt, RoundNumber, Trust};
 use serde::de::DeserializeOwned;
 
@@ -28,10 +28,18 @@ pub(crate) fn parse_error(status: u16, body: &[u8]) -> RequestError {
         return RequestError::UnmigratedServer;
     }
     let printable = problem.detail.chars().filter(|c| !c.is_control());
-    RequestError::Problem(Problem {
-        detail: printable.take(MAX_DETAIL_CHARS).collect(),
-        ..problem
-    })
+    let mut detail: String = printable.take(MAX_DETAIL_CHARS).collect();
+    if problem.code == ErrorCode::WrongLength && expects_longer_body(&detail) == Some(true) {
+        detail += "; aggregators of release 0.2.0 and of the first build of 0.3.0 expect trailing zeros, which this client omits. Keep the old client until the operator has upgraded the service with `onesum migrate`";
+    }
+    RequestError::Problem(Problem { detail, ..problem })
+}
+
+fn expects_longer_body(detail: &str) -> Option<bool> {
+    let (sent, expected) = detail
+        .strip_prefix("Content-Length is ")?
+        .split_once("; expected ")?;
+    Some(sent.parse::<usize>().ok()? < expected.parse().ok()?)
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, RequestError> {
@@ -56,6 +64,23 @@ pub(crate) fn parse_receipt(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_expects_padding_is_named_as_the_cause() {
+        // The first reply is that of commit 73a71b8 for a task with 8 values.
+        for (length, names_upgrade) in [("18492", true), ("missing", false), ("76897", false)] {
+            let body = format!(
+                r#"{{"status":400,"code":"wrong_length","detail":"Content-Length is {length}; expected 76896","retry":false}}"#
+            );
+            let error = parse_error(400, body.as_bytes());
+            assert_eq!(
+                error.to_string().contains("`onesum migrate`"),
+                names_upgrade,
+                "{error}"
+            );
+            assert!(!error.is_retryable());
+        }
+    }
 
     #[test]
     fn a_version_1_server_is_named_as_the_cause() {

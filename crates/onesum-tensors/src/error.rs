@@ -97,6 +97,10 @@ pub enum TaskMismatch {
     )]
     Version1,
     #[error(
+        "the task was created before schemas had a noise_multiplier; load the task's schema file, without that key, with from_json, or create a new task"
+    )]
+    NoNoiseMultiplier,
+    #[error(
         "the task has norm_bound {}, but its schema needs {expected}; create it with `onesum init --schema FILE`",
         actual.map_or("none".into(), |bound| bound.to_string())
     )]

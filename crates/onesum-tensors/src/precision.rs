@@ -44,7 +44,7 @@ impl Schema {
 
     /// Returns `None` for version 1, which does not determine its task's layout.
     fn compute_upload_size(&self) -> Option<usize> {
-        let norm_bound = Some(self.select_norm_bound(None).ok()?);
+        let norm_bound = Some(self.compute_norm_bound()?);
         let layout = Layout::new(
             self.dimension(),
             self.task_value_bits(),

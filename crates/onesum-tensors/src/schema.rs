@@ -18,6 +18,8 @@ use crate::{DataType, SchemaError};
 const MIN_CLIP: f64 = 1e-30;
 const MAX_CLIP: f64 = 1e30;
 
+const V2_CONTEXT: &str = "onesum v2 tensor schema";
+
 pub(crate) const NOISE_MULTIPLIERS: RangeInclusive<f64> = 0.001..=1000.0;
 pub(crate) const MAX_METRIC_COUNT: usize = 64;
 
@@ -99,6 +101,7 @@ impl TensorSpec {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Schema {
     parameters: SchemaParameters,
+    pub(crate) version: Version,
     /// Version 1 has none.
     pub(crate) budget: Option<NormBudget>,
     pub(crate) weight_encoding: WeightEncoding,
@@ -140,11 +143,14 @@ pub(crate) enum Limit {
     Magnitude(u64),
 }
 
-/// The format version of a schema. Existing tasks keep version 1, which their digest pins.
+/// The format of a schema. An existing task keeps its format, which its digest pins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Version {
-    V1 = 1,
-    V2 = 2,
+    V1,
+    /// Version 2 as the first build of release 0.3.0 had it: without `noise_multiplier`,
+    /// `min_member_count` and `metrics`, in the file and in the digest.
+    V2WithoutNoise,
+    V2,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,7 +162,7 @@ struct SchemaFile {
     clip: f64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     clip_norm: Option<f64>,
-    /// Required from version 2 on.
+    /// Required for a new task.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     noise_multiplier: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -190,7 +196,7 @@ impl Schema {
             let limit = choose_limit(spec, &parameters)?;
             limits.push((spec.name.as_str(), count_elements(spec)?, limit));
         }
-        let budget = (version == Version::V2)
+        let budget = (version != Version::V1)
             .then(|| NormBudget::new(&parameters, &limits))
             .transpose()?;
 
@@ -231,11 +237,14 @@ impl Schema {
             parameters.max_weight,
             canonical_tensors,
         );
+        let clip_norm = parameters.clip_norm.map(f64::to_bits);
         Ok(Self {
             digest: match version {
                 Version::V1 => Digest::hash_in_context("onesum v1 tensor schema", &fields),
+                Version::V2WithoutNoise => {
+                    Digest::hash_in_context(V2_CONTEXT, &(fields, clip_norm))
+                }
                 Version::V2 => {
-                    let clip_norm = parameters.clip_norm.map(f64::to_bits);
                     let noise = (parameters.noise_multiplier > 0.0).then(|| {
                         let multiplier = parameters.noise_multiplier.to_bits();
                         (multiplier, parameters.get_min_member_count())
@@ -244,11 +253,12 @@ impl Schema {
                         .map(|(name, clip)| (name, clip.to_bits()))
                         .collect();
                     let fields = (fields, clip_norm, noise, metrics);
-                    Digest::hash_in_context("onesum v2 tensor schema", &fields)
+                    Digest::hash_in_context(V2_CONTEXT, &fields)
                 }
             },
             segments: segments.into_iter().map(|(_, segment)| segment).collect(),
             parameters,
+            version,
             budget,
             weight_encoding,
             metric_steps,
@@ -267,20 +277,24 @@ impl Schema {
         let text = text.trim_start_matches('\u{feff}');
         let reject = |error: serde_json::Error| SchemaError::Json(error.to_string());
         let Header { version } = serde_json::from_str(text).map_err(reject)?;
-        let version = match version {
-            1 => Version::V1,
-            2 => Version::V2,
-            _ => return Err(SchemaError::UnsupportedVersion(version)),
-        };
+        if !(1..=2).contains(&version) {
+            return Err(SchemaError::UnsupportedVersion(version));
+        }
         let file: SchemaFile = serde_json::from_str(text).map_err(reject)?;
+        let version = match (version, file.noise_multiplier) {
+            (1, _) => Version::V1,
+            (_, Some(_)) => Version::V2,
+            _ if file.min_member_count.is_none() && file.metrics.is_empty() => {
+                Version::V2WithoutNoise
+            }
+            _ => return Err(SchemaError::NoNoiseMultiplier),
+        };
         let parameters = SchemaParameters {
             value_bits: file.value_bits,
             max_weight: file.max_weight,
             clip: file.clip,
             clip_norm: file.clip_norm,
-            noise_multiplier: (file.noise_multiplier)
-                .or((version == Version::V1).then_some(0.0))
-                .ok_or(SchemaError::NoNoiseMultiplier)?,
+            noise_multiplier: file.noise_multiplier.unwrap_or(0.0),
             min_member_count: file.min_member_count,
             tensors: file.tensors,
             metrics: file.metrics,
@@ -292,12 +306,12 @@ impl Schema {
     pub fn to_json(&self) -> String {
         let parameters = self.parameters.clone();
         let file = SchemaFile {
-            version: self.budget.as_ref().map_or(Version::V1, |_| Version::V2) as u32,
+            version: if self.version == Version::V1 { 1 } else { 2 },
             value_bits: parameters.value_bits,
             max_weight: parameters.max_weight,
             clip: parameters.clip,
             clip_norm: parameters.clip_norm,
-            noise_multiplier: self.budget.as_ref().map(|_| parameters.noise_multiplier),
+            noise_multiplier: (self.version == Version::V2).then_some(parameters.noise_multiplier),
             min_member_count: parameters.min_member_count,
             tensors: parameters.tensors,
             metrics: parameters.metrics,
@@ -385,7 +399,7 @@ fn check_parameters(parameters: &SchemaParameters, version: Version) -> Result<(
     }
     let maximum = match version {
         Version::V1 => u32::MAX,
-        Version::V2 => MAX_VALUE,
+        Version::V2WithoutNoise | Version::V2 => MAX_VALUE,
     };
     let max_weight = parameters.max_weight;
     if !(1..=maximum).contains(&max_weight) {

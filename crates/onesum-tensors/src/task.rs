@@ -21,6 +21,9 @@ impl Schema {
 
     /// Returns the `norm_bound` of a new task. `requested` is one that the user named, if any.
     pub fn select_norm_bound(&self, requested: Option<u64>) -> Result<u64, SchemaError> {
+        if self.version == Version::V2WithoutNoise {
+            return Err(SchemaError::NoNoiseMultiplier);
+        }
         let norm_bound = self
             .compute_norm_bound()
             .ok_or(SchemaError::ObsoleteVersion)?;
@@ -87,17 +90,21 @@ impl Schema {
         let actual = self.digest();
         let expected = (task.parameters().schema_digest).ok_or(TaskMismatch::NoSchema(actual))?;
         if expected != actual {
-            let is_version_1 = |value_bits| {
+            let is_expected = |version, value_bits| {
                 let parameters = SchemaParameters {
                     value_bits,
                     ..self.parameters().clone()
                 };
-                Self::with_version(parameters, Version::V1)
+                Self::with_version(parameters, version)
                     .is_ok_and(|schema| schema.digest() == expected)
             };
+            let value_bits = self.parameters().value_bits;
             // The default `value_bits` of version 1 was 32 for any model.
-            if is_version_1(self.parameters().value_bits) || is_version_1(i32::BITS) {
+            if is_expected(Version::V1, value_bits) || is_expected(Version::V1, i32::BITS) {
                 return Err(TaskMismatch::Version1);
+            }
+            if is_expected(Version::V2WithoutNoise, value_bits) {
+                return Err(TaskMismatch::NoNoiseMultiplier);
             }
             return Err(TaskMismatch::Digest { expected, actual });
         }

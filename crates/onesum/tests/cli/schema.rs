@@ -1,7 +1,7 @@
-//! A task with a schema that release 0.2.0 created.
+//! Tasks with a schema that an earlier release created.
 
 use onesum_client::npy;
-use onesum_tensors::{DecodeError, Schema, format_safetensors};
+use onesum_tensors::{DecodeError, Schema, TaskMismatch, format_safetensors};
 
 use crate::support::Workspace;
 
@@ -56,4 +56,32 @@ fn a_mean_that_one_device_can_rescale_is_not_written_by_default() {
     let command = "verify bundle --trust task/trust.toml --schema schema.json --mean mean";
     workspace.expect_failure(command, 1, "--accept-unbounded-weight");
     assert!(!workspace.resolve("mean").exists());
+}
+
+#[test]
+fn a_schema_of_each_build_of_release_0_3_matches_its_task_and_decodes_the_same_mean() {
+    for (fixture, states_noise) in [("v3/73a71b8-local", false), ("v3/dcf348c-cluster", true)] {
+        let workspace = Workspace::new();
+        onesum_testing::extract_fixture(fixture, &workspace.resolve(""));
+        let schema = Schema::from_json(&workspace.read_text("schema.json")).unwrap();
+        schema.check_task(&workspace.read_trust().task).unwrap();
+        assert_eq!(Schema::from_json(&schema.to_json()).as_ref(), Ok(&schema));
+        let sum = npy::read_sum(&workspace.resolve("bundle/sum.npy"), schema.dimension()).unwrap();
+        let mean = schema.decode_round(&sum, 1_001).unwrap();
+        let [actual, expected] = [format!("{mean:?}\n"), workspace.read_text("mean.txt")]
+            .map(|text| text.replace(", metrics: {}", ""));
+        assert_eq!(actual, expected);
+
+        let rebuilt = Schema::new(schema.parameters().clone()).unwrap();
+        let mismatch = rebuilt.check_task(&workspace.read_trust().task).err();
+        assert_eq!(
+            mismatch,
+            (!states_noise).then_some(TaskMismatch::NoNoiseMultiplier)
+        );
+        let command = "init next --schema schema.json";
+        match states_noise {
+            true => workspace.expect_success(command),
+            false => workspace.expect_failure(command, 1, "no noise_multiplier"),
+        };
+    }
 }
