@@ -5,7 +5,7 @@ use onesum_storage::{Ledger, Transaction};
 
 use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
-use super::records::Clock;
+use super::records::{Clock, Lineage};
 use super::versioned::{Versioned, read_epoch_chain};
 use crate::error::Result;
 
@@ -27,6 +27,13 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
     }
     if let Some(head) = head {
         unchanged = head.require_same_witnesses(unchanged);
+        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
+        let lineage = Lineage {
+            generation: 0,
+            ..head.get_lineage()
+        };
+        unchanged = require_unchanged(unchanged, keys::LINEAGE, &head.lineage)
+            .put(keys::LINEAGE, lineage.to_bytes());
     }
     let prefixes = [
         keys::ROUND_PREFIX,

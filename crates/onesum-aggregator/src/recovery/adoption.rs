@@ -62,7 +62,13 @@ impl LedgerMarks {
                 .filter_map(|held| self.open_mark(held).transpose())
                 .collect::<Result<Vec<_>, _>>()?;
             let head = self.read_head().await?;
-            let lineage = plan_lineage(&head, &summaries, revocation_count, lost_revocations)?;
+            let lineage = plan_lineage(
+                &head,
+                &summaries,
+                revocation_count,
+                self.count_earlier_revocations(&marks),
+                lost_revocations,
+            )?;
             if !is_other_ledger_idle {
                 self.require_idle_other_ledger(&head).await?;
                 is_other_ledger_idle = true;
@@ -154,18 +160,22 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
     }
 }
 
-/// Returns the lineage that begins a generation above those of `head` and `summaries`.
+/// Returns the lineage that begins a generation above those of `head` and `summaries`. An earlier
+/// epoch acknowledged `earlier_count` revoke commands.
 fn plan_lineage(
     head: &Head,
     summaries: &[LedgerSummary],
     revocation_count: u64,
+    earlier_count: u64,
     lost_revocations: LostRevocations,
 ) -> Result<Lineage> {
     let own = head.get_lineage();
     let lineages = || summaries.iter().map(|marked| marked.lineage);
     let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
     let held_count = own.revocation_count.max(revocation_count);
-    let marked_count = lineages().fold(held_count, |max, next| max.max(next.revocation_count));
+    let marked_count = lineages().fold(held_count.max(earlier_count), |max, next| {
+        max.max(next.revocation_count)
+    });
     if marked_count > held_count && lost_revocations == LostRevocations::Refuse {
         return Err(AggregatorError::RevocationsLost(marked_count - held_count));
     }

@@ -278,7 +278,23 @@ impl LedgerMarks {
                 all_lost.halt = all_lost.halt.or(lost.halt);
             }
         }
-        Ok(all_lost)
+        match (self.count_earlier_revocations(marks)).checked_sub(summary.lineage.revocation_count)
+        {
+            Some(lost_count @ 1..) => Err(LedgerMismatch::LostRevocations(lost_count)),
+            _ => Ok(all_lost),
+        }
+    }
+
+    /// Returns the most revoke commands in an authentic mark of an earlier epoch. Nothing else in such a
+    /// mark outlasts its epoch.
+    pub(super) fn count_earlier_revocations(&self, marks: &HeldMarks) -> u64 {
+        (marks.values().flatten())
+            .filter(|held| held.statement.task_digest != self.trust.task.digest())
+            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
+            .fold(0, |count, marked| {
+                count.max(marked.lineage.revocation_count)
+            })
     }
 
     /// Any quorum has two replicas that hold an acknowledged mark, and a faulty replica is alone. So

@@ -14,7 +14,7 @@ use super::marks::LedgerMarks;
 use crate::announcements::Announcements;
 use crate::error::Result;
 use crate::ledger::{Head, LedgerView, ProcessId};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult};
 use crate::retry::FailureLog;
 
@@ -36,7 +36,11 @@ pub(crate) struct WitnessChecker {
 
 impl WitnessChecker {
     /// Returns the chain, once the ledger has confirmed that it is the latest.
-    pub async fn get_epochs(&self) -> Result<EpochChain> {
+    pub async fn get_epochs(&self) -> RequestResult<EpochChain> {
+        // Only the replicas can show that the ledger has lost an epoch.
+        if !self.lifecycle.is_started() {
+            return Err(Unready::LedgerUnchecked.into());
+        }
         self.view.refresh().await?;
         Ok(self.trust.task.to_chain())
     }
