@@ -8,12 +8,14 @@ use onesum_protocol::{
     generate_secret,
 };
 use onesum_quorum::SharedMembers;
-use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId, open_ledger};
+use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
 use url::Url;
 
 use crate::config::AggregatorConfig;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head, RoundLog, build_epoch_start, read_revoked_devices};
+use crate::ledger::{
+    Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
+};
 use crate::recovery::{KnownState, plan_epoch};
 
 /// A task that takes uploads writes its clock within this time, also while its leader changes.
@@ -29,10 +31,7 @@ impl Admin {
     /// Connects with an aggregator's configuration.
     pub async fn connect(config: &AggregatorConfig) -> Result<Self, AggregatorError> {
         let trust = config.load_trust()?;
-        Ok(Self::new(
-            open_ledger(&config.ledger, Some(&config.internal_tls)).await?,
-            trust,
-        ))
+        Ok(Self::new(config.open_ledger(&trust).await?, trust))
     }
 
     /// Uses a ledger that the caller opened.
@@ -72,11 +71,28 @@ impl Admin {
 
     /// Has every aggregator use the store server at `url`. Until that answers, they use the others.
     pub async fn add_store(&self, id: StoreId, url: &Url) -> Result<(), AggregatorError> {
+        let is_bound = StoredIdentity::read(&*self.ledger, id)
+            .await?
+            .value()
+            .is_some();
         self.change_stores(|changes| {
-            changes.added.insert(id, url.to_string());
+            // Only the entry of a store that has never answered may be replaced.
+            let previous_url = changes.added.insert(id, url.to_string());
+            if changes.removed.contains(&id) || (is_bound && previous_url != Some(url.to_string()))
+            {
+                return Err(AggregatorError::StoreIdUsed(id));
+            }
             Ok(())
         })
         .await
+    }
+
+    /// Reads how the stores differ from those in the aggregators' configuration.
+    pub async fn read_store_changes(&self) -> Result<StoreChanges, AggregatorError> {
+        let head = self.read_head().await?;
+        Ok(head
+            .ok_or(AggregatorError::EmptyLedger)?
+            .get_store_changes())
     }
 
     /// Applies `edit` to the ledger's changes of the stores. A conflict applies it again.

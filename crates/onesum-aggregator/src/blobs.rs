@@ -96,15 +96,21 @@ pub(crate) fn build_outcome_directory(round: RoundNumber) -> String {
     )
 }
 
-/// Lists the groups of certificates up to that of `pending_round`, except those inside a gap.
+/// Lists the groups of certificates up to that of `pending_round`, except those inside a gap in
+/// which no epoch begins.
 pub(crate) fn list_outcome_groups(task: &Task, pending_round: RoundNumber) -> Vec<u64> {
+    let epoch_groups: Vec<_> = (task.to_chain().0.iter())
+        .map(|link| link.epoch.parameters.first_round.0 / OUTCOME_GROUP_SIZE)
+        .collect();
     let is_skipped = |group: &u64| {
         let first_round = RoundNumber(group * OUTCOME_GROUP_SIZE);
         (task.find_gap(first_round))
             .is_some_and(|epoch| first_round.advance_by(OUTCOME_GROUP_SIZE) <= epoch.gap().end)
     };
     let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
-    groups.filter(|group| !is_skipped(group)).collect()
+    groups
+        .filter(|group| !is_skipped(group) || epoch_groups.contains(group))
+        .collect()
 }
 
 /// Lists the directories of finished rounds' blobs. Each has a short listing.

@@ -77,6 +77,19 @@ pub enum AggregatorError {
     )]
     OutcomeLost(RoundNumber),
     #[error(
+        "the sum or member list of round {0} was lost with the stores; only a backup can hold it"
+    )]
+    ResultLost(RoundNumber),
+    #[error("the sum and member list of round {0} have expired")]
+    ResultExpired(RoundNumber),
+    #[error("a store of the archive did not answer, and the others hold nothing under {0}")]
+    ListingIncomplete(String),
+    #[error("cannot use store {name}: {mismatch}")]
+    StoreMismatch {
+        name: String,
+        mismatch: StoreMismatch,
+    },
+    #[error(
         "round {round} is in the gap of a recovery and counts as aborted; rounds continue at {first_round}"
     )]
     RoundInGap {
@@ -91,6 +104,10 @@ pub enum AggregatorError {
     NotAbortable(RoundNumber),
     #[error("the deployment has no {0}; `onesum status` lists its stores")]
     UnknownStore(StoreId),
+    #[error(
+        "the ledger has given the name {0} to another store, so the authority's deployment.toml is from before an `onesum add-store`; put its latest version back"
+    )]
+    StoreIdUsed(StoreId),
     #[error("the removal of {0} is unfinished; run `onesum remove-store {0}` first")]
     RemovalUnfinished(StoreId),
     #[error(
@@ -141,6 +158,10 @@ pub enum AggregatorError {
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum LedgerMismatch {
     #[error(
+        "the ledger's file is missing; mount its disk, or run `onesum restore` after copying any snapshot there"
+    )]
+    MissingFile,
+    #[error(
         "the enclave replicas name another ledger, so this one is new, a copy, or superseded; correct the `ledger` setting or mount its disk, or run `onesum restore` to adopt this ledger"
     )]
     OtherLedger,
@@ -164,6 +185,24 @@ pub enum LedgerMismatch {
         "a later release wrote the enclave replicas' ledger mark; upgrade this program, and restart"
     )]
     UnknownFormat,
+}
+
+/// A difference between a store's binding and the ledger that only an operator can resolve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StoreMismatch {
+    #[error(
+        "a store is bound to another task; in `stores`, give each task its own directory, store server or key_prefix"
+    )]
+    OtherTask,
+    #[error(
+        "a store is bound to another ledger of this task, which may be in use; correct `stores` or, if that deployment is gone for good, run `onesum restore --take-over-stores`"
+    )]
+    OtherLedger,
+    #[error(
+        "a store is not the one that the ledger has recorded; copy `stores` from another aggregator or, if the recorded store is gone for good, run `onesum restore --take-over-stores`"
+    )]
+    OtherStore,
 }
 
 impl AggregatorError {

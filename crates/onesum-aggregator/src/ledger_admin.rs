@@ -11,7 +11,8 @@ use onesum_storage::{BlobStore, CommitStatus, Ledger};
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{
-    Clock, Head, Lineage, build_epoch_start, read_revoked_devices, write_revocations,
+    Clock, Head, Lineage, SavedRevocations, build_epoch_start, merge_revocations,
+    read_revoked_devices, record_reinstatements, write_revocations,
 };
 use crate::recovery::{History, LedgerMarks, LostRevocations};
 
@@ -69,22 +70,29 @@ impl LedgerAdmin {
         round_duration: Duration,
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
-        self.restore_ledger(&[], 0, round_duration, lost_revocations)
-            .await
+        self.restore_ledger(
+            SavedRevocations::default(),
+            round_duration,
+            lost_revocations,
+        )
+        .await
     }
 
-    /// Like [`Self::adopt_ledger`], after adding the devices that `revocation_count` commands revoked.
+    /// Like [`Self::adopt_ledger`], after merging `saved` into the ledger.
     pub(crate) async fn restore_ledger(
         &self,
-        revoked_devices: &[DeviceId],
-        revocation_count: u64,
+        saved: SavedRevocations<'_>,
         round_duration: Duration,
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
         self.initialize_ledger(round_duration).await?;
-        write_revocations(&*self.ledger, revoked_devices, true).await?;
+        let head = self
+            .read_head()
+            .await?
+            .ok_or(AggregatorError::EmptyLedger)?;
+        merge_revocations(&*self.ledger, head.get_lineage().revocation_count, saved).await?;
         self.marks
-            .adopt_ledger(revocation_count, lost_revocations)
+            .adopt_ledger(saved.revocation_count, lost_revocations)
             .await
     }
 
@@ -141,6 +149,9 @@ impl LedgerAdmin {
             return Ok(());
         }
         loop {
+            if !is_revoked {
+                record_reinstatements(&*self.ledger, device_ids).await?;
+            }
             write_revocations(&*self.ledger, device_ids, is_revoked).await?;
             let confirmation = self.confirm_revocations(device_ids, is_revoked).await;
             if confirmation.map_err(|error| AggregatorError::RevocationUnconfirmed(error.into()))? {

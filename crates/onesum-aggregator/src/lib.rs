@@ -43,6 +43,7 @@ mod lease;
 mod ledger;
 mod ledger_admin;
 mod ledger_checks;
+mod ledger_file;
 mod lifecycle;
 mod maintenance;
 mod memory;
@@ -63,7 +64,7 @@ mod round;
 mod service;
 mod status;
 mod storage_admin;
-mod stores;
+mod store_binding;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]
@@ -75,7 +76,7 @@ pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
     INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig, WallClock,
 };
-pub use error::{AggregatorError, LedgerMismatch};
+pub use error::{AggregatorError, LedgerMismatch, StoreMismatch};
 pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
 pub use metered::CallMetrics;
@@ -83,3 +84,4 @@ pub use migration::LedgerSnapshot;
 pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{RepairMode, StorageAdmin};
+pub use store_binding::ForeignStores;

@@ -7,7 +7,7 @@ use onesum_protocol::api::ErrorCode;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::error::LedgerMismatch;
+use crate::error::{LedgerMismatch, StoreMismatch};
 use crate::request_error::RequestError;
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(crate) struct Lifecycle {
     is_started: AtomicBool,
     /// Why the process does not finish starting, if its ledger is the cause.
     pub ledger_mismatch: Mutex<Option<LedgerMismatch>>,
+    /// Whether a majority of the archive is the ledger's, once that is known.
+    pub store_match: Mutex<Option<Result<(), StoreMismatch>>>,
 }
 
 impl Lifecycle {
@@ -43,6 +45,8 @@ pub(crate) enum Unready {
     LedgerUnchecked,
     #[error(transparent)]
     LedgerMismatch(LedgerMismatch),
+    #[error(transparent)]
+    StoreMismatch(StoreMismatch),
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
     #[error("the aggregator reaches fewer than three working enclave replicas")]

@@ -199,17 +199,27 @@ impl Maintenance {
         self.delete_expired_results(Arc::clone(&head)).await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
-        let mut older_groups = list_outcome_groups(&self.task, head.pending_round());
-        let newest_group = older_groups.pop();
-        let older_index = pass_index.checked_rem(older_groups.len() as u64);
-        let older_group = older_index.map(|index| older_groups[index as usize]);
-        let groups = newest_group.into_iter().chain(older_group);
-        for directory in
-            std::iter::once(RESULTS.to_owned()).chain(groups.map(build_outcome_group_directory))
-        {
-            let copied_count = self.blobs.repair(&directory).await?.copied_count;
-            self.repaired_blobs.inc_by(copied_count as u64);
+        self.repair_directory(RESULTS).await?;
+        let groups = list_outcome_groups(&self.task, head.pending_round());
+        let older_count = groups.len() - 1;
+        (self.repair_directory(&build_outcome_group_directory(groups[older_count]))).await?;
+        let Some(index) = (pass_index as usize).checked_rem(older_count) else {
+            return Ok(());
+        };
+        // An epoch's rounds are consecutive, so its certificates inside a gap end at an empty group.
+        for group in groups[index]..groups[index + 1] {
+            let directory = build_outcome_group_directory(group);
+            if group > groups[index] && self.blobs.list(&directory).await?.is_empty() {
+                break;
+            }
+            self.repair_directory(&directory).await?;
         }
+        Ok(())
+    }
+
+    async fn repair_directory(&self, directory: &str) -> Result<()> {
+        let copied_count = self.blobs.repair(directory).await?.copied_count;
+        self.repaired_blobs.inc_by(copied_count as u64);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -129,6 +130,10 @@ impl Backend for Metered<dyn Backend> {
         self.inner.get_name()
     }
 
+    fn get_path(&self) -> Option<&Path> {
+        self.inner.get_path()
+    }
+
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         self.meter.measure_call(self.inner.put(name, content)).await
     }
@@ -190,6 +195,10 @@ impl Ledger for Metered<dyn Ledger> {
 
     async fn check_members(&self) -> Vec<MemberHealth> {
         self.inner.check_members().await
+    }
+
+    fn get_path(&self) -> Option<&Path> {
+        self.inner.get_path()
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {

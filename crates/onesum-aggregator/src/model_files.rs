@@ -131,13 +131,12 @@ impl ModelFiles {
 
     async fn read_file(&self, round: RoundNumber, digest: ModelDigest) -> RequestResult<Bytes> {
         let read = async {
-            let names = self
-                .blobs
-                .list(&build_model_directory(round, digest))
-                .await?;
-            match names.first() {
+            let directory = build_model_directory(round, digest);
+            let listing = self.blobs.read_listing(&directory).await?;
+            match listing.names.first() {
                 Some(name) => Ok::<_, AggregatorError>(Some(self.blobs.get(name).await?)),
-                None => Ok(None),
+                None if listing.is_complete => Ok(None),
+                None => Err(AggregatorError::ListingIncomplete(directory)),
             }
         };
         (apply_storage_timeout(read).await??).ok_or_else(|| describe_absence(round, digest))

@@ -77,13 +77,20 @@ impl Readiness {
         if replicas.count_working_replicas() < QUORUM_SIZE {
             return Err(Unready::ReplicasUnreachable);
         }
-        if !self.lifecycle.is_started() {
+        let store_match = *self.lifecycle.store_match.lock();
+        if !self.lifecycle.is_started() || store_match != Some(Ok(())) {
             let mismatch = *self.lifecycle.ledger_mismatch.lock();
-            return Err(match mismatch {
-                Some(mismatch) => Unready::LedgerMismatch(mismatch),
-                None if self.store_probe.has_majority() => Unready::Starting,
-                None => Unready::StorageFailing,
-            });
+            return Err(
+                match (
+                    mismatch.filter(|_| !self.lifecycle.is_started()),
+                    store_match,
+                ) {
+                    (Some(mismatch), _) => Unready::LedgerMismatch(mismatch),
+                    (None, Some(Err(mismatch))) => Unready::StoreMismatch(mismatch),
+                    _ if self.store_probe.has_majority() => Unready::Starting,
+                    _ => Unready::StorageFailing,
+                },
+            );
         }
         let head = (self.view.head())
             .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)

@@ -54,7 +54,10 @@ impl From<AggregatorError> for RequestError {
         };
         let detail = match cause {
             AggregatorError::RoundInGap { .. } => return Self::new(ErrorCode::RoundInGap, error),
-            AggregatorError::OutcomeLost(_) => return Self::new(ErrorCode::OutcomeLost, error),
+            AggregatorError::ResultExpired(round) => return Self::from_expired_round(*round),
+            AggregatorError::OutcomeLost(_) | AggregatorError::ResultLost(_) => {
+                return Self::new(ErrorCode::OutcomeLost, error);
+            }
             AggregatorError::Quorum(_) => {
                 "too few enclave replicas answered the aggregator; retry here or at another node"
             }

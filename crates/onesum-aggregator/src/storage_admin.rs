@@ -9,11 +9,12 @@ use onesum_storage::{
 };
 
 use crate::admin::Admin;
-use crate::blobs::{list_archive_directories, locate_checkpoint};
+use crate::blobs::{RESULTS, list_archive_directories, locate_checkpoint, parse_round};
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, RoundLog};
 use crate::ledger_admin::LedgerAdmin;
+use crate::store_binding::StoreBinder;
 
 /// How long a store drains before its blobs are copied. An aggregator that has not seen the change
 /// by then refuses uploads, and the writes that began before it have ended.
@@ -26,6 +27,7 @@ pub struct StorageAdmin {
     pub(crate) ledger_admin: LedgerAdmin,
     pub(crate) round_duration: Duration,
     pub(crate) blobs: BlobStore,
+    pub(crate) binder: StoreBinder,
     pub(crate) task: Task,
     pub(crate) retained_rounds: u64,
 }
@@ -45,6 +47,11 @@ impl StorageAdmin {
         let mut trust = config.load_trust()?;
         let dependencies = config.open_dependencies(&mut trust).await?;
         Ok(Self {
+            binder: StoreBinder {
+                task: trust.task.clone(),
+                ledger: dependencies.ledger.clone(),
+                stores: dependencies.blobs.stores().clone(),
+            },
             admin: Admin::new(dependencies.ledger.clone(), trust.clone()),
             ledger_admin: LedgerAdmin::new(
                 dependencies.ledger,
@@ -64,13 +71,22 @@ impl StorageAdmin {
         (Head::read(&*self.admin.ledger, &self.task).await?).ok_or(AggregatorError::EmptyLedger)
     }
 
+    /// Counts the stores of the archive, and all stores.
+    pub fn count_stores(&self) -> (usize, usize) {
+        let (ids, archive_length) = self.blobs.stores().list_ids();
+        (archive_length, ids.len())
+    }
+
     /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
     /// gives each checkpoint its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
-        let head = self.admin.read_head().await?;
-        let pending_round = head.map_or(RoundNumber::FIRST, |head| head.pending_round());
+        let pending_round = self.read_head().await?.pending_round();
+        self.binder.restrict_stores().await?;
+        // The stores are ahead of a ledger that was lost or rolled back.
+        let results = self.blobs.list(RESULTS).await?;
+        let last_round = (results.iter().filter_map(parse_round)).fold(pending_round, Ord::max);
         let mut total = self.repair_checkpoints(mode).await?;
-        for directory in list_archive_directories(pending_round) {
+        for directory in list_archive_directories(last_round) {
             let report = match mode {
                 RepairMode::List => self.blobs.repair(&directory).await?,
                 RepairMode::Scrub => self.blobs.scrub(&directory).await?,
@@ -92,6 +108,7 @@ impl StorageAdmin {
     /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
     /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
     pub async fn remove_store(&self, id: StoreId) -> Result<RepairReport> {
+        self.binder.restrict_stores().await?;
         let stores = self.blobs.stores();
         let start_draining = |changes: &mut StoreChanges| {
             match changes.draining.replace(id) {

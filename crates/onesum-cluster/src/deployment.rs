@@ -97,6 +97,9 @@ impl Deployment {
             spec.describe_node(&placement)?.url,
         );
         let connection = self.connect_ledger(program).await?;
+        let changes = (connection.admin.read_store_changes().await).map_err(Box::new)?;
+        let is_removed = |other: &Placement| changes.removed.contains(&StoreId(other.index as u16));
+        spec.topology.check_copy_isolation(&placement, is_removed)?;
         (connection.admin.add_store(id, &url).await).map_err(Box::new)?;
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
     }

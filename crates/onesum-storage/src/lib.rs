@@ -13,11 +13,11 @@ pub mod testing;
 pub use blob::{
     Backend, BackendConfig, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError,
     BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, Holders, Listing,
-    MAX_BLOB_SIZE, RepairReport, S3Config, StoreChanges, StoreConfig, StoreId, StoreServer,
-    StoreSet, WrittenCheckpoint, run_store,
+    MAX_BLOB_SIZE, RepairReport, S3Config, StoreAccess, StoreChanges, StoreConfig, StoreHandle,
+    StoreId, StoreServer, StoreSet, WrittenCheckpoint, run_store,
 };
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
     LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MemberHealth, Position, Record,
-    Snapshot, Transaction, Version, open_ledger,
+    Snapshot, Transaction, Version, open_existing_ledger, open_ledger,
 };

@@ -25,9 +25,10 @@ pub struct BackupReport {
     pub revoked_count: usize,
     /// Listed blobs of which neither the source nor the destination has an intact copy.
     pub unreadable: Vec<BlobName>,
-    /// The finished rounds that lack their certificate or a retained file, except those that an
-    /// earlier backup has reported.
+    /// The finished rounds that lack their certificate or a retained file, other than `lost_rounds`.
     pub incomplete_rounds: Vec<Range<RoundNumber>>,
+    /// Those of which every store had lost that file when the backup was written.
+    pub lost_rounds: Vec<Range<RoundNumber>>,
 }
 
 /// What the destination of a copy holds. Each blob has been checked against its digest.
@@ -119,6 +120,7 @@ impl Contents {
             revoked_count: manifest.revoked_devices.len(),
             unreadable,
             incomplete_rounds: group_rounds(incomplete_rounds),
+            lost_rounds: manifest.lost_rounds.clone(),
         }
     }
 

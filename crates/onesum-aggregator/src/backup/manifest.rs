@@ -32,6 +32,9 @@ pub(crate) struct BackupManifest {
     pub blobs: BTreeSet<BlobName>,
     /// The finished rounds of which both the backup and every store lacked a file.
     pub lost_rounds: Vec<Range<RoundNumber>>,
+    /// Whether the file has version 1 or 2.
+    #[borsh(skip)]
+    pub is_earlier_version: bool,
 }
 
 impl Document for BackupManifest {
@@ -72,6 +75,7 @@ impl BackupManifest {
             retention: Retention::default(),
             blobs: BTreeSet::new(),
             lost_rounds: Vec::new(),
+            is_earlier_version: false,
         }
     }
 
@@ -101,6 +105,7 @@ impl BackupManifest {
             pending_round,
             revoked_devices,
             revocation_count,
+            is_earlier_version: true,
             ..Self::new(task_digest)
         })
     }

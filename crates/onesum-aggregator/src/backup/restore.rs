@@ -3,17 +3,18 @@
 use std::path::Path;
 
 use onesum_protocol::Witness;
-use onesum_storage::CommitStatus;
+use onesum_storage::{CommitStatus, open_ledger};
 
 use super::contents::{BackupReport, Contents, copy_blobs};
 use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::Retention;
+use crate::ledger::{Retention, SavedRevocations};
 use crate::recovery::{LostRevocations, build_witness};
 use crate::results::read_latest_certificate;
 use crate::storage_admin::StorageAdmin;
+use crate::store_binding::ForeignStores;
 
 /// What a restore did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +28,8 @@ pub struct RestoreReport {
 impl StorageAdmin {
     /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
     pub async fn connect_for_restore(config: &AggregatorConfig) -> Result<Self> {
+        // No other command with a config replaces a lost SQLite file.
+        open_ledger(&config.ledger, Some(&config.internal_tls)).await?;
         let this = Self::connect(config).await?;
         let Some(chain) = this.ledger_admin.fetch_later_epoch().await else {
             return Ok(this);
@@ -42,11 +45,22 @@ impl StorageAdmin {
         &self,
         directory: Option<&Path>,
         lost_revocations: LostRevocations,
+        foreign_stores: ForeignStores,
     ) -> Result<RestoreReport> {
+        self.binder.check_store_tasks().await?;
         let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
         if let Some(directory) = directory {
             let backup = BackupDirectory::open(directory)?;
             manifest = backup.read_manifest(&self.task)?;
+            // The boundary of a forked epoch says nothing about this one's rounds of the same numbers.
+            let own_epochs = self.task.to_chain().0;
+            if own_epochs
+                .iter()
+                .zip(&manifest.epochs.0)
+                .any(|(own, saved)| own != saved)
+            {
+                manifest.retention = Retention::default();
+            }
             let retention = self.restore_settings(&manifest).await?;
             self.record_witnesses(&backup, &manifest).await?;
             self.apply_configured_retention(&mut manifest);
@@ -60,8 +74,11 @@ impl StorageAdmin {
             report = Some(contents.build_report(&task, &manifest));
         }
         let adoption = self.ledger_admin.restore_ledger(
-            &manifest.revoked_devices,
-            manifest.revocation_count,
+            SavedRevocations {
+                revoked_devices: &manifest.revoked_devices,
+                reinstated_devices: &manifest.reinstated_devices,
+                revocation_count: manifest.revocation_count,
+            },
             self.round_duration,
             lost_revocations,
         );
@@ -70,6 +87,7 @@ impl StorageAdmin {
             error => error,
         })?;
         self.ledger_admin.require_no_halt(&self.blobs).await?;
+        self.binder.bind_stores(foreign_stores).await?;
         Ok(RestoreReport {
             backup: report,
             is_ledger_adopted,

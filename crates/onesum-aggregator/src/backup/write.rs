@@ -9,7 +9,7 @@ use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
 use crate::error::Result;
-use crate::ledger::{Head, Retention, read_revoked_devices};
+use crate::ledger::{Head, Retention, read_reinstated_devices, read_revoked_devices};
 use crate::storage_admin::StorageAdmin;
 
 /// Which sums and member lists [`StorageAdmin::write_backup`] leaves in a backup.
@@ -32,6 +32,7 @@ impl StorageAdmin {
         let (backup, task) = (BackupDirectory::open(directory)?, &self.task);
         let _lock = backup.acquire_lock()?;
         let mut manifest = self.build_manifest(&backup, task).await?;
+        self.binder.restrict_stores().await?;
 
         if let Some(certificate) = &manifest.last_certificate {
             // The latest certificate reaches the stores only some time after the ledger.
@@ -52,9 +53,11 @@ impl StorageAdmin {
 
         // A running aggregator may have deleted the results that expired during the copy.
         (manifest.retention).merge(&self.read_head().await?.retention);
-        let report = contents.build_report(task, &manifest);
+        let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
             manifest.lost_rounds = group_rounds(contents.find_incomplete_rounds(task, &manifest));
+            report.lost_rounds.clone_from(&manifest.lost_rounds);
+            report.incomplete_rounds.clear();
         }
         let intact = contents.intact.into_iter();
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
@@ -100,8 +103,11 @@ impl StorageAdmin {
             retention: head.retention.clone(),
             ..BackupManifest::new(task_digest)
         };
+        manifest.reinstated_devices = read_reinstated_devices(&*self.admin.ledger).await?;
+        (manifest.reinstated_devices)
+            .retain(|id| manifest.revoked_devices.binary_search(id).is_err());
         let regression = (manifest.find_regression(&previous))
-            .or(has_lost_revocations(&head, &previous).then_some("revocations"));
+            .or(has_lost_revocations(&head, &manifest, &previous).then_some("revocations"));
         if let Some(records) = regression {
             let reason = format!("it has {records} that the ledger lost; restore it first");
             return Err(backup.describe_error(reason));
@@ -119,8 +125,14 @@ impl StorageAdmin {
     }
 }
 
-/// Covers the revocations that no command count includes. Reinstating a device leaves a version, so
-/// a ledger without one has lost its records.
-fn has_lost_revocations(head: &Head, previous: &BackupManifest) -> bool {
-    head.revocations_version.is_none() && !previous.revoked_devices.is_empty()
+/// Whether `manifest` has no record of a device that `previous` revokes. Equal counts can be those of
+/// different commands.
+fn has_lost_revocations(head: &Head, manifest: &BackupManifest, previous: &BackupManifest) -> bool {
+    // A reinstatement by an earlier release left only this version.
+    if previous.is_earlier_version && head.revocations_version.is_some() {
+        return false;
+    }
+    let lists = [&manifest.revoked_devices, &manifest.reinstated_devices];
+    (previous.revoked_devices.iter())
+        .any(|id| lists.iter().all(|ids| ids.binary_search(id).is_err()))
 }

@@ -15,12 +15,12 @@ use onesum_protocol::{
 };
 use onesum_quorum::SharedMembers;
 use onesum_runtime::run_blocking;
-use onesum_storage::BlobStore;
+use onesum_storage::{BlobError, BlobName, BlobStore};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::Head;
+use crate::ledger::{Head, LedgerView};
 
 const CACHED_OUTCOME_COUNT: u64 = 256;
 
@@ -38,6 +38,7 @@ pub(crate) const MAX_DECODED_LIST_COUNT: u64 = RECENT_ROUND_COUNT + 1 + CACHED_O
 pub(crate) struct Archive {
     blobs: BlobStore,
     task: Task,
+    view: Arc<LedgerView>,
     outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
     recent_files: Cache<Digest, Bytes>,
     old_files: Cache<Digest, OldFileSlot>,
@@ -68,10 +69,11 @@ impl AsRef<[u8]> for OldFile {
 
 impl Archive {
     /// At most `old_file_count` files of old rounds are in memory, half of them in the cache.
-    pub fn new(blobs: BlobStore, task: Task, old_file_count: u64) -> Self {
+    pub fn new(blobs: BlobStore, task: Task, view: Arc<LedgerView>, old_file_count: u64) -> Self {
         Self {
             blobs,
             task,
+            view,
             outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
             // A sum and a member list for each recent round, and for the one being finalized.
             recent_files: configure_cache(2 * (RECENT_ROUND_COUNT + 1)).build(),
@@ -114,8 +116,21 @@ impl Archive {
         &self,
         round: RoundNumber,
     ) -> Result<Option<Certificate<Outcome>>> {
-        for name in self.blobs.list(&build_outcome_directory(round)).await? {
-            let certificate = Certificate::<Outcome>::from_bytes(&self.blobs.get(&name).await?)?;
+        let names = self.blobs.list(&build_outcome_directory(round)).await?;
+        self.select_certificate(round, names).await
+    }
+
+    /// Returns the certificate of this task among `names`, which are those of `round`.
+    async fn select_certificate(
+        &self,
+        round: RoundNumber,
+        names: Vec<BlobName>,
+    ) -> Result<Option<Certificate<Outcome>>> {
+        for name in names {
+            let certificate = match self.blobs.get(&name).await {
+                Err(BlobError::NotFound(_)) => return Err(AggregatorError::OutcomeLost(round)),
+                content => Certificate::<Outcome>::from_bytes(&content?)?,
+            };
             if certificate.statement.belongs_to(&self.task) {
                 return Ok(Some(certificate));
             }
@@ -125,18 +140,21 @@ impl Archive {
 
     /// Like [`Self::find_certificate`], but explains the lack of one.
     async fn read_certificate(&self, round: RoundNumber) -> Result<Certificate<Outcome>> {
-        if let Some(certificate) = self.find_certificate(round).await? {
+        let listing = self
+            .blobs
+            .read_listing(&build_outcome_directory(round))
+            .await?;
+        if let Some(certificate) = self.select_certificate(round, listing.names).await? {
             return Ok(certificate);
         }
-        if let Some(epoch) = self.task.find_gap(round) {
-            let first_round = epoch.parameters.first_round;
-            return Err(AggregatorError::RoundInGap { round, first_round });
-        }
-        // A listing may skip the only store that has a copy, and a repair reports such a store.
-        let report = self.blobs.repair(&build_outcome_directory(round)).await?;
-        (self.find_certificate(round).await?).ok_or(match report.is_complete() {
-            true => AggregatorError::OutcomeLost(round),
-            false => AggregatorError::OutcomeMissing(round),
+        Err(match self.task.find_gap(round) {
+            // A store that did not answer may have the only copy.
+            _ if !listing.is_complete => AggregatorError::OutcomeMissing(round),
+            Some(epoch) => {
+                let first_round = epoch.parameters.first_round;
+                AggregatorError::RoundInGap { round, first_round }
+            }
+            None => AggregatorError::OutcomeLost(round),
         })
     }
 
@@ -170,7 +188,12 @@ impl Archive {
         round: RoundNumber,
         digest: Digest,
     ) -> Result<Bytes> {
-        let read = async { Ok(self.blobs.get(&build_result_name(round, digest)).await?) };
+        let read = async {
+            match self.blobs.get(&build_result_name(round, digest)).await {
+                Err(BlobError::NotFound(_)) => Err(self.explain_missing_result(round).await?),
+                result => Ok(result?),
+            }
+        };
         if is_recent(head, round) {
             return Ok(self
                 .recent_files
@@ -195,6 +218,17 @@ impl Archive {
             .await?;
         // The slot is empty only if concurrent loads of other old files have already evicted it.
         (slot.lock().clone()).ok_or(AggregatorError::TooManyOldDownloads)
+    }
+
+    /// Explains why every store lacks a file of `round`. The round may have expired since the request's
+    /// head was read.
+    async fn explain_missing_result(&self, round: RoundNumber) -> Result<AggregatorError> {
+        Ok(
+            match self.view.refresh().await?.retention.is_expired(round) {
+                true => AggregatorError::ResultExpired(round),
+                false => AggregatorError::ResultLost(round),
+            },
+        )
     }
 
     /// Keeps the members of a closed round's log. Otherwise every node would read the whole list from

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Document, RoundNumber};
-use onesum_storage::{BlobStore, Ledger};
+use onesum_storage::{BlobName, BlobStore, Ledger, Listing};
 use tokio::sync::Mutex;
 
 use crate::blobs::{RESULTS, build_round_directory};
-use crate::error::Result;
+use crate::error::{AggregatorError, Result};
 use crate::ledger::{LedgerView, RoundLog, read_refusals};
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -42,11 +42,28 @@ impl RefusalReader {
         Ok(uploads)
     }
 
+    /// Most rounds have no such file. That is accepted from the whole archive, or from a store that
+    /// has the sum or member list, which the same finalization wrote.
+    async fn list_refusal_files(&self, round: RoundNumber) -> Result<Vec<BlobName>> {
+        let directory = build_round_directory(RESULTS, round);
+        let Listing {
+            mut names,
+            is_complete,
+        } = self.blobs.read_listing(&directory).await?;
+        let has_result = names.iter().any(|name| name.directory == directory);
+        let is_expired = (self.view.head()).is_some_and(|head| head.retention.is_expired(round));
+        if !(is_complete || has_result || is_expired) {
+            return Err(AggregatorError::ListingIncomplete(directory));
+        }
+        names.retain(|name| name.directory == build_refusal_directory(round));
+        Ok(names)
+    }
+
     /// A round has several files if a restored ledger finalized it again.
     async fn read_stored_refusals(&self, round: RoundNumber) -> Result<Vec<RefusedUpload>> {
         let _guard = self.read_lock.lock().await;
         let mut uploads = read_refusals(&*self.ledger, round).await?;
-        for name in self.blobs.list(&build_refusal_directory(round)).await? {
+        for name in self.list_refusal_files(round).await? {
             uploads.extend(RefusalList::from_bytes(&self.blobs.get(&name).await?)?.0);
         }
         Ok(uploads)

@@ -56,8 +56,13 @@ impl BlobStore {
             return Ok(report);
         }
         tokio::time::sleep(CONFIRMATION_DELAY).await;
+        let first_unreachable = std::mem::take(&mut report.unreachable_backends);
         for (name, targets) in self.find_missing_copies(directory, &mut report).await? {
             if !candidates.contains_key(&name) {
+                // Only a store that both listings reached shows that the blob's put is in flight.
+                let is_unconfirmed =
+                    (targets.iter()).any(|one| first_unreachable.contains(&one.name));
+                report.failed_count += usize::from(is_unconfirmed);
                 continue;
             }
             if targets.iter().any(|replica| replica.is_writing(&name)) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, watch};
 use tokio::time::Instant;
 
 use super::hedge::MIN_HEDGE_DELAY;
@@ -27,10 +27,29 @@ const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 /// at least 1 MiB and at most the whole budget.
 const BACKGROUND_BUDGET_MIB: u32 = 64;
 
+/// Which calls may reach a store. Any other call fails with the text as its reason.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreAccess {
+    /// All calls.
+    Full,
+    /// Reads and listings.
+    ReadOnly(String),
+    /// No call, so the store is also no evidence that a blob is absent.
+    Denied(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CallEffect {
+    Read,
+    Write,
+}
+
 pub(super) struct Replica {
     pub id: StoreId,
     pub name: String,
-    backend: Arc<dyn Backend>,
+    pub backend: Arc<dyn Backend>,
+    /// Calls wait while this is `None`.
+    pub access: watch::Sender<Option<StoreAccess>>,
     failing_until: Mutex<Instant>,
     slow_until: Mutex<Instant>,
     background_budget: Arc<Semaphore>,
@@ -44,6 +63,7 @@ impl Replica {
             id,
             name: backend.get_name(),
             backend,
+            access: watch::Sender::new(Some(StoreAccess::Full)),
             failing_until: Mutex::new(Instant::now()),
             slow_until: Mutex::new(Instant::now()),
             background_budget: Arc::new(Semaphore::new(BACKGROUND_BUDGET_MIB as usize)),
@@ -70,6 +90,7 @@ impl Replica {
         let guard = lock.try_read_owned().ok();
         async move {
             let _guard = guard;
+            self.check_access(CallEffect::Write).await?;
             let timeout = get_transfer_timeout(content.len());
             self.run_call(timeout, self.backend.put(&name, content))
                 .await
@@ -78,6 +99,7 @@ impl Replica {
 
     /// Returns the content of this replica's copy if it matches the digest in `name`.
     pub async fn get(self: Arc<Self>, name: BlobName) -> Result<Bytes, BackendError> {
+        self.check_access(CallEffect::Read).await?;
         // The size is unknown. Network backends detect a stalled transfer much sooner.
         let timeout = get_transfer_timeout(MAX_BLOB_SIZE);
         let content = self.run_call(timeout, self.backend.get(&name)).await?;
@@ -94,6 +116,7 @@ impl Replica {
         name: BlobName,
         range: Range<usize>,
     ) -> Result<Bytes, BackendError> {
+        self.check_access(CallEffect::Read).await?;
         let size = range.len();
         let read = self.backend.get_range(&name, range);
         let content = self.run_call(get_transfer_timeout(size), read).await?;
@@ -104,18 +127,29 @@ impl Replica {
 
     /// Succeeds if this replica has a copy of `name`, whose directory should hold few other blobs.
     pub async fn check_copy(self: Arc<Self>, name: BlobName) -> Result<(), BackendError> {
-        let listing = self.backend.list(&name.directory);
-        let names = self.run_call(BASE_TIMEOUT, listing).await?;
+        let names = self.list_small_directory(&name.directory).await?;
         (names.contains(&name).then_some(())).ok_or(BackendError::Missing)
     }
 
+    /// Like [`Self::list`], with the timeout of a single request.
+    pub async fn list_small_directory(
+        &self,
+        directory: &str,
+    ) -> Result<Vec<BlobName>, BackendError> {
+        self.check_access(CallEffect::Read).await?;
+        self.run_call(BASE_TIMEOUT, self.backend.list(directory))
+            .await
+    }
+
     pub async fn list(self: Arc<Self>, directory: String) -> Result<Vec<BlobName>, BackendError> {
+        self.check_access(CallEffect::Read).await?;
         self.run_call(LIST_TIMEOUT, self.backend.list(&directory))
             .await
     }
 
     /// Deletes the copy after this process's writes of it, which would otherwise recreate it.
     pub async fn delete(self: Arc<Self>, name: BlobName) -> Result<(), BackendError> {
+        self.check_access(CallEffect::Write).await?;
         let call = async {
             if let Some(lock) = self.get_write_lock(&name) {
                 drop(lock.write().await);
@@ -158,6 +192,21 @@ impl Replica {
 
     fn get_write_lock(&self, name: &BlobName) -> Option<Arc<RwLock<()>>> {
         self.write_locks.lock().get(name)?.upgrade()
+    }
+
+    async fn check_access(&self, effect: CallEffect) -> Result<(), BackendError> {
+        let mut receiver = self.access.subscribe();
+        let access = tokio::time::timeout(BASE_TIMEOUT, receiver.wait_for(Option::is_some)).await;
+        match access.ok().and_then(|access| access.ok()?.clone()) {
+            Some(StoreAccess::Full) => Ok(()),
+            Some(StoreAccess::ReadOnly(_)) if effect == CallEffect::Read => Ok(()),
+            Some(StoreAccess::ReadOnly(reason) | StoreAccess::Denied(reason)) => {
+                Err(BackendError::Failed(reason))
+            }
+            None => Err(BackendError::Failed(
+                "its binding has not been checked".into(),
+            )),
+        }
     }
 
     async fn run_call<T>(

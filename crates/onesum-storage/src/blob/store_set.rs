@@ -9,18 +9,21 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use onesum_transport::ClientTls;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
+use super::handle::StoreHandle;
 use super::hedge::HedgeDelay;
 use super::name::get_health_blob;
 use super::replica::Replica;
 use super::{Backend, BackendConfig, BlobError};
 
-/// A store's index in the configured list, or the id under which it was added. It is never reused.
+/// A store's index in the list in which it was first configured, or the id under which it was added.
+/// It is never reused.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -85,8 +88,14 @@ pub struct StoreSet(Arc<Shared>);
 
 type OpenUrl = dyn Fn(StoreId, &str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync;
 
+type WrapBackend = dyn Fn(StoreId, Arc<dyn Backend>) -> Arc<dyn Backend> + Send + Sync;
+
 struct Shared {
-    configured: Vec<Arc<Replica>>,
+    configured: Vec<Arc<dyn Backend>>,
+    /// The ids from [`StoreSet::assign_id`], by path or URL.
+    assigned_ids: Mutex<BTreeMap<String, StoreId>>,
+    requires_access_checks: AtomicBool,
+    wrap_backend: Box<WrapBackend>,
     archive_count: usize,
     open_url: Box<OpenUrl>,
     members: RwLock<Arc<Members>>,
@@ -120,18 +129,20 @@ impl StoreSet {
         tls: Option<&ClientTls>,
         wrap_backend: impl Fn(StoreId, Arc<dyn Backend>) -> Arc<dyn Backend> + Send + Sync + 'static,
     ) -> Result<Self, BlobError> {
-        let backends = (backends.iter().zip(0..=u16::MAX))
-            .map(|(config, index)| Ok(wrap_backend(StoreId(index), config.open(tls)?)));
+        let backends = backends.iter().map(|config| config.open(tls));
         let backends: Vec<_> = backends.collect::<Result<_, BlobError>>()?;
         let (archive_count, tls) = (archive_count.unwrap_or(backends.len()), tls.cloned());
-        Self::from_backends(backends, archive_count, move |id, url| {
+        let open_url = move |_, url: &str| {
             let describe_error = |error| BlobError::Configuration(format!("store {url}: {error}"));
             let url = url.parse().map_err(describe_error)?;
-            Ok(wrap_backend(
-                id,
-                BackendConfig::Store { url }.open(tls.as_ref())?,
-            ))
-        })
+            BackendConfig::Store { url }.open(tls.as_ref())
+        };
+        Self::new(
+            backends,
+            archive_count,
+            Box::new(open_url),
+            Box::new(wrap_backend),
+        )
     }
 
     /// Like [`Self::open`], for distinct open `backends`. `open_url` opens an added store.
@@ -140,20 +151,36 @@ impl StoreSet {
         archive_count: usize,
         open_url: impl Fn(StoreId, &str) -> Result<Arc<dyn Backend>, BlobError> + Send + Sync + 'static,
     ) -> Result<Self, BlobError> {
+        Self::new(
+            backends,
+            archive_count,
+            Box::new(open_url),
+            Box::new(|_, backend| backend),
+        )
+    }
+
+    fn new(
+        configured: Vec<Arc<dyn Backend>>,
+        archive_count: usize,
+        open_url: Box<OpenUrl>,
+        wrap_backend: Box<WrapBackend>,
+    ) -> Result<Self, BlobError> {
         // With two, the loss of either would stop all writes.
         if matches!(archive_count, 0 | 2) {
             return Err(BlobError::Configuration(format!(
                 "the archive has {archive_count} backends; use 1, or at least 3"
             )));
         }
-        let configured: Vec<_> = (backends.into_iter().zip(0..=u16::MAX))
-            .map(|(backend, index)| Arc::new(Replica::new(StoreId(index), backend)))
-            .collect();
-        let members = Members::new(configured.clone(), archive_count, None)?;
+        let replicas = (configured.iter().zip((0..=u16::MAX).map(StoreId)))
+            .map(|(backend, id)| Arc::new(Replica::new(id, wrap_backend(id, backend.clone()))));
+        let members = Members::new(replicas.collect(), archive_count, None)?;
         Ok(Self(Arc::new(Shared {
             configured,
+            assigned_ids: Mutex::default(),
+            requires_access_checks: AtomicBool::new(false),
+            wrap_backend,
             archive_count,
-            open_url: Box::new(open_url),
+            open_url,
             members: RwLock::new(Arc::new(members)),
             hedge_delay: HedgeDelay::default(),
         })))
@@ -163,20 +190,78 @@ impl StoreSet {
     /// Fails, and changes nothing, if too few for the archive would remain.
     pub fn apply_changes(&self, changes: &StoreChanges) -> Result<(), BlobError> {
         let (shared, current) = (&self.0, self.get_members());
-        let mut replicas = shared.configured.clone();
+        let mut added = BTreeMap::new();
         for (&id, url) in &changes.added {
-            if usize::from(id.0) >= shared.configured.len() && !changes.removed.contains(&id) {
-                let added = Replica::new(id, (shared.open_url)(id, url)?);
-                // A store that stays keeps its connections and its health.
-                let known = current.find_replica(id);
-                let known = known.filter(|known| known.name == added.name);
-                replicas.push(known.unwrap_or_else(|| Arc::new(added)));
-            }
+            added.insert(id, (shared.open_url)(id, url)?);
         }
-        replicas.retain(|replica| !changes.removed.contains(&replica.id));
-        let members = Members::new(replicas, shared.archive_count, changes.draining)?;
+        let mut backends = added.clone();
+        backends.extend(self.identify_configured_backends(&added, &changes.removed));
+        backends.retain(|id, _| !changes.removed.contains(id));
+        let replicas = backends.into_iter().map(|(id, backend)| {
+            // A store that stays keeps its connections, its health and its access.
+            let known = current.find_replica(id);
+            (known.filter(|known| known.name == backend.get_name())).unwrap_or_else(|| {
+                let replica = Replica::new(id, (shared.wrap_backend)(id, backend));
+                if shared.requires_access_checks.load(Ordering::Relaxed) {
+                    replica.access.send_replace(None);
+                }
+                Arc::new(replica)
+            })
+        });
+        let members = Members::new(replicas.collect(), shared.archive_count, changes.draining)?;
         *shared.members.write() = Arc::new(members);
         Ok(())
+    }
+
+    /// Gives each configured backend its assigned id, or else that of the same `added` store, or else
+    /// its index. One whose id another has taken gets an unused id.
+    fn identify_configured_backends(
+        &self,
+        added: &BTreeMap<StoreId, Arc<dyn Backend>>,
+        removed: &BTreeSet<StoreId>,
+    ) -> BTreeMap<StoreId, Arc<dyn Backend>> {
+        let mut known_ids: BTreeMap<_, _> =
+            (added.iter().map(|(&id, one)| (one.get_name(), id))).collect();
+        known_ids.extend(self.0.assigned_ids.lock().clone());
+        let mut candidates: Vec<_> = (self.0.configured.iter().zip(0..=u16::MAX))
+            .map(|(backend, index)| (known_ids.get(&backend.get_name()), index, backend))
+            .collect();
+        candidates.sort_by_key(|(known_id, ..)| known_id.is_none());
+        let mut backends = BTreeMap::new();
+        for (known_id, index, backend) in candidates {
+            let unused_ids = ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId))
+                .filter(|id| !added.contains_key(id) && !removed.contains(id));
+            let id = (std::iter::once(known_id.copied().unwrap_or(StoreId(index)))
+                .chain(unused_ids))
+            .find(|id| !backends.contains_key(id));
+            backends.extend(id.map(|id| (id, backend.clone())));
+        }
+        backends
+    }
+
+    /// Gives the configured store with the path or URL `name` the id `id` instead of its index, from
+    /// the next [`Self::apply_changes`] on. Returns `false` if `name` already had that assignment.
+    pub fn assign_id(&self, name: &str, id: StoreId) -> bool {
+        self.0.assigned_ids.lock().insert(name.to_owned(), id) != Some(id)
+    }
+
+    /// Makes the calls to each current and later store wait for [`StoreHandle::set_access`].
+    pub fn require_access_checks(&self) {
+        (self.0.requires_access_checks).store(true, Ordering::Relaxed);
+        for replica in &self.get_members().replicas {
+            replica.access.send_replace(None);
+        }
+    }
+
+    /// Returns each store by itself, in the order of their ids.
+    pub fn list_handles(&self) -> Vec<StoreHandle> {
+        (self
+            .get_members()
+            .replicas
+            .iter()
+            .cloned()
+            .map(StoreHandle::new))
+        .collect()
     }
 
     /// Lists the ids in ascending order, and returns how many of the first are the archive.

@@ -56,6 +56,7 @@ const WAL_SIZE_LIMIT: i64 = 16 << 20;
 
 pub(super) struct SqliteLedger {
     path: PathBuf,
+    may_create_file: bool,
     /// Empty until a connection has succeeded. Every call tries again until then.
     connections: OnceCell<Connections>,
     /// Makes the watches poll at once, after a call whose result they have yet to reach.
@@ -76,9 +77,10 @@ type SharedConnection = Arc<Mutex<Connection>>;
 
 impl SqliteLedger {
     /// Fails only if retrying cannot help. A full, failing or locked disk fails later calls instead.
-    pub async fn open(path: PathBuf) -> Result<Self, LedgerError> {
+    pub async fn open(path: PathBuf, may_create_file: bool) -> Result<Self, LedgerError> {
         let ledger = Self {
             path,
+            may_create_file,
             connections: OnceCell::new(),
             poll_trigger: watch::Sender::default(),
             compaction_margin: CompactionMargin::default(),
@@ -91,8 +93,16 @@ impl SqliteLedger {
 
     async fn connect(&self) -> Result<&Connections, LedgerError> {
         let open_connections = || {
-            let path = self.path.clone();
-            run_blocking(move || Connections::open(&path))
+            let (path, may_create_file) = (self.path.clone(), self.may_create_file);
+            run_blocking(move || {
+                // A copy in progress is empty at first. SQLite rejects any other prefix of a database.
+                let metadata = ignore_not_found(path.metadata());
+                let is_missing = metadata.is_ok_and(|file| file.is_none_or(|file| file.len() == 0));
+                if is_missing && !may_create_file {
+                    return Err(LedgerError::Missing(path));
+                }
+                Connections::open(&path)
+            })
         };
         apply_timeout(self.connections.get_or_try_init(open_connections)).await
     }
@@ -294,6 +304,10 @@ impl Ledger for SqliteLedger {
 
     async fn read_id(&self) -> Result<LedgerId, LedgerError> {
         Ok(LedgerId::Sqlite(self.connect().await?.identity))
+    }
+
+    fn get_path(&self) -> Option<&Path> {
+        Some(&self.path)
     }
 
     async fn maintain(&self) -> Result<(), LedgerError> {

@@ -338,3 +338,16 @@ async fn a_large_blob_reaches_a_majority_before_its_last_copy_starts() {
     sleep(Duration::from_millis(1)).await;
     assert!(fixture.backends[2].get(&name.unwrap()).await == Ok(content));
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_is_incomplete_if_an_empty_backend_returns_between_its_listings() {
+    let fixture = Fixture::new();
+    let other_name = compute_name("results/other", &CONTENT);
+    for (index, name) in [(0, &fixture.name), (1, &fixture.name), (0, &other_name)] {
+        fixture.backends[index].put(name, CONTENT).await.unwrap();
+    }
+    let _outage = fixture.faults[2].inject_once(Fault::FailBefore, |_| true);
+    assert!(!fixture.store.repair("results").await.unwrap().is_complete());
+    assert!(fixture.store.repair("results").await.unwrap().is_complete());
+    assert_eq!(fixture.count_copies().await, 3);
+}

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use onesum_aggregator::{
-    AggregatorConfig, AggregatorError, BackupReport, LostRevocations, ResultRetention, StorageAdmin,
+    AggregatorConfig, AggregatorError, BackupReport, ForeignStores, LostRevocations,
+    ResultRetention, StorageAdmin,
 };
 
 use crate::output::print_line;
@@ -32,6 +33,9 @@ pub struct RestoreArguments {
     /// Adopt the ledger even if it and the backup lack the latest revoke commands
     #[arg(long)]
     accept_lost_revocations: bool,
+    /// Bind this config's stores even if another ledger has them, or the ledger has recorded others
+    #[arg(long)]
+    take_over_stores: bool,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
@@ -59,10 +63,14 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
         true => LostRevocations::Accept,
         false => LostRevocations::Refuse,
     };
+    let foreign_stores = match arguments.take_over_stores {
+        true => ForeignStores::TakeOver,
+        false => ForeignStores::Refuse,
+    };
     let report = run_copy(&arguments.aggregator, async |config| {
         let admin = StorageAdmin::connect_for_restore(config).await?;
         admin
-            .restore_storage(directory.as_deref(), lost_revocations)
+            .restore_storage(directory.as_deref(), lost_revocations, foreign_stores)
             .await
     })?;
     print_line(match report.is_ledger_adopted {
@@ -103,6 +111,12 @@ fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {
     ))?;
     for name in &report.unreadable {
         print_line(format_args!("no intact copy: {name}"))?;
+    }
+    for rounds in &report.lost_rounds {
+        let (first, last) = (rounds.start, rounds.end.0 - 1);
+        print_line(format_args!(
+            "lost from every store, and not in the backup: files of rounds {first} to {last}"
+        ))?;
     }
     let mut missing: Vec<_> = (report.incomplete_rounds.iter())
         .map(|rounds| format!("files of rounds {} to {}", rounds.start, rounds.end.0 - 1))

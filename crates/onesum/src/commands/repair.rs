@@ -36,9 +36,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let display = ProgressDisplay::start();
     display.show_step("comparing the stores".into());
-    let report = runtime::block_on(async {
+    let (report, store_counts) = runtime::block_on(async {
         let admin = StorageAdmin::connect(&config).await?;
-        Ok(admin.repair_stores(mode).await?)
+        Ok((admin.repair_stores(mode).await?, admin.count_stores()))
     })?;
     display.finish();
 
@@ -46,7 +46,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !report.is_complete() {
         bail!("some store lacks a blob; replace no other store until a repair succeeds");
     }
-    print_line("every blob has all its copies; one store can be replaced")?;
+    print_line(match store_counts {
+        (1, 1) => "the only store has every blob, and must keep its disk",
+        (1, _) => bail!(
+            "the first store has the only copy of every result and certificate, and must keep its disk; move them with `onesum remove-store`, or with three stores set archive_store_count = 3 on every aggregator, restart them, and repeat this command"
+        ),
+        _ => "every blob has all its copies; one store can be replaced",
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -86,6 +86,11 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         2,
         "127.0.1.1",
     );
+    workspace.expect_failure(
+        "add-store task --host host-a --address 127.0.1.1",
+        2,
+        "its own machine",
+    );
     workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8");
     let mut added = start_host("host-h");
     let url = added.wait_until_ready().remove(0).url;
@@ -112,6 +117,7 @@ fn invalid_hosts_files_write_nothing() {
             "3 enclave nodes; expected exactly 4",
         ),
         ("\"etcd\"", "\"etcd\", \"etcd\"", 2, "4 etcd nodes"),
+        ("\"store\"", "\"store\", \"store\"", 2, "its own machine"),
         ("host-d", "host-c", 2, "two hosts are named host-c"),
         ("host-d", "../d", 2, "host name"),
         ("192.0.2.4", "192.0.2.4:80", 2, "without a scheme or port"),

@@ -6,9 +6,9 @@ use std::path::Path;
 use onesum_cluster::Backend;
 
 use crate::backup::{abort_empty_round, lose_storage, recover_task};
-use crate::copies::{FIRST_RECOVERED_ROUND, wait_for_epoch};
-use crate::harness::{AGGREGATORS, Service, build_options};
-use crate::ledger_copies::wait_until_unready;
+use crate::copies::{FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch};
+use crate::harness::{AGGREGATORS, Service, build_options, empty_directory};
+use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
 use crate::support::list_files;
 
 async fn start_with_finished_rounds(round_count: u64) -> Service {
@@ -35,9 +35,13 @@ async fn backup_of_a_lost_ledger_is_refused() {
     service.run_operator_command("backup saved");
 
     lose_storage(&mut service);
+    // With empty disks of their own, the aggregators create a new ledger.
+    for name in AGGREGATORS {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "onesum restore").await;
-    service.expect_operator_failure("backup saved", "restore it first");
+    service.expect_operator_failure("backup saved", "that the ledger lost");
     service.run_operator_command("restore saved");
     wait_for_epoch(&mut service, 1).await;
     service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
@@ -79,7 +83,7 @@ async fn restore_names_the_rounds_that_a_partial_copy_lacks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn backup_reports_a_round_that_every_store_lost_once() {
+async fn backup_reports_a_round_that_every_store_lost() {
     let mut service = start_with_finished_rounds(3).await;
     service.run_operator_command("repair");
     service.kill_nodes(&AGGREGATORS);
@@ -87,9 +91,10 @@ async fn backup_reports_a_round_that_every_store_lost_once() {
         let directory = format!("task/storage/blobs-{index}/outcomes/0/2");
         fs::remove_dir_all(service.workspace.resolve(&directory)).unwrap();
     }
-    service.expect_operator_failure("backup saved", "rounds 2 to 2");
-    service.run_operator_command("backup saved");
-    service.run_operator_command("restore saved");
+    for command in ["backup saved", "restore saved"] {
+        let output = service.run_operator_command(command);
+        assert!(output.contains("rounds 2 to 2"), "{output}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -101,4 +106,46 @@ async fn a_second_backup_of_one_directory_is_refused() {
     service.expect_operator_failure("backup saved", "another `onesum backup`");
     lock.unlock().unwrap();
     service.run_operator_command("backup saved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_repeats_a_reinstatement_that_the_ledger_lost() {
+    const DEVICE_ID: &str = "00112233445566778899aabbccddeeff";
+    let mut service = start_with_finished_rounds(0).await;
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    let saved_path = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &saved_path);
+    service.run_operator_command(&format!("revoke --undo {DEVICE_ID}"));
+    service.run_operator_command("backup saved");
+
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &saved_path);
+    service.run_operator_command("restore saved");
+    assert_eq!(service.run_operator_command("revoke --list").trim(), "");
+
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    service.run_operator_command("restore saved");
+    assert_eq!(
+        service.run_operator_command("revoke --list").trim(),
+        DEVICE_ID
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_is_refused_if_the_ledger_has_as_many_other_revocations() {
+    let mut service = Service::create(build_options(Backend::Local));
+    copy_contents(&service, "task", "image");
+    service.start_nodes().await;
+    service.run_operator_command(&format!("revoke {}", "11".repeat(16)));
+    service.run_operator_command("backup saved");
+
+    stop_nodes(&mut service);
+    empty_directory(&service.workspace.resolve("task"));
+    copy_contents(&service, "image", "task");
+    recover_task(&mut service, 1).await;
+    service.run_operator_command(&format!("revoke {}", "22".repeat(16)));
+    service.expect_operator_failure("backup saved", "that the ledger lost");
+    service.run_operator_command("restore saved");
+    let output = service.run_operator_command("backup saved");
+    assert!(output.contains("revoked devices: 2"), "{output}");
 }

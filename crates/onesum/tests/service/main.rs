@@ -2,6 +2,7 @@
 //!
 //! Rounds last an hour and end with `onesum close`, except where the deadline itself is tested.
 
+mod absence;
 mod backup;
 mod backup_manifest;
 mod browser;
@@ -23,6 +24,7 @@ mod restores;
 mod rollout;
 mod rounds;
 mod s3;
+mod store_binding;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;

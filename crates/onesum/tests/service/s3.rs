@@ -14,7 +14,7 @@ use crate::support::{ChildGuard, Workspace};
 const ACCESS_KEY_ID: &str = "test-access-key";
 const SECRET_ACCESS_KEY: &str = "test-secret-key";
 
-fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
+pub fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
     let authority = Authority::generate().unwrap();
     let issued = authority
         .issue(&["127.0.0.1".into()], CertificateUsage::Server)

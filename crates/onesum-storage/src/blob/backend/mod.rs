@@ -6,7 +6,7 @@ mod remote;
 mod s3;
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -26,6 +26,11 @@ pub use s3::S3Config;
 pub trait Backend: Send + Sync + 'static {
     /// Returns the path or URL that identifies this backend in messages.
     fn get_name(&self) -> String;
+
+    /// Returns the backend's directory, if that is on this host.
+    fn get_path(&self) -> Option<&Path> {
+        None
+    }
 
     /// Atomically creates or replaces the copy of `name`. It is durable on return.
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError>;

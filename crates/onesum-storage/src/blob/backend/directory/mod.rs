@@ -75,6 +75,10 @@ impl Backend for DirectoryBackend {
         self.files.root.display().to_string()
     }
 
+    fn get_path(&self) -> Option<&Path> {
+        Some(&self.files.root)
+    }
+
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         let name = name.clone();
         self.run_call(move |files| {

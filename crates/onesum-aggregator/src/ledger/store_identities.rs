@@ -1,0 +1,73 @@
+//! The records of which store has each id.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::Document;
+use onesum_storage::{Ledger, StoreId, StoreSet, Transaction};
+
+use super::head::require_unchanged;
+use super::keys;
+use super::versioned::Versioned;
+use crate::error::Result;
+
+/// Which store has one id.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoreIdentity {
+    /// Where the store was first bound. Its binding keeps this value when the store moves, so it
+    /// distinguishes the store from any other that a node has configured at the same index.
+    pub first_location: String,
+    /// The paths and URLs at which a node has found the store.
+    pub locations: BTreeSet<String>,
+}
+
+impl Document for StoreIdentity {
+    const NAME: &'static str = "store identity";
+    const MAGIC: [u8; 4] = *b"1SLI";
+}
+
+impl StoreIdentity {
+    pub fn new(first_location: String) -> Self {
+        Self {
+            first_location,
+            locations: BTreeSet::new(),
+        }
+    }
+}
+
+/// One read of the [`StoreIdentity`] of an id, which has none until a store is bound.
+pub(crate) struct StoredIdentity {
+    key: String,
+    record: Option<Versioned<StoreIdentity>>,
+}
+
+impl StoredIdentity {
+    pub async fn read(ledger: &dyn Ledger, id: StoreId) -> Result<Self> {
+        let key = format!("{}{}", keys::STORE_IDENTITY_PREFIX, id.0);
+        let record = ledger.get(&key).await?;
+        let record = record.as_ref().map(Versioned::decode).transpose()?;
+        Ok(Self { key, record })
+    }
+
+    pub fn value(&self) -> Option<&StoreIdentity> {
+        self.record.as_ref().map(|record| &record.value)
+    }
+
+    /// Builds the transaction that replaces the record, unless that has changed.
+    pub fn build_change(&self, identity: &StoreIdentity) -> Transaction {
+        require_unchanged(Transaction::new(), &self.key, &self.record)
+            .put(&self.key, identity.to_bytes())
+    }
+}
+
+/// Gives each recorded location its id in `stores`, so that the order of a node's list does not matter.
+pub(crate) async fn assign_recorded_ids(ledger: &dyn Ledger, stores: &StoreSet) -> Result<()> {
+    for record in ledger.scan(keys::STORE_IDENTITY_PREFIX, "").await? {
+        if let Ok(id) = record.key[keys::STORE_IDENTITY_PREFIX.len()..].parse() {
+            for location in Versioned::<StoreIdentity>::decode(&record)?.value.locations {
+                stores.assign_id(&location, id);
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! Reads and writes the bindings of the stores, and their records in the ledger.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use onesum_protocol::{Document, Task};
+use onesum_runtime::run_blocking;
+use onesum_storage::{BlobName, CommitStatus, Ledger, StoreAccess, StoreHandle, StoreId, StoreSet};
+
+use super::binding::{StoreBinding, StoreOwner};
+use crate::error::{Result, StoreMismatch};
+use crate::ledger::{Lineage, StoreIdentity, StoredIdentity};
+
+/// The directory of a store's binding. It holds several only while one replaces another.
+pub(super) const BINDING_DIRECTORY: &str = "binding";
+
+pub(crate) struct StoreBinder {
+    pub task: Task,
+    pub ledger: Arc<dyn Ledger>,
+    pub stores: StoreSet,
+}
+
+/// What one store and the ledger say about each other.
+pub(super) struct Inspection {
+    pub names: Vec<BlobName>,
+    stored: Vec<StoreBinding>,
+    /// The binding that the store should have.
+    expected: StoreBinding,
+    location: String,
+    identity: StoredIdentity,
+}
+
+impl Inspection {
+    pub fn check_match(&self) -> Result<(), StoreMismatch> {
+        (self.expected).check_store(&self.stored, &self.location, self.identity.value())
+    }
+
+    /// A store of another ledger still holds this task's certificates, so it can be read.
+    pub fn select_access(&self) -> StoreAccess {
+        match self.check_match() {
+            Ok(()) => StoreAccess::Full,
+            Err(reason @ StoreMismatch::OtherLedger) => StoreAccess::ReadOnly(reason.to_string()),
+            Err(reason) => StoreAccess::Denied(reason.to_string()),
+        }
+    }
+
+    /// Returns the id that the store has in this task, if it is bound.
+    fn find_bound_id(&self) -> Option<StoreId> {
+        let is_own = |one: &&StoreBinding| one.owner.task_digest == self.expected.owner.task_digest;
+        self.stored.iter().find(is_own).map(|one| one.store_id)
+    }
+
+    /// Whether the ledger knows this store at this location. Every node then uses the same store.
+    pub fn is_recorded(&self) -> bool {
+        (self.identity.value()).is_some_and(|identity| {
+            identity.first_location == self.expected.first_location
+                && identity.locations.contains(&self.location)
+        })
+    }
+
+    /// Whether [`StoreBinder::bind_store`] has nothing to write.
+    pub fn is_bound(&self) -> bool {
+        let is_current = |one: &StoreBinding| one.owner == self.expected.owner;
+        self.check_match().is_ok()
+            && self.is_recorded()
+            && self.names.len() == 1
+            && self.stored.iter().any(is_current)
+    }
+
+    /// Makes this store, and not the one that the ledger has recorded, the one with its id.
+    pub fn replace_recorded_store(&mut self) {
+        self.expected.first_location = select_first_location(&self.stored, &self.location);
+    }
+}
+
+impl StoreBinder {
+    pub(super) async fn inspect_store(
+        &self,
+        store: &StoreHandle,
+        lineage: Lineage,
+    ) -> Result<Inspection> {
+        // The reverse of the order of writes, so a record implies that its binding is listed.
+        let identity = StoredIdentity::read(&*self.ledger, store.id()).await?;
+        let (names, stored) = read_bindings(store).await?;
+        let relative_location = match self.ledger.get_path().zip(store.path()) {
+            Some((ledger_path, store_path)) => {
+                let paths = [ledger_path, store_path].map(Path::to_owned);
+                Some(run_blocking(move || describe_relative_location(paths)).await)
+            }
+            None => None,
+        };
+        let location = (relative_location.clone()).unwrap_or_else(|| store.name().to_owned());
+        let expected = StoreBinding {
+            owner: StoreOwner {
+                task_digest: self.task.root().digest(),
+                epoch_digest: self.task.digest(),
+                ledger_id: self.ledger.read_id().await?,
+                generation: lineage.generation,
+            },
+            store_id: store.id(),
+            first_location: match identity.value() {
+                Some(identity) => identity.first_location.clone(),
+                None => select_first_location(&stored, &location),
+            },
+            relative_location,
+        };
+        Ok(Inspection {
+            names,
+            stored,
+            expected,
+            location,
+            identity,
+        })
+    }
+
+    /// Gives `store` the id in its binding, from the next [`StoreSet::apply_changes`] on. Returns
+    /// whether that call is needed.
+    pub(super) fn adopt_bound_id(&self, store: &StoreHandle, inspection: &Inspection) -> bool {
+        (inspection.find_bound_id())
+            .is_some_and(|id| self.stores.assign_id(store.name(), id) && id != store.id())
+    }
+
+    /// Writes the expected binding and its record, and deletes any other binding. Another process may
+    /// do the same concurrently, so only a later inspection shows the result.
+    pub(super) async fn bind_store(
+        &self,
+        store: &StoreHandle,
+        inspection: &Inspection,
+    ) -> Result<()> {
+        let first_location = &inspection.expected.first_location;
+        let content = inspection.expected.to_bytes().into();
+        let own_name = store.put(BINDING_DIRECTORY, content).await?;
+        let (_, stored) = read_bindings(store).await?;
+        let is_contended = (stored.iter()).any(|one| {
+            !inspection.stored.contains(one)
+                && one.owner.ledger_id != inspection.expected.owner.ledger_id
+        });
+        if is_contended {
+            // Of two ledgers that bind an empty store at once, at least one sees the other's write.
+            return Ok(store.delete(&own_name).await?);
+        }
+        if !inspection.is_recorded() {
+            let mut identity = (inspection.identity.value().cloned())
+                .filter(|identity| identity.first_location == *first_location)
+                .unwrap_or_else(|| StoreIdentity::new(first_location.clone()));
+            identity.locations.insert(inspection.location.clone());
+            let change = inspection.identity.build_change(&identity);
+            if self.ledger.commit(change).await? == CommitStatus::Conflict {
+                return Ok(());
+            }
+        }
+        for name in inspection.names.iter().filter(|name| **name != own_name) {
+            store.delete(name).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the names of the bindings of `store`, and those that are intact. A corrupt one counts as
+/// absent, so it is replaced only at a known location.
+async fn read_bindings(store: &StoreHandle) -> Result<(Vec<BlobName>, Vec<StoreBinding>)> {
+    let mut names = store.list(BINDING_DIRECTORY).await?;
+    loop {
+        let mut bindings = Vec::new();
+        for name in &names {
+            if let Some(content) = store.get(name).await? {
+                bindings.push(StoreBinding::from_bytes(&content)?);
+            }
+        }
+        if bindings.len() == names.len() {
+            return Ok((names, bindings));
+        }
+        // Another process may have replaced a binding since the listing.
+        let current_names = store.list(BINDING_DIRECTORY).await?;
+        if current_names == names {
+            return Ok((names, bindings));
+        }
+        names = current_names;
+    }
+}
+
+fn select_first_location(stored: &[StoreBinding], location: &str) -> String {
+    (stored.first())
+        .map_or(location, |one| &one.first_location)
+        .to_owned()
+}
+
+/// Describes the paths of a ledger and a store below their common parent.
+fn describe_relative_location(paths: [PathBuf; 2]) -> String {
+    let paths = paths.map(|path| resolve_links(&path));
+    let pairs = paths[0].iter().zip(&paths[1]);
+    let common_count = pairs.take_while(|(left, right)| left == right).count();
+    let [ledger_path, store_path] =
+        paths.map(|path| PathBuf::from_iter(path.iter().skip(common_count)));
+    format!("{} beside {}", store_path.display(), ledger_path.display())
+}
+
+/// Canonicalizes the part of `path` that exists.
+fn resolve_links(path: &Path) -> PathBuf {
+    let resolve = |parent: &Path| {
+        Some(
+            parent
+                .canonicalize()
+                .ok()?
+                .join(path.strip_prefix(parent).ok()?),
+        )
+    };
+    path.ancestors()
+        .find_map(resolve)
+        .unwrap_or_else(|| path.to_owned())
+}

@@ -1,0 +1,14 @@
+//! Binds each store to one task, one ledger and one id.
+//!
+//! Blob names hold no task, and maintenance deletes by round number. So each store holds a *binding*
+//! that names its owner, and the ledger records which store has each id. A node writes to and
+//! deletes from only a store on which the two agree. `docs/storage.md` has the rules.
+
+mod binder;
+mod binding;
+mod commands;
+mod monitor;
+
+pub(crate) use binder::StoreBinder;
+pub use commands::ForeignStores;
+pub(crate) use monitor::StoreMonitor;

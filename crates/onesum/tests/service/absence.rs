@@ -1,0 +1,142 @@
+//! Something is reported as absent for good only if nothing that could hold it is unreachable.
+
+use std::fs;
+
+use onesum_aggregator::{AggregatorConfig, AggregatorError, StorageAdmin};
+use onesum_cluster::{Backend, read_toml};
+use onesum_protocol::api::{
+    build_members_path, build_model_file_path, build_outcome_path, build_refusals_path,
+};
+use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_testing::{wait_until, wait_until_async};
+
+use crate::backup::{abort_empty_round, lose_storage, recover_task};
+use crate::copies::FIRST_RECOVERED_ROUND;
+use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
+use crate::ledger_copies::{save_sqlite_ledger, wait_until_unready};
+use crate::support::list_files;
+
+async fn fetch_reply(service: &Service, path: &str) -> String {
+    let base_path = service.cluster.get_trust().build_base_path().unwrap();
+    service.fetch_text(&(base_path + path)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_absence_is_final_while_a_store_is_down() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    recover_task(&mut service, 1).await;
+    let round = RoundNumber::FIRST;
+    let final_replies = [
+        (build_outcome_path(round), "round_in_gap"),
+        (
+            build_model_file_path(round, ModelDigest::hash_model(b"model")),
+            "model_not_published",
+        ),
+        (build_refusals_path(round), "[]"),
+    ];
+    service.kill_nodes(&["store-2"]);
+    for (path, _) in &final_replies {
+        let reply = fetch_reply(&service, path).await;
+        assert!(reply.contains("unavailable"), "{path}: {reply}");
+    }
+    service.start_nodes().await;
+    for (path, expected) in &final_replies {
+        wait_until_async(expected, async || {
+            fetch_reply(&service, path).await.contains(expected)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certified_file_that_every_store_has_lost_gets_a_final_error() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    abort_empty_round(&service, 1).await;
+    lose_storage(&mut service);
+    service.run_operator_command("restore");
+    service.start_nodes().await;
+    service.wait_for_outcome(1).await;
+    let reply = fetch_reply(&service, &build_members_path(RoundNumber::FIRST)).await;
+    assert!(reply.contains("outcome_lost"), "{reply}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sqlite_snapshot_is_restored_while_the_aggregators_run() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    let saved_path = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &saved_path);
+
+    service.kill_nodes(&AGGREGATORS);
+    let ledger_directory = service.workspace.resolve("task/storage/ledger");
+    empty_directory(&ledger_directory);
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
+    fs::copy(saved_path, ledger_directory.join("ledger.sqlite")).unwrap();
+    service.run_operator_command("restore");
+    service.start_nodes().await;
+    service.publish_round(&cohort).await;
+}
+
+/// A command that went on would use epoch 0 and the configured stores once the ledger answers.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_does_not_start_without_the_ledger() {
+    let service = Service::create(build_options(Backend::Cluster));
+    let config_path = service.cluster.get_config_path(AGGREGATORS[0]);
+    let mut config: AggregatorConfig = read_toml(&config_path).unwrap();
+    let tls = &mut config.internal_tls;
+    for path in [
+        &mut config.trust,
+        &mut config.receipt_key,
+        &mut tls.authority,
+        &mut tls.certificate,
+        &mut tls.private_key,
+    ] {
+        *path = config_path.with_file_name(&path);
+    }
+    let error = StorageAdmin::connect(&config).await.err();
+    assert!(
+        matches!(error, Some(AggregatorError::Ledger(_))),
+        "{error:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certificates_inside_a_gap_are_repaired() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    abort_empty_round(&service, 1).await;
+    recover_task(&mut service, 1).await;
+    service.run_operator_command("repair");
+
+    // Repair reads no certificate's content, so a copy of that of round 1 stands for a later one.
+    let resolve = |index, round: u64| {
+        let path = format!(
+            "task/storage/blobs-{index}/outcomes/{}/{round}",
+            round / 1000
+        );
+        service.workspace.resolve(path)
+    };
+    let source = list_files(&resolve(0, 1)).remove(0);
+    let file_name = source.file_name().unwrap();
+    fs::create_dir_all(resolve(0, 1000)).unwrap();
+    fs::hard_link(&source, resolve(0, 1000).join(file_name)).unwrap();
+    abort_empty_round(&service, FIRST_RECOVERED_ROUND).await;
+    wait_until("the copy is repaired", || {
+        resolve(1, 1000).join(file_name).exists()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_approves_no_replacement_without_a_second_copy_or_a_ledger() {
+    let mut service = Service::create(build_options(Backend::Local));
+    service.expect_operator_failure("repair", "the ledger is empty");
+    for name in AGGREGATORS {
+        service.edit_aggregator_config(name, |config| config.archive_store_count = Some(1));
+    }
+    service.start_nodes().await;
+    service.expect_operator_failure("repair", "the only copy");
+    service.edit_aggregator_config(AGGREGATORS[0], |config| {
+        config.archive_store_count = Some(3)
+    });
+    service.run_operator_command("repair");
+}

@@ -1,0 +1,166 @@
+//! A node signs for, and deletes from, only the stores that are bound to its task and ledger.
+
+use std::fs;
+use std::path::Path;
+
+use onesum_aggregator::AggregatorConfig;
+use onesum_cluster::{Backend, Cluster, read_toml};
+use onesum_storage::BackendConfig;
+
+use crate::backup::abort_empty_round;
+use crate::copies::{FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch};
+use crate::harness::{AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory};
+use crate::ledger_copies::{replace_etcd_ledger, save_etcd_ledger, wait_until_unready};
+use crate::s3::start_minio;
+use crate::support::{Workspace, get_program};
+
+fn configure_directory(service: &Service, names: &[&str], path: &Path) {
+    for name in names {
+        let path = path.to_owned();
+        service.edit_aggregator_config(name, |config| {
+            config.stores = vec![BackendConfig::Directory { path }]
+        });
+    }
+}
+
+/// Creates a deployment whose only store is outside its directory, as a bucket is.
+fn create_with_external_store() -> Service {
+    let service = Service::create(build_options(Backend::Local));
+    configure_directory(&service, &AGGREGATORS, &service.workspace.resolve("store"));
+    service
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_aggregator_with_other_stores_stays_unready() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS[2..]);
+    configure_directory(
+        &service,
+        &AGGREGATORS[2..],
+        &service.workspace.resolve("other"),
+    );
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 2, "`stores`").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_added_aggregator_gets_the_bucket_of_the_others() {
+    let mut service = Service::create(build_options(Backend::Local));
+    let (_minio, mut bucket) = start_minio(&service.workspace);
+    let secret_path = std::mem::replace(&mut bucket.secret_access_key_file, "s3.key".into());
+    for name in AGGREGATORS {
+        fs::copy(
+            &secret_path,
+            service
+                .cluster
+                .get_config_path(name)
+                .with_file_name("s3.key"),
+        )
+        .unwrap();
+        service.edit_aggregator_config(name, |config| {
+            config.stores = vec![BackendConfig::S3(bucket.clone())]
+        });
+    }
+    (service.cluster).set_environment_variable("NO_PROXY", "127.0.0.1");
+    service.workspace.expect_success("add-aggregator task");
+    service.cluster.load_added_nodes().unwrap();
+    service.start_nodes().await;
+    let config: AggregatorConfig =
+        read_toml(&service.cluster.get_config_path("aggregator-3")).unwrap();
+    assert_eq!(config.stores, [BackendConfig::S3(bucket)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_task_is_refused_the_store_of_the_first() {
+    let mut first = create_with_external_store();
+    first.start_nodes().await;
+    let mut second = Service::create(build_options(Backend::Local));
+    configure_directory(&second, &AGGREGATORS, &first.workspace.resolve("store"));
+    second.cluster.start_all().unwrap();
+    wait_until_unready(&second, 0, "another task").await;
+    second.expect_operator_failure("restore --take-over-stores", "another task");
+    abort_empty_round(&first, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_copy_uses_the_store_of_the_original_only_after_taking_it_over() {
+    let mut original = create_with_external_store();
+    let workspace = Workspace::new();
+    copy_contents(
+        &original,
+        "task",
+        workspace.resolve("task").to_str().unwrap(),
+    );
+    original.start_nodes().await;
+    let cohort = original.fill_round(1, FLOOR).await;
+    stop_nodes(&mut original);
+
+    // The copy has the same ports, so the two deployments run in turn.
+    let cluster = Cluster::open(&workspace.resolve("task"), Path::new(get_program())).unwrap();
+    let mut copy = Service::new(workspace, cluster);
+    copy.workspace.expect_success("recover task --force");
+    copy.cluster.start_all().unwrap();
+    wait_until_unready(&copy, 0, "--take-over-stores").await;
+    stop_nodes(&mut copy);
+
+    original.start_nodes().await;
+    original.publish_round(&cohort).await;
+    stop_nodes(&mut original);
+
+    copy.cluster.start_all().unwrap();
+    wait_until_unready(&copy, 0, "--take-over-stores").await;
+    copy.expect_operator_failure("restore", "--take-over-stores");
+    copy.run_operator_command("restore --take-over-stores");
+    wait_for_epoch(&mut copy, 1).await;
+    cohort.assert_published(&copy.build_client()).await;
+    copy.publish_round(&copy.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await)
+        .await;
+}
+
+async fn assert_store_names(service: &Service, expected: [&str; 3]) {
+    service.run_operator_command("repair");
+    onesum_testing::wait_until_async("the status lists the stores", async || {
+        let stores = service.fetch_status().await.stores;
+        stores.iter().map(|store| &*store.name).eq(expected)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_keep_their_ids_when_the_list_is_edited() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    let spec_path = "task/authority/deployment.toml";
+    let first_spec = service.workspace.read_text(spec_path);
+    service.workspace.expect_success("add-store task");
+    service.cluster.load_added_nodes().unwrap();
+    service.start_nodes().await;
+    service.run_operator_command("remove-store store-1");
+    save_etcd_ledger(&service);
+    service.kill_nodes(&AGGREGATORS);
+    let url = service.cluster.get_nodes().last().unwrap().url.clone();
+    for name in AGGREGATORS {
+        service.edit_aggregator_config(name, |config| {
+            config.stores.remove(1);
+            config
+                .stores
+                .push(BackendConfig::Store { url: url.clone() });
+        });
+    }
+    replace_etcd_ledger(&mut service);
+    service.start_nodes().await;
+    assert_store_names(&service, ["store-0", "store-2", "store-3"]).await;
+
+    service.kill_nodes(&AGGREGATORS);
+    service.kill_nodes(&ETCD_MEMBERS);
+    for name in ETCD_MEMBERS {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
+    service.cluster.start_all().unwrap();
+    service.start_nodes().await;
+    assert_store_names(&service, ["store-0", "store-2", "store-3"]).await;
+
+    // With an aggregator on its port, the next store has the id of store-3 and another URL.
+    service.workspace.write_file(spec_path, first_spec);
+    service.workspace.expect_success("add-aggregator task");
+    (service.workspace).expect_failure("add-store task", 1, "to another store");
+}
