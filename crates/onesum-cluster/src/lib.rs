@@ -37,6 +37,7 @@ mod logs;
 mod manifest;
 mod migration;
 mod node_files;
+mod permits;
 mod ports;
 mod process;
 mod readiness;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Certificate, Digest, Hashable, Outcome, REPLICA_COUNT, Signed, Task};
 
 use crate::Secret;
-use crate::message::EncryptedSecret;
+use crate::message::{EncryptedSecret, LedgerMark};
 
 /// A replica's durable progress in the generation of its epoch's ratchet.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,8 @@ pub struct Generation {
     /// The last version 1 outcome, which the first outcome of a migrated task follows.
     pub(crate) previous_outcome: Option<Certificate<Outcome>>,
     pub(crate) stage: Stage,
+    /// The ledger mark of an earlier epoch, which the active state starts with.
+    pub(crate) ledger_mark: Option<Signed<LedgerMark>>,
 }
 
 /// It only moves down this list.

@@ -97,7 +97,12 @@ impl Registry {
     }
 
     /// Moves to the incarnation after the greatest registered one of `own_index`.
-    pub(crate) fn claim_incarnation(&mut self, own_index: u8, host_id: Digest) {
+    pub(crate) fn claim_incarnation(
+        &mut self,
+        own_index: u8,
+        host_id: Digest,
+        is_predecessor_stopped: bool,
+    ) {
         let index = usize::from(own_index);
         let Incarnation {
             generation,
@@ -107,7 +112,7 @@ impl Registry {
         // Only a generation that has had a voter can have restarted.
         let has_voter_host = restart_count > 0
             && (self.registrations[index].iter()).any(|latest| latest.statement.host_id == host_id);
-        self.own_incarnation = if self.is_admitted || has_voter_host {
+        self.own_incarnation = if self.is_admitted || has_voter_host || is_predecessor_stopped {
             Incarnation {
                 generation,
                 restart_count: restart_count + 1,

@@ -34,16 +34,23 @@ pub const MAX_REQUEST_BYTES: usize = 72 << 10;
 pub const MAX_REPLY_BYTES: usize = 132 << 10;
 
 /// The longest [`LedgerMark::content`].
-pub const MAX_LEDGER_MARK_BYTES: usize = 4096;
+pub const MAX_LEDGER_MARK_BYTES: usize = 8192;
 
 /// The fewest peers from which a replica catches up. They include a member of every quorum.
 pub const MIN_PEER_COUNT: usize = QUORUM_SIZE - 1;
 
-/// A request, with the epoch in which it is meant. A replica in another epoch refuses it.
+/// A request, with the epoch, replica and ratchet for which it is meant. Any other replica refuses it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Call {
     /// The digest of the epoch's task. [`Request::EnterEpoch`] ignores it.
     pub task_digest: Digest,
+    /// The replica's index, unless any replica may answer.
+    pub replica_index: Option<u8>,
+    /// The epoch's [`Status::ratchet_id`], if the caller knows it. An empty replica ignores it.
+    pub ratchet_id: Option<Digest>,
+    /// The incarnations that the caller knows, if it counts the reply toward a quorum. The replica
+    /// must then be the voter that they name, and know no later incarnation of a peer.
+    pub incarnations: Option<IncarnationVector>,
     /// The request.
     pub request: Request,
 }
@@ -51,7 +58,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// A request to one replica.
@@ -146,13 +153,18 @@ pub enum Request {
         /// A mark with at most [`MAX_LEDGER_MARK_BYTES`] of content.
         new: Signed<LedgerMark>,
     },
+    /// Clears [`Status::unconfirmed_start`] if it has this value. Returns [`Reply::Done`].
+    ConfirmState(Digest),
 }
 
 impl Request {
-    /// Encodes the request as a [`Call`] in the epoch of `task`.
+    /// Encodes the request as a [`Call`] to any replica in the epoch of `task`.
     pub fn encode_call(&self, task: &Task) -> Vec<u8> {
         let call = Call {
             task_digest: task.digest(),
+            replica_index: None,
+            ratchet_id: None,
+            incarnations: None,
             request: self.clone(),
         };
         call.to_bytes()
@@ -244,7 +256,7 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// The answer to [`Request::GetStatus`].
@@ -300,12 +312,15 @@ pub struct Status {
     pub ledger_mark: Option<Signed<LedgerMark>>,
     /// How often this state's ratchet was encrypted to a recipient, including by this status.
     pub ratchet_export_count: u64,
+    /// The boot nonce of the last start whose host could not show that its disk was not reverted.
+    /// Two peers without one clear it in a catch-up, and so does [`Request::ConfirmState`].
+    pub unconfirmed_start: Option<Digest>,
     /// The next round's ratchet link, if the request named a recipient.
     pub encrypted_ratchet: Option<EncryptedSecret>,
 }
 
 impl Hashable for Status {
-    const CONTEXT: &'static str = "onesum v3 replica status";
+    const CONTEXT: &'static str = "onesum v4 replica status";
 }
 
 impl Status {
@@ -392,7 +407,7 @@ impl Hashable for Watermark {
     const CONTEXT: &'static str = "onesum v1 replica watermark";
 }
 
-/// What aggregators record about their ledger outside it. No outcome erases it, but an epoch does.
+/// What aggregators record about their ledger outside it. No outcome or epoch erases it.
 ///
 /// A receipt key signs it, so that a faulty replica cannot forge one. Replicas do not verify that.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -477,7 +492,7 @@ pub enum Refusal {
     OtherEpoch(EpochChain),
     #[error("the epoch chain is refused: {0}")]
     InvalidEpoch(String),
-    #[error("the epoch has had a ratchet, so the replica generates no other")]
+    #[error("the epoch may have had a ratchet, so the replica generates no other")]
     AlreadyGenerated,
     #[error("the replica is the epoch's absent_replica, and joins by catch-up")]
     AbsentFromGeneration,
@@ -489,6 +504,14 @@ pub enum Refusal {
         "the ratchet cannot be generated without the outcome that precedes round {first_round}"
     )]
     NeedPreviousOutcome { first_round: RoundNumber },
+    #[error("the call reached replica {0}; enclave_urls must list each replica once, by index")]
+    OtherReplica(u8),
+    #[error(
+        "the replica holds another ratchet than the ledger records; use the ledger with which it ran, or run `onesum recover`"
+    )]
+    OtherRatchet,
+    #[error("the replica has registered a start that the caller does not know")]
+    LaterIncarnation(Box<Registry>),
 }
 
 impl Refusal {

@@ -32,10 +32,24 @@ impl DurableState {
         match self {
             Self::Generating(generation) => Self::Generating(Box::new(Generation {
                 previous_outcome: generation.previous_outcome,
+                ledger_mark: generation.ledger_mark,
                 ..Generation::default()
             })),
             Self::Lost | Self::Active(_) => Self::Lost,
         }
+    }
+
+    /// Returns the state with which a later epoch begins.
+    pub(crate) fn to_next_epoch(&self) -> Self {
+        let ledger_mark = match self {
+            Self::Generating(generation) => generation.ledger_mark.clone(),
+            Self::Active(state) => state.ledger_mark.clone(),
+            Self::Lost => None,
+        };
+        Self::Generating(Box::new(Generation {
+            ledger_mark,
+            ..Generation::default()
+        }))
     }
 
     pub(crate) fn as_active(&self) -> Option<&ActiveState> {
@@ -66,6 +80,7 @@ pub struct ActiveState {
     pub(crate) watermarks: BTreeMap<RoundNumber, Signed<Watermark>>,
     pub(crate) ledger_mark: Option<Signed<LedgerMark>>,
     pub(crate) ratchet_export_count: u64,
+    pub(crate) unconfirmed_start: Option<Digest>,
 }
 
 impl ActiveState {
@@ -89,6 +104,7 @@ impl ActiveState {
             watermarks: BTreeMap::new(),
             ledger_mark: None,
             ratchet_export_count: 0,
+            unconfirmed_start: None,
         }
     }
 

@@ -108,6 +108,29 @@ fn wiped_replica_is_no_source_until_it_has_become_a_voter() {
     );
 }
 
+#[test]
+fn concurrent_replacements_do_not_admit_each_other() {
+    // Otherwise neither old process would learn of a replacement. They could then admit a wiped third
+    // replica, and form a second quorum with it.
+    let [_, _, mut second, mut third] = start_voters();
+    let [mut new, mut other] = [0, 1].map(|index| start_on_host(index, 1, 1, None));
+    exchange_statuses(&mut other, &mut [&mut second, &mut third]);
+    let roles = [
+        join_peers(&mut new, [&mut second, &mut third, &mut other]),
+        join_peers(&mut other, [&mut second, &mut third, &mut new]),
+    ];
+    assert_eq!(roles, [Role::Learner, Role::Learner]);
+}
+
+#[test]
+fn replacement_that_loses_its_disk_on_its_own_host_needs_two_peers() {
+    let [_, mut first, mut second, mut third] = start_voters();
+    let [mut new, mut wiped] = [1, 2].map(|boot_count| start_on_host(0, boot_count, 1, None));
+    join_peers(&mut new, [&mut first, &mut second, &mut third]);
+    join_peers(&mut wiped, [&mut first, &mut second]);
+    assert_quorum([&mut wiped, &mut first, &mut second]);
+}
+
 #[track_caller]
 fn assert_quorum(replicas: [&mut Replica; 3]) {
     let vote = build_vote(build_abort_value(0), 0);

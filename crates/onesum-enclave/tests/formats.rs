@@ -10,7 +10,7 @@ use onesum_enclave::message::{
     Acceptor, Call, MAX_APPEND_COUNT, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Reply, Request, Subject,
     Value, Watermark,
 };
-use onesum_enclave::{Provision, Secret, StartReport, StoredState};
+use onesum_enclave::{Provision, SealedUpdate, Secret, StartReport, StoredState};
 use onesum_protocol::{AbortReason, Digest, Document, RoundChallenge, Signed};
 use onesum_quorum::testing::build_query;
 use rand::rngs::StdRng;
@@ -72,7 +72,10 @@ fn decoders_accept_only_canonical_encodings() {
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,
         EnclaveFrame::Ready(sandbox_report, StartReport::Discarded("corrupt".into())),
-        EnclaveFrame::StoreState(vec![1; 9]),
+        EnclaveFrame::StoreState(SealedUpdate {
+            sealed_state: vec![1; 9],
+            active_epoch: Some(Digest::default()),
+        }),
     ]);
 }
 
@@ -126,6 +129,9 @@ fn list_calls() -> Vec<Call> {
     let task_digest = FIXTURE.trust.task.digest();
     let to_call = |request| Call {
         task_digest,
+        replica_index: None,
+        ratchet_id: None,
+        incarnations: None,
         request,
     };
     list_requests().into_iter().map(to_call).collect()

@@ -69,6 +69,44 @@ fn version_2_state_opens_unless_a_version_1_round_is_unfinished() {
 }
 
 #[test]
+fn version_3_states_open_whole() {
+    let fixture = migrate_fixture(|_| {});
+    let task = &fixture.trust.task;
+    let key = Secret::from_bytes([1; 32]).derive_secret("onesum v3 sealing key", &[]);
+    let unseal_version_3 = |state: Vec<u8>| {
+        let prefix = (task.digest(), OPEN_ROUND, EpochChain::default());
+        let sealed = encrypt_state(3, &key, &[borsh::to_vec(&prefix).unwrap(), state].concat());
+        let (_, state) = create_sealer(&fixture).unseal_state(&sealed).unwrap();
+        inspect_replica(&start_in_task(&fixture, 0, 0, 0, Some(state)))
+    };
+    let candidate = (0_u8, None::<()>, 2_u8, [7_u8; 32]);
+    let participant = unseal_version_3(borsh::to_vec(&candidate).unwrap()).participant;
+    assert!(participant.unwrap().statement.has_candidate);
+
+    let ratchet = (OPEN_ROUND, [7_u8; 32], [8_u8; 32]);
+    let active = (
+        2_u8,
+        ratchet,
+        None::<()>,
+        0_u32,
+        Registry::default(),
+        0_u32,
+        None::<()>,
+        5_u64,
+    );
+    let status = unseal_version_3(borsh::to_vec(&active).unwrap()).status;
+    let status = status.unwrap().statement;
+    assert_eq!(
+        (
+            status.ratchet_id.0,
+            status.ratchet_export_count,
+            status.unconfirmed_start
+        ),
+        ([8; 32], 5, None)
+    );
+}
+
+#[test]
 fn state_of_another_trust_file_is_not_mistaken_for_a_corrupt_one() {
     let sealed = seal_genesis(&migrate_fixture(|_| {}));
     let edits: [fn(&mut TaskParameters); 4] = [
@@ -147,9 +185,13 @@ fn seal_version_2(fixture: &Fixture, next_round: RoundNumber) -> Vec<u8> {
     );
     let base_digest = v1::build_task(task.parameters()).unwrap().digest();
     let key = Secret::from_bytes([1; 32]).derive_secret("onesum v1 sealing key", &base_digest.0);
-    let (header, nonce) = (*b"1SSS\x02", [0_u8; 24]);
+    encrypt_state(2, &key, &borsh::to_vec(&(binding, state)).unwrap())
+}
+
+fn encrypt_state(version: u8, key: &Secret, plaintext: &[u8]) -> Vec<u8> {
+    let (header, nonce) = ([b'1', b'S', b'S', b'S', version], [0_u8; 24]);
     let payload = Payload {
-        msg: &borsh::to_vec(&(binding, state)).unwrap(),
+        msg: plaintext,
         aad: &header,
     };
     let ciphertext = XChaCha20Poly1305::new(key.as_bytes().into()).encrypt(&nonce.into(), payload);

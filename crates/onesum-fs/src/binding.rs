@@ -132,7 +132,7 @@ fn remove_stale_version(stale_path: &Path, current_path: &Path) -> io::Result<()
 }
 
 /// Overwrites and removes a file. Copy-on-write file systems and flash may keep the old blocks.
-fn erase_file(path: &Path) -> io::Result<()> {
+pub fn erase_file(path: &Path) -> io::Result<()> {
     // A file that was installed by hand may be read-only.
     if path.metadata()?.permissions().readonly() {
         fs::set_permissions(path, Permissions::from_mode(0o600))?;

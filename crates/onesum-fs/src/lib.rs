@@ -12,7 +12,7 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-pub use binding::{Binding, BoundFile, read_bound_file, replace_bound_file};
+pub use binding::{Binding, BoundFile, erase_file, read_bound_file, replace_bound_file};
 pub use identity::FileIdentity;
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.

@@ -12,18 +12,18 @@ use onesum_protocol::Document;
 use crate::calls::Caller;
 
 /// The writer's thread ends once this is dropped and the queue is empty. The callers' slots bound the queue.
-pub(crate) struct StateWriter(Sender<QueuedItem>);
+pub(crate) struct StateWriter<S>(Sender<QueuedItem<S>>);
 
-enum QueuedItem {
-    State(Vec<u8>),
+enum QueuedItem<S> {
+    State(S),
     Reply(Caller, Vec<u8>),
 }
 
-impl StateWriter {
+impl<S: Send + 'static> StateWriter<S> {
     /// `store_state` must return `Ok` only for a state that survives a power loss.
     pub fn spawn<'scope>(
         scope: &'scope thread::Scope<'scope, '_>,
-        store_state: impl FnMut(&[u8]) -> io::Result<()> + Send + 'scope,
+        store_state: impl FnMut(&S) -> io::Result<()> + Send + 'scope,
     ) -> io::Result<Self> {
         let (sender, receiver) = channel();
         let builder = thread::Builder::new().name("state-writer".into());
@@ -31,7 +31,7 @@ impl StateWriter {
         Ok(Self(sender))
     }
 
-    pub fn queue_state(&self, sealed_state: Vec<u8>) -> io::Result<()> {
+    pub fn queue_state(&self, sealed_state: S) -> io::Result<()> {
         self.queue_item(QueuedItem::State(sealed_state))
     }
 
@@ -40,12 +40,15 @@ impl StateWriter {
         self.queue_item(QueuedItem::Reply(caller, reply))
     }
 
-    fn queue_item(&self, item: QueuedItem) -> io::Result<()> {
+    fn queue_item(&self, item: QueuedItem<S>) -> io::Result<()> {
         (self.0.send(item)).map_err(|_| io::Error::other("the state writer has stopped"))
     }
 }
 
-fn run_writer(queue: &Receiver<QueuedItem>, mut store_state: impl FnMut(&[u8]) -> io::Result<()>) {
+fn run_writer<S>(
+    queue: &Receiver<QueuedItem<S>>,
+    mut store_state: impl FnMut(&S) -> io::Result<()>,
+) {
     // A failed store may have applied, so it is repeated before every later reply.
     let mut unstored_state = None;
     while let Ok(first_item) = queue.recv() {
@@ -56,7 +59,7 @@ fn run_writer(queue: &Receiver<QueuedItem>, mut store_state: impl FnMut(&[u8]) -
                 QueuedItem::Reply(caller, reply) => replies.push((caller, reply)),
             }
         }
-        let error = (unstored_state.as_deref()).and_then(|state| store_state(state).err());
+        let error = (unstored_state.as_ref()).and_then(|state| store_state(state).err());
         unstored_state.take_if(|_| error.is_none());
         for (caller, reply) in replies {
             caller.send_reply(match &error {
@@ -76,10 +79,12 @@ mod tests {
     use super::*;
 
     /// Runs `test` with a disk that reports each store's state, and then waits for its result.
-    fn run_with_disk(test: impl FnOnce(&StateWriter, Receiver<Vec<u8>>, Sender<io::Result<()>>)) {
+    fn run_with_disk(
+        test: impl FnOnce(&StateWriter<Vec<u8>>, Receiver<Vec<u8>>, Sender<io::Result<()>>),
+    ) {
         let ((state_sender, states), (results, result_receiver)) = (channel(), channel());
         thread::scope(|scope| {
-            let store_state = move |state: &[u8]| {
+            let store_state = move |state: &Vec<u8>| {
                 state_sender.send(state.to_vec()).unwrap();
                 result_receiver.recv().unwrap()
             };
@@ -91,7 +96,7 @@ mod tests {
         });
     }
 
-    fn hold_reply(writer: &StateWriter) -> oneshot::Receiver<Vec<u8>> {
+    fn hold_reply(writer: &StateWriter<Vec<u8>>) -> oneshot::Receiver<Vec<u8>> {
         let (reply_sender, receiver) = oneshot::channel();
         let caller = Caller {
             is_query: false,

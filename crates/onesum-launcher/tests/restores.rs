@@ -6,9 +6,10 @@ use std::fs;
 use std::process::Command;
 
 use common::{Cluster, build_call, encode_status_request, send_call};
-use onesum_enclave::message::{Refusal, Reply};
-use onesum_launcher::STATE_FILE_NAME;
+use onesum_enclave::message::Reply;
+use onesum_launcher::{PermitScope, STATE_FILE_NAME, get_memory_directory, grant_permit};
 use onesum_protocol::{Digest, MAX_EPOCH_COUNT, REPLICA_COUNT, RoundNumber};
+use onesum_quorum::ReplicaError;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 
@@ -47,13 +48,36 @@ async fn renamed_directory_keeps_its_state() {
     assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
 }
 
-/// A deployment that is created twice from one image must not repeat a round's key.
+/// A deployment that is created twice from one image must not repeat a round's key. The second
+/// generates no ratchet at all while a host remembers the first.
 #[tokio::test(flavor = "multi_thread")]
 async fn two_starts_from_one_installation_share_no_round_key() {
-    let mut cluster = Cluster::start(1_000).await;
+    let mut cluster = Cluster::install(1_000);
+    let task_digest = cluster.fixture.trust.task.digest();
+    let permits = cluster.configs.each_ref().map(|config| {
+        let path = grant_permit(
+            &config.platform_secret,
+            task_digest,
+            PermitScope::Transferable,
+        )
+        .unwrap();
+        (fs::read(&path).unwrap(), path)
+    });
+    start_replicas(&mut cluster).await;
+    cluster.generate_ratchet().await;
     let first_key = cluster.fetch_round(1).await.descriptor().round_public_key;
     stop_replicas(&mut cluster).await;
     fs::remove_dir_all(cluster.directory.path().join("state")).unwrap();
+    for (contents, path) in permits {
+        fs::write(path, contents).unwrap();
+    }
+    start_replicas(&mut cluster).await;
+    cluster.connect().generate_ratchet().await.unwrap_err();
+
+    stop_replicas(&mut cluster).await;
+    for platform_key in &cluster.fixture.trust.platform_keys {
+        fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
+    }
     start_replicas(&mut cluster).await;
     cluster.generate_ratchet().await;
     assert_ne!(
@@ -104,7 +128,7 @@ async fn original_still_votes_after_its_copy_failed_with_another_replica_lost() 
     cluster.start_replica(0).await;
     let quorum = cluster.connect();
     wait_until_async("the copy has caught up", async || {
-        quorum.probe_replicas().await[0] == Err(Refusal::NotRegistered.into())
+        quorum.probe_replicas().await[0] == Err(ReplicaError::NotAdmitted)
     })
     .await;
 

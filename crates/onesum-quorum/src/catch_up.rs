@@ -12,9 +12,9 @@ use onesum_protocol::{Certificate, Digest, Outcome, REPLICA_COUNT, RoundNumber};
 use crate::quorum::list_replicas;
 use crate::{Quorum, ReplicaError};
 
-/// A start takes two exchanges: one to claim an incarnation, and one to register it. A competing
-/// claim, or a peer that starts at the same time, takes another.
-const MAX_EXCHANGE_COUNT: usize = 6;
+/// A start takes two exchanges: one to claim an incarnation, and one to register it. A new host, a
+/// competing claim, or a peer that starts at the same time, takes another.
+const MAX_EXCHANGE_COUNT: usize = 7;
 
 impl Quorum {
     /// Keeps `certificate` if it is valid and the latest. Later probes and calls send it to the
@@ -185,7 +185,8 @@ impl Quorum {
     /// Whether the replica that gave `reply` knows that the epoch has had a ratchet.
     fn has_had_ratchet(&self, reply: &StatusReply) -> bool {
         let replica_index = reply.identity.statement.replica_index;
-        reply.participant.is_none()
-            && Participant::list_indexes(self.task()).any(|index| index == replica_index)
+        reply.status.is_some()
+            || (reply.participant.is_none()
+                && Participant::list_indexes(self.task()).any(|index| index == replica_index))
     }
 }

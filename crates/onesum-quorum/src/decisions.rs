@@ -1,13 +1,13 @@
 //! Obtains a round's announcement, release, key and outcome.
 
-use onesum_enclave::message::{Confirmation, Reply, Request, Subject, Value};
+use onesum_enclave::message::{Confirmation, Refusal, Reply, Request, Subject, Value};
 use onesum_protocol::{
-    AbortReason, Announcement, Certificate, Digest, Outcome, Release, ReleasedKey, Round,
-    RoundNumber, Statement, Verdict,
+    AbortReason, Announcement, Certificate, Digest, Outcome, QUORUM_SIZE, Release, ReleasedKey,
+    Round, RoundNumber, Statement, Verdict,
 };
 
 use crate::feed::RoundMembers;
-use crate::gather::{gather_matching, gather_quorum};
+use crate::gather::gather_matching;
 use crate::proposer::{Evidence, Proposer};
 use crate::quorum::list_replicas;
 use crate::{Quorum, QuorumError, ReplicaError, SharedMembers};
@@ -113,12 +113,16 @@ impl Quorum {
         self.observe_outcome(certificate);
         let request = &Request::AdoptOutcome(certificate.clone());
         let adopt_outcome = |index| async move {
-            match self.call_caught_up(index, request).await? {
-                Reply::Done => Ok(()),
-                _ => Err(ReplicaError::from_unexpected_reply()),
+            self.call_caught_up(index, request).await?;
+            // Only a status shows which process holds the outcome.
+            let status = self.fetch_current_status(index).await?;
+            let next_round = status.next_round();
+            if next_round <= certificate.statement.round() {
+                return Err(Refusal::Behind { next_round }.into());
             }
+            Ok(status)
         };
-        gather_quorum(adopt_outcome).await?;
+        (self.gather_current_statuses(QUORUM_SIZE, adopt_outcome)).await?;
         // The replicas now have room for one more round's entries.
         list_replicas().for_each(|index| self.resume_feeding(index));
         Ok(())

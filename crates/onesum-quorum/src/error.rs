@@ -56,6 +56,10 @@ pub enum ReplicaError {
     Empty,
     #[error("the replica has no state; in a new task it generates one once all replicas are up")]
     AwaitsGeneration,
+    #[error(
+        "the replica started without its state, and votes once two voting peers have registered it, or on a new host all three"
+    )]
+    NotAdmitted,
     #[error("the replica is in a later epoch than the ledger, after {} recoveries", .0.0.len())]
     LaterEpoch(EpochChain),
     #[error("the reply is invalid: {0}")]

@@ -1,7 +1,7 @@
 //! Asks all replicas at once, and returns as soon as enough of them agree.
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use onesum_enclave::message::{Proof, Proposal, Refusal, Reply};
 use onesum_protocol::{Certificate, QUORUM_SIZE, Statement, Vote};
 
@@ -49,17 +49,6 @@ where
         failures.extend(replies.map(|(replica_index, _)| (*replica_index, disagreement.clone())));
     }
     Err(Failures(failures).into())
-}
-
-/// Runs `ask_replica` for every replica until a quorum has succeeded.
-pub(crate) async fn gather_quorum<V, F>(
-    ask_replica: impl Fn(u8) -> F,
-) -> Result<Vec<(u8, V)>, QuorumError>
-where
-    F: Future<Output = Result<V, ReplicaError>>,
-{
-    let ask_with_unit_key = |index| ask_replica(index).map_ok(|value| ((), value));
-    Ok(gather_matching(QUORUM_SIZE, ask_with_unit_key).await?.1)
 }
 
 impl Quorum {

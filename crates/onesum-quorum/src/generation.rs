@@ -4,9 +4,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use onesum_enclave::message::{MIN_PEER_COUNT, Participant, Refusal, Reply, Request, StatusReply};
-use onesum_protocol::Digest;
+use onesum_protocol::{Digest, QUORUM_SIZE};
+use tokio::time::timeout;
 
 use crate::error::Failures;
+use crate::gather::gather_matching;
+use crate::status::PROBE_TIMEOUT;
 use crate::{Quorum, QuorumError, ReplicaError};
 
 /// Drawing the shares, storing the candidates and activating them take one pass each. One more
@@ -19,11 +22,12 @@ impl Quorum {
     /// version 1 outcome, from a replica or from [`Self::observe_outcome`].
     ///
     /// Replicas that all lost their disks cannot know of an earlier ratchet, so call it only while
-    /// the epoch has announced no round.
+    /// the ledger permits the generation.
     pub async fn generate_ratchet(&self) -> Result<(), QuorumError> {
         let mut failures = Vec::new();
+        let absent_holder = self.find_absent_holder().await;
         for _ in 0..MAX_PASS_COUNT {
-            let Some(participants) = self.fetch_participants().await? else {
+            let Some(participants) = self.fetch_participants(absent_holder).await? else {
                 return Ok(());
             };
             let advance_replica = |(index, own)| async move {
@@ -33,6 +37,24 @@ impl Quorum {
             failures = results.into_iter().filter_map(Result::err).collect();
         }
         Err(Failures(failures).into())
+    }
+
+    /// Returns the id of the ratchet that three voters hold.
+    pub async fn fetch_ratchet_id(&self) -> Result<Digest, QuorumError> {
+        let fetch_id =
+            |index| async move { Ok((self.fetch_current_status(index).await?.ratchet_id, ())) };
+        Ok(gather_matching(QUORUM_SIZE, fetch_id).await?.0)
+    }
+
+    /// Returns the epoch's `absent_replica` if it answers, and holds a ratchet of the epoch.
+    async fn find_absent_holder(&self) -> Option<u8> {
+        let replica_index = self.task().epoch()?.absent_replica?;
+        let reply = timeout(
+            PROBE_TIMEOUT,
+            self.fetch_status(replica_index, Digest::default()),
+        )
+        .await;
+        matches!(reply, Ok(Ok(reply)) if reply.status.is_some()).then_some(replica_index)
     }
 
     /// Gives a participant, whose status is `own`, the contributions of the peers that answer.
@@ -80,7 +102,10 @@ impl Quorum {
 
     /// Returns the statuses of the participants without the ratchet, or `None` once enough hold it
     /// for the others to catch up.
-    async fn fetch_participants(&self) -> Result<Option<Vec<(u8, StatusReply)>>, QuorumError> {
+    async fn fetch_participants(
+        &self,
+        absent_holder: Option<u8>,
+    ) -> Result<Option<Vec<(u8, StatusReply)>>, QuorumError> {
         let fetch_status =
             |index| async move { (index, self.fetch_status(index, Digest::default()).await) };
         let mut pending: FuturesUnordered<_> = Participant::list_indexes(self.task())
@@ -100,6 +125,7 @@ impl Quorum {
                 return Ok(None);
             }
         }
+        failures.extend(absent_holder.map(|index| (index, Refusal::AlreadyGenerated.into())));
         // Once one replica has activated the ratchet, the others need only that one.
         if active_count == 0 && !failures.is_empty() {
             return Err(Failures(failures).into());

@@ -6,9 +6,11 @@
 //! needs only one replica.
 
 mod catch_up;
+mod confirmation;
 mod decisions;
 mod error;
 mod feed;
+mod fencing;
 mod gather;
 mod generation;
 mod link;

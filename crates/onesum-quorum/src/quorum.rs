@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_enclave::message::{Confirmation, Refusal, Reply, Request};
-use onesum_protocol::{Certificate, Document, Outcome, REPLICA_COUNT, Task, Trust};
+use onesum_enclave::message::{Call, Confirmation, IncarnationVector, Refusal, Reply, Request};
+use onesum_protocol::{Certificate, Digest, Document, Outcome, REPLICA_COUNT, Task, Trust};
 use onesum_transport::ClientTls;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -31,6 +31,10 @@ pub struct Quorum(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub trust: Trust,
     pub connections: [Connection; REPLICA_COUNT],
+    /// The ratchet that every call names.
+    ratchet_id: Mutex<Option<Digest>>,
+    /// The latest incarnation of each replica that this client has seen registered.
+    pub incarnations: Mutex<IncarnationVector>,
     /// The latest verified outcome that this client has seen, for replicas that missed it.
     pub last_outcome: Mutex<Option<Certificate<Outcome>>>,
     /// The release decision that this client obtained last, which justifies that round's outcome.
@@ -81,11 +85,18 @@ impl Quorum {
         Self(Arc::new(Shared {
             trust,
             connections,
+            ratchet_id: Mutex::default(),
+            incarnations: Mutex::default(),
             last_outcome: Mutex::default(),
             last_release: Mutex::default(),
             feeds: Mutex::default(),
             query_balancer: QueryBalancer::default(),
         }))
+    }
+
+    /// Makes a replica that holds another ratchet than `ratchet_id` refuse every later call.
+    pub fn require_ratchet(&self, ratchet_id: Digest) {
+        *self.0.ratchet_id.lock() = Some(ratchet_id);
     }
 
     pub(crate) fn task(&self) -> &Task {
@@ -112,6 +123,21 @@ impl Quorum {
         self.send_request(replica_index, request).await
     }
 
+    fn encode_call(&self, replica_index: u8, request: &Request) -> Vec<u8> {
+        let is_swap = matches!(
+            request,
+            Request::SwapWatermark { .. } | Request::SwapLedgerMark { .. }
+        );
+        let call = Call {
+            task_digest: self.task().digest(),
+            replica_index: Some(replica_index),
+            ratchet_id: *self.0.ratchet_id.lock(),
+            incarnations: is_swap.then(|| *self.0.incarnations.lock()),
+            request: request.clone(),
+        };
+        call.to_bytes()
+    }
+
     /// Once sent, the request runs to its end even if this future is dropped. So the slowest
     /// replica still receives each decision, and its connection is reused instead of closed.
     /// Only a validation query ends with this future, since nobody else needs its work.
@@ -132,7 +158,7 @@ impl Quorum {
         let slot = slot.await.map_err(timeout_error)?;
         let (link, frame) = (
             Arc::clone(&connection.link),
-            request.encode_call(self.task()).into(),
+            self.encode_call(replica_index, request).into(),
         );
         let call = async move {
             let _slot = slot;

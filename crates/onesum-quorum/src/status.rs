@@ -2,23 +2,22 @@
 
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use futures::future::join_all;
 use onesum_enclave::message::{
-    LedgerMark, Refusal, Registration, Reply, Request, Role, Status, StatusReply, Subject,
-    Watermark,
+    LedgerMark, Refusal, Reply, Request, Role, Status, StatusReply, Subject, Watermark,
 };
 use onesum_protocol::{
-    Certificate, Digest, EnclaveIdentity, Outcome, RoundNumber, Signed, generate_secret,
+    Certificate, Digest, EnclaveIdentity, Outcome, QUORUM_SIZE, RoundNumber, Signed,
+    generate_secret,
 };
 use tokio::time::timeout;
 
-use crate::gather::{gather_matching, gather_quorum, require_replica};
+use crate::gather::require_replica;
 use crate::quorum::list_replicas;
 use crate::{LinkError, Quorum, QuorumError, ReplicaError};
 
 /// Bounds a probe, which unlike every other call waits for all four replicas.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a voting replica reports about itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +34,8 @@ pub struct ReplicaState {
     pub peak_memory_bytes: Option<u64>,
     /// How often it has given the ratchet to a replica that started empty.
     pub ratchet_export_count: u64,
+    /// Identifies its last start without evidence against a reverted disk, until that is confirmed.
+    pub unconfirmed_start: Option<Digest>,
 }
 
 impl Quorum {
@@ -50,13 +51,7 @@ impl Quorum {
         let statuses = join_all(list_replicas().map(|index| self.probe_replica(index))).await;
         let describe_replica = |index: usize| {
             let status = statuses[index].clone()?;
-            let is_superseded = (statuses.iter().flatten())
-                .filter_map(|peer| peer.registry.registrations[index].as_ref())
-                .filter(|held| held.statement.incarnation > status.registry.own_incarnation)
-                .any(|held| Registration::is_authentic(held, self.task(), index));
-            if is_superseded {
-                return Err(Refusal::Superseded.into());
-            }
+            self.require_current(&status)?;
             Ok(self.describe_state(status))
         };
         (0..statuses.len()).map(describe_replica).collect()
@@ -67,8 +62,12 @@ impl Quorum {
         &self,
         required_count: usize,
     ) -> Result<Vec<(u8, ReplicaState)>, QuorumError> {
-        let fetch_state = |index| self.fetch_replica_state(index).map_ok(|state| ((), state));
-        Ok(gather_matching(required_count, fetch_state).await?.1)
+        let fetch_status = |index| self.fetch_current_status(index);
+        let statuses = self
+            .gather_current_statuses(required_count, fetch_status)
+            .await?;
+        let describe_status = |(index, status)| (index, self.describe_state(status));
+        Ok(statuses.into_iter().map(describe_status).collect())
     }
 
     /// Returns the fresh state of one voter.
@@ -83,6 +82,7 @@ impl Quorum {
         let connection = &self.0.connections[usize::from(status.replica_index)];
         ReplicaState {
             ratchet_export_count: status.ratchet_export_count,
+            unconfirmed_start: status.unconfirmed_start,
             next_round: status.next_round(),
             holds_release: status.holds_lock(Subject::Release),
             watermarks: status.watermarks,
@@ -93,7 +93,8 @@ impl Quorum {
 
     /// Fetches the fresh statuses of three voters, each with its replica index.
     pub(crate) async fn fetch_quorum_status(&self) -> Result<Vec<(u8, Status)>, QuorumError> {
-        gather_quorum(|index| self.fetch_current_status(index)).await
+        self.gather_current_statuses(QUORUM_SIZE, |index| self.fetch_current_status(index))
+            .await
     }
 
     pub(crate) async fn fetch_status(
@@ -128,6 +129,7 @@ impl Quorum {
             if let Some(outcome) = &status.last_outcome {
                 self.remember_outcome(outcome);
             }
+            self.observe_registry(&status.registry);
             self.log_ratchet_exports(status);
         }
         if let Some(participant) = &reply.participant
@@ -182,14 +184,24 @@ impl Quorum {
     }
 
     /// Fetches the status of a voter, catching the replica up first if necessary.
-    async fn fetch_current_status(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+    pub(crate) async fn fetch_current_status(
+        &self,
+        replica_index: u8,
+    ) -> Result<Status, ReplicaError> {
         let challenge = Digest(*generate_secret());
         let mut reply = self.fetch_status(replica_index, challenge).await?;
         if reply.role != Role::Voter {
             self.catch_up(replica_index).await?;
             reply = self.fetch_status(replica_index, challenge).await?;
         }
-        let status = reply.status.filter(|_| reply.role == Role::Voter);
-        Ok(status.ok_or(Refusal::NotRegistered)?.statement)
+        let status = match reply.status {
+            Some(signed) if reply.role == Role::Voter => signed.statement,
+            Some(signed) if !signed.statement.registry.is_admitted => {
+                return Err(ReplicaError::NotAdmitted);
+            }
+            _ => return Err(Refusal::NotRegistered.into()),
+        };
+        self.require_current(&status)?;
+        Ok(status)
     }
 }

@@ -16,7 +16,7 @@ impl Quorum {
     ) -> Result<Option<Signed<Watermark>>, ReplicaError> {
         let round = new.statement.round;
         let request = Request::SwapWatermark { expected, new };
-        match self.call_caught_up(replica_index, &request).await? {
+        match self.call_current_voter(replica_index, &request).await? {
             Reply::Watermark(held) if held.iter().all(|held| held.statement.round == round) => {
                 Ok(held)
             }
@@ -32,7 +32,7 @@ impl Quorum {
         new: Signed<LedgerMark>,
     ) -> Result<Option<Signed<LedgerMark>>, ReplicaError> {
         let request = Request::SwapLedgerMark { expected, new };
-        match self.call_caught_up(replica_index, &request).await? {
+        match self.call_current_voter(replica_index, &request).await? {
             Reply::LedgerMark(held) => Ok(held),
             _ => Err(ReplicaError::from_unexpected_reply()),
         }

@@ -181,6 +181,7 @@ impl Deployment {
         // Results and sealed states name no measurement, and the old announcements are deleted.
         self.trust.measurements = vec![Digest::hash_bytes(binary)];
         paths.extend(self.install_enclave_binary(binary)?);
+        paths.extend(self.write_permits(&self.trust.task)?);
         Ok(paths)
     }
 

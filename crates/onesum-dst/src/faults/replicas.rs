@@ -53,6 +53,10 @@ impl FaultInjector<'_> {
                 }
             }
         }
+        // The operator's step for two hosts that are replaced at once.
+        if let (&[index, _], ReplicaDisk::NewHost) = (indexes, disk) {
+            (self.cluster.replicas[index].get_original()).declare_predecessor_stopped();
+        }
     }
 
     pub async fn wait_for_catch_up(&self, indexes: &[usize]) {

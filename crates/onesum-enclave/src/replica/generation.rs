@@ -118,12 +118,20 @@ impl Replica {
             };
             let mut state = ActiveState::new(ratchet, ratchet_id, generation.previous_outcome);
             state.registry.is_admitted = true;
+            state.ledger_mark = generation.ledger_mark;
             self.replace_state(state);
         } else {
             generation.stage = Stage::Candidate(candidate);
             self.state = DurableState::Generating(generation.into());
         }
         Ok(Reply::Done)
+    }
+
+    /// Whether the replica has stored the ratchet `ratchet_id` as its candidate.
+    pub(super) fn has_candidate(&self, ratchet_id: Digest) -> bool {
+        self.require_generation().is_ok_and(|generation| {
+            matches!(&generation.stage, Stage::Candidate(link) if derive_ratchet_id(link) == ratchet_id)
+        })
     }
 
     /// Erases what could derive a share again, or decrypt a recorded contribution.
@@ -133,6 +141,9 @@ impl Replica {
 
     fn require_generation(&self) -> Result<&Generation, Refusal> {
         let own_index = self.boot.replica_index();
+        if (self.boot.evidence.excluded_epochs).contains(&self.boot.task().digest()) {
+            return Err(Refusal::AlreadyGenerated);
+        }
         match &self.state {
             DurableState::Generating(generation) => Participant::list_indexes(self.boot.task())
                 .any(|index| index == own_index)

@@ -1,6 +1,7 @@
-//! The plaintexts that releases 0.1.0 and 0.2.0 sealed.
+//! The plaintexts that releases 0.1.0 to 0.3.0 sealed.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use onesum_protocol::v1::Unversioned;
@@ -78,6 +79,17 @@ impl StateV2 {
             watermarks: self.watermarks,
             ledger_mark: None,
             ratchet_export_count: self.ratchet_export_count,
+            unconfirmed_start: None,
         })))
+    }
+}
+
+/// Format version 3, after the epoch chain. Each stored variant lacks its last field, an `Option`.
+pub(super) struct StateV3(pub DurableState);
+
+impl BorshDeserialize for StateV3 {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        const ENCODED_NONE: &[u8] = &[0];
+        DurableState::deserialize_reader(&mut reader.chain(ENCODED_NONE)).map(Self)
     }
 }

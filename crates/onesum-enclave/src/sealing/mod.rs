@@ -8,14 +8,14 @@ use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use onesum_protocol::{DecodeError, Digest, Document, EpochChain, RoundNumber, Task, v1};
 use zeroize::Zeroizing;
 
-use self::earlier_formats::{StateV1, StateV2};
+use self::earlier_formats::{StateV1, StateV2, StateV3};
 use crate::{DurableState, Secret};
 
 const SEALING_KEY_CONTEXT: &str = "onesum v3 sealing key";
 const EARLIER_SEALING_KEY_CONTEXT: &str = "onesum v1 sealing key";
 
 /// The format version that is written.
-const CURRENT_VERSION: u8 = 3;
+const CURRENT_VERSION: u8 = 4;
 
 /// Seals one replica's state, in every epoch of one task.
 ///
@@ -79,6 +79,11 @@ impl Sealer {
         let first_round = self.binding.first_round;
         let state = match decrypt_state::<CURRENT_VERSION, _>(&self.cipher, bytes) {
             Ok((binding, epochs, state)) => {
+                self.check_binding(binding)?;
+                return Ok((epochs, state));
+            }
+            Err(UnsealError::Decode(DecodeError::UnsupportedVersion { version: 3, .. })) => {
+                let (binding, epochs, StateV3(state)) = decrypt_state::<3, _>(&self.cipher, bytes)?;
                 self.check_binding(binding)?;
                 return Ok((epochs, state));
             }

@@ -153,7 +153,11 @@ pub fn join_peers<const COUNT: usize>(
     mut peers: [&mut Replica; COUNT],
 ) -> Role {
     exchange_statuses(replica, &mut peers);
-    exchange_statuses(replica, &mut peers)
+    match exchange_statuses(replica, &mut peers) {
+        // An admitted generation claims its first restart.
+        Role::Candidate(_) => exchange_statuses(replica, &mut peers),
+        role => role,
+    }
 }
 
 /// Sends `peers` the claim of `replica`, if it has one, and relays their statuses. Returns its role.

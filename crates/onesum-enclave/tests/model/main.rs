@@ -63,6 +63,16 @@ fn two_replacements_beside_their_old_processes_are_tolerated_only_with_fencing()
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn two_replacements_and_a_wipe_are_tolerated() {
+    let faults = [Replace(0), Replace(1), Wipe(2)];
+    assert_correct(Scenario {
+        checks_liveness: false,
+        ..build_reduced_scenario(SAME_BALLOT, &faults)
+    });
+}
+
+#[test]
 fn lock_alone_is_no_decision() {
     assert_violation(
         build_scenario(LATER_BALLOT, &[]),

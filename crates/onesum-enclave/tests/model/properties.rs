@@ -6,7 +6,7 @@ use stateright::Property;
 
 use crate::common::ROUND;
 use crate::replicas::{Choice, Evidence, Message, Proposal, Replicas, StateId};
-use crate::system::{Phase, Scenario, State, Weakening};
+use crate::system::{Fault, Phase, Scenario, State, Weakening};
 
 pub const AGREEMENT: &str = "each round decides at most one release and one outcome";
 pub const LOCKING: &str =
@@ -85,12 +85,17 @@ fn can_finish_round(scenario: &Scenario, state: &State) -> bool {
     for process in &state.processes {
         ids[usize::from(replicas.get_state(process.id).index)] = process.id;
     }
-    // One pass gives every replica a status, which a new generation needs of all three peers. The
-    // next claims incarnations, and the last registers them.
-    for index in (0..REPLICA_COUNT).cycle().take(3 * REPLICA_COUNT) {
-        if replicas.get_state(ids[index]).role != Role::Voter {
-            exchange_statuses(&mut ids, index, replicas);
-        }
+    register_replicas(&mut ids, replicas);
+    // Two replacements at once admit each other only after an operator has stopped an old process.
+    if scenario
+        .faults
+        .starts_with(&[Fault::Replace(0), Fault::Replace(1)])
+        && ids[..2]
+            .iter()
+            .all(|&id| replicas.get_state(id).role != Role::Voter)
+    {
+        ids[0] = replicas.declare_predecessor_stopped(ids[0]);
+        register_replicas(&mut ids, replicas);
     }
     let Proposal(own_choice, ballot) = HONEST_PROPOSAL;
     let ballot = if scenario.weakening == Some(Weakening::NoBallots) {
@@ -117,6 +122,15 @@ fn can_finish_round(scenario: &Scenario, state: &State) -> bool {
             })
             .is_some()
     })
+}
+
+/// A restart takes two passes. A new generation waits for that, and then takes three.
+fn register_replicas(ids: &mut [StateId; REPLICA_COUNT], replicas: &mut Replicas) {
+    for index in (0..REPLICA_COUNT).cycle().take(5 * REPLICA_COUNT) {
+        if replicas.get_state(ids[index]).role != Role::Voter {
+            exchange_statuses(ids, index, replicas);
+        }
+    }
 }
 
 fn exchange_statuses(ids: &mut [StateId; REPLICA_COUNT], index: usize, replicas: &mut Replicas) {

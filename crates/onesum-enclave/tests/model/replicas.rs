@@ -5,10 +5,10 @@
 
 use std::collections::HashMap;
 
-use onesum_enclave::Replica;
 use onesum_enclave::message::{
     Ack, Refusal, Reply, Request, Role, Status, Subject, Value, VoteRequest,
 };
+use onesum_enclave::{HostEvidence, Replica};
 use onesum_protocol::{AbortReason, Digest, Outcome, Release, RoundNumber, Signed, Verdict};
 
 use crate::common::*;
@@ -180,6 +180,23 @@ impl Replicas {
         let id = self.insert_state(start_on_host(index, boot_count, host, state));
         self.starts.insert((index, boot_count, host, disk), id);
         id
+    }
+
+    /// Restarts a replacement with the operator's statement that its old process has ended.
+    pub fn declare_predecessor_stopped(&mut self, id: StateId) -> StateId {
+        const BOOT_COUNT: u8 = u8::MAX;
+        let key = (self.get_state(id).index, BOOT_COUNT, 1, Some(id));
+        if let Some(&restarted_id) = self.starts.get(&key) {
+            return restarted_id;
+        }
+        let disk = self.get_state(id).replica.durable_state().cloned();
+        let replica = start_on_host(key.0, key.1, key.2, disk).with_evidence(HostEvidence {
+            is_predecessor_stopped: true,
+            ..HostEvidence::default()
+        });
+        let restarted_id = self.insert_state(replica);
+        self.starts.insert(key, restarted_id);
+        restarted_id
     }
 
     /// Returns `None` if the replica refuses.

@@ -63,7 +63,8 @@ pub struct Scenario {
     /// Whether the aggregator may end a round by sending its outcome.
     pub can_adopt_outcomes: bool,
     /// Sends replica 2 only the first proposal and replica 3 only the second, so that their quorums
-    /// share just the faulty replicas, and has no lock of the last ballot held.
+    /// share just the faulty replicas, and has no lock of the last ballot held. An admitted
+    /// generation registers its first restart at once, at two peers that admitted it.
     pub is_reduced: bool,
     pub checks_liveness: bool,
     pub replicas: Mutex<Replicas>,
@@ -90,8 +91,8 @@ pub struct Process {
     pub id: StateId,
     /// Earlier states, kept only while a later fault can restore one of their disks.
     history: Vec<StateId>,
-    /// By replica index, the states in which peers registered this process's claim.
-    registered_by: [Option<StateId>; 4],
+    /// By replica index, the processes that registered this process's claim, with their states then.
+    registered_by: [Option<(usize, StateId)>; 4],
 }
 
 /// Each names a process first.
@@ -372,12 +373,23 @@ impl Scenario {
         let (peer_id, _) = replicas.deliver_message(peer_id, Message::Register(id))?;
         let mut state = state.clone();
         self.set_process_state(&mut state, peer, peer_id);
-        registered_by[usize::from(peer_index)] = Some(peer_id);
+        registered_by[usize::from(peer_index)] = Some((peer, peer_id));
         if registered_by.iter().flatten().count() >= MIN_PEER_COUNT {
-            let (next_id, _) = replicas.deliver_message(id, Message::CatchUp(registered_by))?;
+            let peer_ids = registered_by.map(|registrar| Some(registrar?.1));
+            let (next_id, _) = replicas.deliver_message(id, Message::CatchUp(peer_ids))?;
             self.set_process_state(&mut state, position, next_id);
             if replicas.get_state(next_id).role != replicas.get_state(id).role {
-                registered_by = [None; 4];
+                state.processes[position].registered_by = [None; 4];
+                let restart_counts = [id, next_id].map(|id| match &replicas.get_state(id).role {
+                    Role::Candidate(claim) => Some(claim.statement.incarnation.restart_count),
+                    _ => None,
+                });
+                if self.is_reduced && restart_counts == [Some(0), Some(1)] {
+                    for (peer, _) in registered_by.into_iter().flatten().take(MIN_PEER_COUNT) {
+                        state = self.register_claim(&state, position, peer, replicas)?;
+                    }
+                }
+                return Some(state);
             }
         }
         state.processes[position].registered_by = registered_by;

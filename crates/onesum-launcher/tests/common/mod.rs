@@ -9,7 +9,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use onesum_enclave::message::{CALL_PATH, Reply, Request};
-use onesum_launcher::{Ceremony, LauncherConfig, LauncherError, measure_binary, run_launcher};
+use onesum_launcher::{
+    Ceremony, LauncherConfig, LauncherError, PermitScope, grant_permit, measure_binary,
+    run_launcher,
+};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Digest, Document, REPLICA_COUNT, Round, RoundNumber, TaskParameters};
 use onesum_quorum::Quorum;
@@ -74,6 +77,8 @@ impl Cluster {
                 server: ServerConfig::new(find_free_address(), Some(server_tls.clone())),
             };
             (ceremony.install_replica(index as u8, &config.platform_secret)).unwrap();
+            let task_digest = fixture.trust.task.digest();
+            grant_permit(&config.platform_secret, task_digest, PermitScope::Directory).unwrap();
             config
         });
         let cluster = Self {

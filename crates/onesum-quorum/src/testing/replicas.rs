@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use onesum_enclave::message::{Refusal, Reply, Request};
-use onesum_enclave::{Enclave, Platform, Provision, Secret, StoredState};
+use onesum_enclave::{
+    Enclave, HostEvidence, Platform, Provision, SealedUpdate, Secret, StoredState,
+};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     Digest, Document, ENCLAVE_MEMORY_CAP_BYTES, EnclaveIdentity, PublicKey, REPLICA_COUNT,
@@ -133,6 +135,19 @@ impl TestReplica {
         self.restart();
     }
 
+    /// Restarts the replica on a host that has lost its memory of the state.
+    pub fn reboot(&self) {
+        self.stop();
+        self.platform.disk.lock().evidence.is_state_unconfirmed = true;
+        self.restart();
+    }
+
+    /// Restarts the replica with the operator's statement that its old process has ended.
+    pub fn declare_predecessor_stopped(&self) {
+        self.platform.disk.lock().evidence.is_predecessor_stopped = true;
+        self.restart();
+    }
+
     /// Starts a second instance from a block-level copy of the whole host.
     pub fn start_clone(&self) -> Arc<Self> {
         Self::start(MemoryPlatform {
@@ -254,6 +269,7 @@ struct Disk {
     sealed_state: Option<Vec<u8>>,
     is_copy: bool,
     is_full: bool,
+    evidence: HostEvidence,
 }
 
 impl Disk {
@@ -284,12 +300,12 @@ struct MemoryPlatform {
 
 impl Platform for MemoryPlatform {
     fn load_provision(&mut self) -> io::Result<Provision> {
-        Ok(Provision::new(
-            &self.trust,
-            self.root_secret.clone(),
-            self.disk.lock().load_state(),
-            self.host_id,
-        ))
+        let disk = self.disk.lock();
+        let root_secret = self.root_secret.clone();
+        Ok(Provision {
+            evidence: disk.evidence.clone(),
+            ..Provision::new(&self.trust, root_secret, disk.load_state(), self.host_id)
+        })
     }
 
     fn generate_secret(&mut self) -> Secret {
@@ -313,12 +329,13 @@ impl Platform for MemoryPlatform {
         Ok(Signed::sign(identity, &self.platform_key))
     }
 
-    fn store_state(&mut self, sealed_state: &[u8]) -> io::Result<()> {
+    fn store_state(&mut self, update: SealedUpdate) -> io::Result<()> {
         let mut disk = self.disk.lock();
         if disk.is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        disk.replace_state(Some(sealed_state.to_vec()));
+        disk.replace_state(Some(update.sealed_state));
+        disk.evidence.is_state_unconfirmed = false;
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::{AbortReason, Hashable, Outcome};
-use onesum_quorum::testing::{TestReplica, TestReplicas};
+use onesum_quorum::testing::{TestReplica, TestReplicas, recover_without};
 use onesum_quorum::{
     LinkError, LinkReply, Quorum, QuorumError, Refusal, ReplicaError, ReplicaLink,
 };
@@ -95,8 +95,29 @@ async fn one_current_or_copied_state_stops_a_second_generation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn ratchet_of_the_absent_replica_stops_a_second_generation() {
+    let mut enclave = TestReplicas::new(1);
+    enclave.fixture = recover_without(&enclave.fixture, ROUND.next(), 3);
+    let quorum = enclave.connect();
+    quorum.generate_ratchet().await.unwrap();
+    assert_all_vote(&enclave).await;
+    (enclave.replicas[..3].iter()).for_each(|replica| replica.wipe());
+    quorum.generate_ratchet().await.unwrap_err();
+    assert_eq!(quorum.probe_replicas().await[0], Err(ReplicaError::Empty));
+
+    // If it is cut off meanwhile, it does not show as a voter beside the second ratchet.
+    let partitioned = connect_without(&enclave, &enclave.replicas, 3);
+    partitioned.generate_ratchet().await.unwrap();
+    let quorum = enclave.connect();
+    quorum.require_ratchet(quorum.fetch_ratchet_id().await.unwrap());
+    let states = quorum.probe_replicas().await;
+    assert!(states[..3].iter().all(Result::is_ok) && states[3].is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn state_of_a_deployment_with_the_same_keys_cannot_vote() {
-    let (enclave, quorum, _) = start_round().await;
+    let (enclave, _, _) = start_round().await;
+    let quorum = enclave.connect();
     let other_disk = enclave.replicas[0].take_snapshot();
     enclave.replicas.iter().for_each(|replica| replica.wipe());
     quorum.generate_ratchet().await.unwrap();

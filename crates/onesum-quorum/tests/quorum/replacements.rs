@@ -1,8 +1,8 @@
 //! Replicas that are replaced while their old processes still run.
 
 use onesum_protocol::{AbortReason, Digest};
-use onesum_quorum::Refusal;
 use onesum_quorum::testing::{TestReplica, build_entries, share_members};
+use onesum_quorum::{Refusal, ReplicaError};
 
 use crate::harness::*;
 
@@ -49,6 +49,18 @@ async fn three_replacements_before_or_after_the_release_allow_one_set() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replica_that_is_listed_twice_counts_once() {
+    let (enclave, quorum, round) = start_round().await;
+    let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
+    let certificate = quorum.decide_outcome(&abort).await.unwrap();
+    let mut replicas = enclave.replicas.clone();
+    replicas[2] = replicas[1].clone();
+    let misconfigured = connect_without(&enclave, &replicas, 3);
+    let error = misconfigured.relay_outcome(&certificate).await.unwrap_err();
+    assert!(error.to_string().contains("enclave_urls"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_replacements_form_no_second_quorum_across_a_partition() {
     let (enclave, _, round) = start_round().await;
     let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
@@ -66,19 +78,26 @@ async fn two_replacements_form_no_second_quorum_across_a_partition() {
         );
         assert_eq!(
             quorum.probe_replicas().await[replaced_index],
-            Err(Refusal::NotRegistered.into())
+            Err(ReplicaError::NotAdmitted)
         );
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_replacements_at_once_both_become_voters() {
+async fn two_replacements_at_once_become_voters_only_once_an_old_process_is_stopped() {
     let (enclave, _, _) = start_round().await;
     let mut replicas = enclave.replicas.clone();
     for replica in &mut replicas[..2] {
         *replica = replica.start_replacement();
     }
-    let states = connect_to(&enclave, &replicas).probe_replicas().await;
+    let quorum = connect_to(&enclave, &replicas);
+    for _ in 0..2 {
+        let states = quorum.probe_replicas().await;
+        assert_eq!(states[..2], [const { Err(ReplicaError::NotAdmitted) }; 2]);
+    }
+    replicas[0].declare_predecessor_stopped();
+    quorum.probe_replicas().await;
+    let states = quorum.probe_replicas().await;
     assert!(states.iter().all(Result::is_ok), "{states:?}");
 }
 
@@ -89,7 +108,7 @@ async fn replacement_that_cannot_become_a_voter_does_not_supersede_the_original(
     let mut replicas = enclave.replicas.clone();
     replicas[0] = replicas[0].start_replacement();
     let states = connect_to(&enclave, &replicas).probe_replicas().await;
-    assert_eq!(states[0], Err(Refusal::NotRegistered.into()));
+    assert_eq!(states[0], Err(ReplicaError::NotAdmitted));
 
     enclave.replicas[0].restart();
     let abort = build_abort(&round, AbortReason::TooFewMembers, 0);

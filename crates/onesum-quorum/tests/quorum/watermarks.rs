@@ -1,6 +1,8 @@
 //! The replicas' watermark registers.
 
-use onesum_protocol::{Digest, MemberList, MemberSet, RoundNumber, Signed, SigningKey};
+use onesum_protocol::{
+    AbortReason, Digest, MemberList, MemberSet, RoundNumber, Signed, SigningKey,
+};
 use onesum_quorum::{Refusal, Watermark};
 
 use crate::harness::*;
@@ -50,6 +52,49 @@ async fn two_replicas_swap_watermarks_after_missing_an_outcome() {
     assert_eq!(swap_watermark(&first).await, Err(refusal.into()));
     let state = quorum.probe_replicas().await.swap_remove(0);
     assert_eq!(state.unwrap().watermarks, [second, ninth]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseded_process_holds_no_watermark_or_outcome_for_a_quorum() {
+    let (enclave, quorum, round) = start_round().await;
+    let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
+    let certificate = quorum.decide_outcome(&abort).await.unwrap();
+    let mut replicas = enclave.replicas.clone();
+    replicas[0] = replicas[0].start_replacement();
+    assert!(connect_to(&enclave, &replicas).probe_replicas().await[0].is_ok());
+    enclave.replicas[3].stop();
+
+    let swap_watermark =
+        |index| quorum.swap_watermark(index, None, sign_watermark(ROUND.next(), 1));
+    swap_watermark(1).await.unwrap();
+    assert_eq!(swap_watermark(0).await, Err(Refusal::Superseded.into()));
+    enclave
+        .connect()
+        .relay_outcome(&certificate)
+        .await
+        .unwrap_err();
+    enclave.connect().fetch_replica_states(3).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_inherits_the_watermarks_up_to_its_registration() {
+    let (enclave, quorum, _) = start_round().await;
+    let mut replicas = enclave.replicas.clone();
+    replicas[0] = replicas[0].start_replacement();
+    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    for (expected, new) in [(None, &low), (Some(low.statement), &high)] {
+        connect_without(&enclave, &replicas, 3)
+            .probe_replicas()
+            .await;
+        for index in 0..3 {
+            quorum
+                .swap_watermark(index, expected, new.clone())
+                .await
+                .unwrap();
+        }
+    }
+    let mut states = connect_to(&enclave, &replicas).probe_replicas().await;
+    assert_eq!(states.swap_remove(0).unwrap().watermarks, [high]);
 }
 
 fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {

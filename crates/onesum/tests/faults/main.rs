@@ -4,7 +4,7 @@ mod proxy;
 mod support;
 
 use onesum_enclave::message::Reply;
-use onesum_launcher::StateFile;
+use onesum_launcher::{StateFile, get_memory_directory};
 use onesum_protocol::RoundNumber;
 use onesum_sim::checker::Promise;
 use onesum_sim::history::Event;
@@ -159,6 +159,10 @@ async fn the_double_vote_of_two_rolled_back_replicas_is_caught() {
         .chain(&["enclave-0", "enclave-1", "enclave-2"])
     {
         cluster.kill(name).unwrap();
+    }
+    // A host that has not rebooted would detect the rollback.
+    for platform_key in &cluster.get_trust().platform_keys[..2] {
+        std::fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
     }
     for (name, state, file) in backups {
         // As after a block-level rollback, the old state has a valid binding.

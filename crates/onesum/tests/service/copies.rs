@@ -9,7 +9,9 @@ use std::process::Command;
 
 use onesum_client::npy;
 use onesum_cluster::{Backend, layout};
-use onesum_launcher::{STATE_FILE_NAME, StateFile, StoredState};
+use onesum_launcher::{
+    PermitScope, STATE_FILE_NAME, StateFile, StoredState, get_memory_directory, grant_permit,
+};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{STATUS_PATH, Status, build_outcome_path};
 use onesum_testing::wait_until_async;
@@ -59,6 +61,7 @@ async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
 
     stop_nodes(&mut service);
     revert_to_snapshot(&service);
+    erase_host_memory(&service);
     service.start_nodes().await;
     assert_eq!(
         service.fetch_status().await.open_round.unwrap().round,
@@ -87,6 +90,7 @@ async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
     stop_nodes(&mut service);
     empty_directory(&service.workspace.resolve("task"));
     copy_contents(&service, "image", "task");
+    renew_permits(&service);
     service.start_nodes().await;
     let repeated_round = service.wait_for_round(1).await.round;
     let [original_key, repeated_key] =
@@ -281,7 +285,7 @@ pub fn copy_contents(service: &Service, source: &str, destination: &str) {
 
 /// Gives `task` the contents of `snapshot`. As after the revert of a block device, every file keeps
 /// its identity, and each sealed state is bound to the file that holds it.
-fn revert_to_snapshot(service: &Service) {
+pub fn revert_to_snapshot(service: &Service) {
     let [task, snapshot] = ["task", "snapshot"].map(|path| service.workspace.resolve(path));
     for path in list_files(&task) {
         let saved_path = snapshot.join(path.strip_prefix(&task).unwrap());
@@ -302,5 +306,26 @@ fn revert_to_snapshot(service: &Service) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::copy(saved_path, path).unwrap();
         }
+    }
+}
+
+/// Deletes what the stopped launchers keep in memory, as a reboot does.
+pub fn erase_host_memory(service: &Service) {
+    for platform_key in &service.cluster.get_trust().platform_keys {
+        fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
+    }
+}
+
+/// Lets empty replicas generate a second ratchet in epoch 0, as a snapshot from before the first
+/// start does after a reboot.
+pub fn renew_permits(service: &Service) {
+    let task_digest = service.cluster.get_trust().task.digest();
+    for name in ENCLAVES {
+        let path = service
+            .cluster
+            .get_directory()
+            .join(name)
+            .join(layout::PLATFORM_SECRET_FILE);
+        grant_permit(&path, task_digest, PermitScope::Directory).unwrap();
     }
 }

@@ -6,7 +6,7 @@ use onesum_cluster::Backend;
 use onesum_testing::wait_until_async;
 
 use crate::copies::{
-    FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch, wait_for_halt,
+    FIRST_RECOVERED_ROUND, copy_contents, renew_permits, stop_nodes, wait_for_epoch, wait_for_halt,
 };
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
 use crate::support::build_http_client;
@@ -39,6 +39,7 @@ async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
     service.run_operator_command("backup backup");
 
     replace_deployment(&mut service, "image");
+    renew_permits(&service);
     service.cluster.start_all().unwrap();
     let (http, url) = (
         build_http_client(service.cluster.get_trust()),

@@ -1,0 +1,114 @@
+//! What a launcher remembers in a memory file system, where the revert of a disk does not reach.
+//!
+//! It outlasts every process, and ends with the host's boot or the container.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_fs::{FileIdentity, get_parent_directory};
+use onesum_protocol::{Digest, Document, PublicKey, generate_secret};
+use rustix::process::geteuid;
+
+const RECORD_NAME_CONTEXT: &str = "onesum v4 state record name";
+
+/// Identifies one store of a state. It precedes the sealed state on disk, and the host remembers the
+/// latest.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StateVersion {
+    /// Random, and new whenever a launcher finds no version in the host's memory.
+    pub memory_id: Digest,
+    /// Rises with each store of a state that holds a ratchet.
+    pub sequence: u64,
+}
+
+impl Document for StateVersion {
+    const NAME: &'static str = "state version";
+    const MAGIC: [u8; 4] = *b"1SSV";
+}
+
+impl StateVersion {
+    pub fn generate() -> Self {
+        Self {
+            memory_id: Digest(*generate_secret()),
+            sequence: 0,
+        }
+    }
+
+    /// Removes the version from the start of `contents`. Releases before 0.4.0 stored none.
+    pub fn take_prefix(contents: &mut Vec<u8>) -> Option<Self> {
+        let mut remainder = contents.as_slice();
+        let (Self::MAGIC, Self::VERSION, version) =
+            BorshDeserialize::deserialize(&mut remainder).ok()?
+        else {
+            return None;
+        };
+        *contents = remainder.to_vec();
+        Some(version)
+    }
+}
+
+/// Returns the directory in which this user's launchers remember the replica with `platform_key`.
+pub fn get_memory_directory(platform_key: &PublicKey) -> PathBuf {
+    format!("/dev/shm/onesum-{}/{platform_key}", geteuid().as_raw()).into()
+}
+
+pub(crate) struct HostMemory {
+    directory: PathBuf,
+    /// Overwritten in place, so that a full file system fails no store.
+    version_file: File,
+}
+
+impl HostMemory {
+    /// Also returns the remembered version, or a new one. Each copy of `platform_secret` has its own,
+    /// so a copy of a deployment that runs beside the original does not invalidate that one's state.
+    pub fn open(directory: PathBuf, platform_secret: &Path) -> io::Result<(Self, StateVersion)> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&directory)?;
+        // Any user can create entries in the memory file system's root.
+        if get_parent_directory(&directory).symlink_metadata()?.uid() != geteuid().as_raw() {
+            return Err(io::Error::other("another user owns its parent directory"));
+        }
+        let identity = FileIdentity::from_path(platform_secret)?;
+        let name = Digest::hash_in_context(RECORD_NAME_CONTEXT, &identity);
+        let mut version_file = (File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false))
+        .open(directory.join(format!("state-{name}")))?;
+        let mut contents = Vec::new();
+        version_file.read_to_end(&mut contents)?;
+        let memory = Self {
+            directory,
+            version_file,
+        };
+        if !contents.is_empty() {
+            let version = StateVersion::from_bytes(&contents).map_err(io::Error::other)?;
+            return Ok((memory, version));
+        }
+        let version = StateVersion::generate();
+        memory.remember_version(version)?;
+        Ok((memory, version))
+    }
+
+    pub fn remember_version(&self, version: StateVersion) -> io::Result<()> {
+        self.version_file.write_all_at(&version.to_bytes(), 0)
+    }
+
+    pub fn remember_used_permit(&self, permit_id: Digest) -> io::Result<()> {
+        File::create(self.build_permit_path(permit_id)).map(drop)
+    }
+
+    pub fn has_used_permit(&self, permit_id: Digest) -> io::Result<bool> {
+        self.build_permit_path(permit_id).try_exists()
+    }
+
+    fn build_permit_path(&self, permit_id: Digest) -> PathBuf {
+        self.directory.join(format!("permit-{permit_id}"))
+    }
+}

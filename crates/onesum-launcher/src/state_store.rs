@@ -1,0 +1,150 @@
+//! Compares a replica's disk with its permit and with the host's memory, and keeps all three current.
+//!
+//! A state reaches the disk before its version reaches the memory, and no reply leaves before both.
+//! So a disk whose sequence number is below the remembered one has been reverted.
+
+use std::{fs, io};
+
+use onesum_enclave::{HostEvidence, SealedUpdate, StoredState};
+use onesum_fs::ignore_not_found;
+use onesum_protocol::{Digest, Document, Trust};
+
+use crate::error::map_file_error;
+use crate::host_memory::{HostMemory, StateVersion, get_memory_directory};
+use crate::permit::PermitFile;
+use crate::{LauncherConfig, LauncherError, StateFile};
+
+/// In a state directory: the operator's statement that no earlier process of the replica runs. The
+/// next start removes it, and needs only two peers.
+const PREDECESSOR_STOPPED_FILE_NAME: &str = "predecessor.stopped";
+
+pub(crate) struct StateStore {
+    pub file: StateFile,
+    permit_file: PermitFile,
+    /// `None` if the host has no usable memory file system.
+    memory: Option<HostMemory>,
+    version: StateVersion,
+    /// The epoch of the last stored ratchet, whose permit has been erased.
+    active_epoch: Option<Digest>,
+}
+
+impl StateStore {
+    /// The caller must hold the lock on the platform secret, and have checked `replica_index`.
+    pub fn open(
+        config: &LauncherConfig,
+        trust: &Trust,
+    ) -> Result<(Self, StoredState, HostEvidence), LauncherError> {
+        let directory =
+            get_memory_directory(&trust.platform_keys[usize::from(config.replica_index)]);
+        let (memory, version) = match HostMemory::open(directory.clone(), &config.platform_secret) {
+            Ok((memory, version)) => (Some(memory), version),
+            Err(error) => {
+                tracing::warn!(path = %directory.display(), %error, "cannot use the memory file system, so each start counts as a reboot");
+                (None, StateVersion::generate())
+            }
+        };
+        let mut store = Self {
+            file: StateFile::new(&config.state_directory),
+            permit_file: PermitFile::new(&config.platform_secret),
+            memory,
+            version,
+            active_epoch: None,
+        };
+        let (stored_state, is_state_unconfirmed) =
+            (store.load_state()).map_err(map_file_error("read", &store.file.path))?;
+        let excluded_epochs = (store.list_excluded_epochs(trust.task.root().digest()))
+            .map_err(map_file_error("read", &store.permit_file.path))?;
+        let statement_path = config.state_directory.join(PREDECESSOR_STOPPED_FILE_NAME);
+        // A read-only file system refuses the removal even of a missing file.
+        let is_predecessor_stopped = statement_path.exists();
+        if is_predecessor_stopped {
+            fs::remove_file(&statement_path).map_err(map_file_error("remove", &statement_path))?;
+        }
+        let evidence = HostEvidence {
+            excluded_epochs,
+            is_state_unconfirmed,
+            is_predecessor_stopped,
+        };
+        Ok((store, stored_state, evidence))
+    }
+
+    /// On `Ok`, the state is durable, and every earlier state with a ratchet counts as a copy.
+    pub fn store_state(&mut self, update: &SealedUpdate) -> io::Result<()> {
+        // A replica that starts without its disk must not invalidate that disk.
+        let increment = update.active_epoch.is_some().into();
+        self.version.sequence = self.version.sequence.saturating_add(increment);
+        (self.file).store_state(&[&self.version.to_bytes()[..], &update.sealed_state].concat())?;
+        let Some(epoch) = update.active_epoch else {
+            return Ok(());
+        };
+        if let Some(memory) = &self.memory {
+            memory.remember_version(self.version)?;
+        }
+        if self.active_epoch != Some(epoch) {
+            self.consume_permit(epoch).map_err(|error| {
+                io::Error::other(map_file_error("erase", &self.permit_file.path)(error))
+            })?;
+            self.active_epoch = Some(epoch);
+        }
+        Ok(())
+    }
+
+    /// Also returns whether the state may be reverted. It logs why the replica starts empty if it does.
+    fn load_state(&mut self) -> io::Result<(StoredState, bool)> {
+        let mut state = self.file.load_state()?;
+        let version = match &mut state {
+            StoredState::Current(contents) | StoredState::Foreign(contents) => {
+                StateVersion::take_prefix(contents)
+            }
+            StoredState::Missing => None,
+        };
+        let sequence = version.map_or(0, |version| version.sequence);
+        // No earlier release left a version in memory, so the operator's upgrade confirms its state.
+        let is_unconfirmed =
+            version.is_some_and(|version| version.memory_id != self.version.memory_id);
+        let path = self.file.path.display();
+        match state {
+            StoredState::Current(contents) if sequence < self.version.sequence => {
+                tracing::warn!(%path, "the sealed state is older than one that this host has stored, so its disk was reverted; the replica starts empty and recovers from two others");
+                state = StoredState::Foreign(contents);
+            }
+            StoredState::Current(_) => {}
+            StoredState::Missing => {
+                tracing::info!(%path, "there is no sealed state; the replica recovers from two others, or generates a new task's ratchet with them");
+            }
+            StoredState::Foreign(_) => {
+                tracing::warn!(%path, "the sealed state was copied, restored or overwritten, so it may lack later votes; the replica starts empty and recovers from two others");
+            }
+        }
+        self.version.sequence = self.version.sequence.max(sequence);
+        Ok((state, is_unconfirmed))
+    }
+
+    fn list_excluded_epochs(&self, first_epoch: Digest) -> io::Result<Vec<Digest>> {
+        let mut epochs = vec![first_epoch];
+        let Some((permit, is_valid)) = self.permit_file.read_permit()? else {
+            return Ok(epochs);
+        };
+        let is_used =
+            (self.memory.as_ref()).map_or(Ok(false), |memory| memory.has_used_permit(permit.id))?;
+        epochs.retain(|epoch| *epoch != permit.task_digest);
+        if is_used || !is_valid {
+            tracing::warn!(path = %self.permit_file.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
+            epochs.push(permit.task_digest);
+        }
+        Ok(epochs)
+    }
+
+    /// Reads the permit again, since `onesum recover` may have replaced it after the start.
+    fn consume_permit(&self, epoch: Digest) -> io::Result<()> {
+        let permit = self.permit_file.read_permit()?;
+        let Some((permit, _)) = permit.filter(|(permit, _)| permit.task_digest == epoch) else {
+            return Ok(());
+        };
+        if let Some(memory) = &self.memory {
+            // An administrator may have emptied the memory file system.
+            ignore_not_found(memory.remember_used_permit(permit.id))?;
+        }
+        self.permit_file.erase_permit()
+    }
+}
