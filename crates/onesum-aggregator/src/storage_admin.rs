@@ -207,7 +207,8 @@ impl StorageAdmin {
 async fn select_listed(blobs: &BlobStore, names: Vec<BlobName>) -> Result<Vec<BlobName>> {
     let mut listed = Vec::new();
     for name in names {
-        if blobs.list(&name.directory).await?.contains(&name) {
+        let listing = blobs.read_listing(&name.directory).await?;
+        if listing.names.contains(&name) || !listing.is_complete {
             listed.push(name);
         }
     }

@@ -81,6 +81,8 @@ impl StoreMonitor {
     /// Returns only after an error.
     async fn follow_stores(&self, head: &Head) -> Result<()> {
         let StoreBinder { ledger, stores, .. } = &self.binder;
+        // A drain must not wait for a read of the ledger. The attempt below reports any error.
+        let _retried = stores.apply_changes(&head.get_store_changes());
         let apply_changes = || async {
             assign_recorded_ids(&**ledger, stores).await?;
             // Only a change of this node's `stores` can make the ledger's changes invalid.
