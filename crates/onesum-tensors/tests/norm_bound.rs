@@ -171,6 +171,27 @@ fn the_weight_of_an_accepted_upload_counts_as_about_four_members_at_most() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one weight scales the mean")]
+fn one_weight_scales_the_mean_by_under_a_percent_if_typical_weights_are_small() {
+    let schema = build_schema(32, 60_000, None, 4);
+    let norm_bound = schema.select_norm_bound(None).ok();
+    let layout = Layout::new(schema.dimension(), 32, MAX_CLIENTS, norm_bound).unwrap();
+    let mut hostile = encode_update(&schema, &[0.0; 4], 0, 60_000);
+    hostile.iter_mut().for_each(|value| *value = -*value);
+    assert_eq!(ClippedUpdate::check(&layout, &hostile, &[]), Ok(false));
+
+    let honest = encode_update(&schema, &[0.01; 4], 0, 600);
+    let sum: Vec<_> = (honest.iter().zip(&hostile))
+        .map(|(&a, &b)| i64::from(HONEST_COUNT) * i64::from(a) + i64::from(b))
+        .collect();
+    let factor = decode_sum(&schema, &sum).0[0] / 0.01;
+    assert!(
+        (factor - 1.0).abs() < 0.01,
+        "known issue: one weight scales the mean by {factor}"
+    );
+}
+
+#[test]
 fn only_a_large_model_trades_precision_for_upload_size() {
     // The float count, `max_weight` and `clip_norm`; then the expected bits and units of 10 kB.
     for (float_count, max_weight, clip_norm, expected) in [

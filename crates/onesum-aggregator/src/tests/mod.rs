@@ -13,6 +13,7 @@ mod halts;
 mod harness;
 mod imports;
 mod interference;
+mod known_issues;
 mod ledger_marks;
 mod ledger_view;
 mod model_files;

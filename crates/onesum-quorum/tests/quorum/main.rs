@@ -6,6 +6,7 @@ mod decisions;
 mod epochs;
 mod generation;
 mod harness;
+mod known_issues;
 mod replacements;
 mod rounds;
 mod validation;

@@ -1,0 +1,199 @@
+//! Promises that the README's known issues break. Each test panics at its promise's assertion.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use onesum_crypto::ClippedUpdate;
+use onesum_crypto::testing::{Part, prepare_altered_upload};
+use onesum_enclave::message::{Call, Reply, Request};
+use onesum_protocol::testing::{Fault as UploadFault, sign_custom_upload};
+use onesum_protocol::{Document, Round, RoundChallenge, RoundNumber, ValidationReply, api};
+use onesum_quorum::testing::TestReplicas;
+use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
+use onesum_storage::Backend;
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+use tokio_util::sync::CancellationToken;
+
+use super::harness::{Cluster, Phone, TestNode, crash};
+use crate::blobs::CHECKPOINTS;
+
+/// Returns whether the final answer to the upload of `phone` is a receipt.
+async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
+    wait_for_value(async || match node.upload(phone).await {
+        Err(problem) if problem.retry => None,
+        result => Some(result.is_ok()),
+    })
+    .await
+}
+
+/// The lying replica has the body of `accomplice`, and answers its query before the others do.
+struct CollusionLink {
+    replica: Arc<dyn ReplicaLink>,
+    is_lying: bool,
+    round: Round,
+    accomplice: Phone,
+    has_lied: CancellationToken,
+}
+
+#[async_trait]
+impl ReplicaLink for CollusionLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        let mut link_reply = self.replica.send_request(request.clone()).await?;
+        let query = match Call::from_bytes(&request).unwrap().request {
+            Request::ValidateUpload(query) if query.device_id == self.accomplice.device.id() => {
+                query
+            }
+            _ => return Ok(link_reply),
+        };
+        if !self.is_lying {
+            self.has_lied.cancelled().await;
+            return Ok(link_reply);
+        }
+        let mut reply = Reply::from_bytes(&link_reply.frame).unwrap();
+        if let Reply::Validation(ValidationReply::Share(bytes)) = &mut reply {
+            let challenge_seed = *borsh::to_vec(&query).unwrap().last_chunk().unwrap();
+            let entry = self.round.validate_entry(&self.accomplice.entry).unwrap();
+            let mut validator =
+                RoundChallenge::new(&self.round, &challenge_seed).create_validator(&entry);
+            validator.update(&self.accomplice.body);
+            let mut share =
+                onesum_crypto::Reply::from_bytes(self.round.task().layout(), bytes).unwrap();
+            validator.finalize().unwrap().forge_reply(&mut share);
+            *bytes = share.to_bytes().to_vec();
+            link_reply.frame = reply.to_bytes().into();
+            self.has_lied.cancel();
+        }
+        Ok(link_reply)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a lying replica aborts the round")]
+async fn one_lying_replica_and_one_device_abort_no_round() {
+    let cluster = Cluster::new(2);
+    let announcement = cluster
+        .enclave
+        .connect()
+        .fetch_announcement(RoundNumber::FIRST)
+        .await;
+    let round = announcement.unwrap().verify(cluster.trust()).unwrap();
+    let device = cluster.enclave.fixture.derive_device(0);
+    let accomplice = Phone::prepare_faulty(&round, device, UploadFault::WrongKey);
+    let (mut links, has_lied) = (cluster.enclave.to_links(), CancellationToken::new());
+    for (index, link) in links.iter_mut().enumerate() {
+        *link = Arc::new(CollusionLink {
+            replica: link.clone(),
+            is_lying: index == 0,
+            round: round.clone(),
+            accomplice: accomplice.clone(),
+            has_lied: has_lied.clone(),
+        });
+    }
+    let quorum = Quorum::with_links(cluster.trust().clone(), links);
+    let node = cluster
+        .spawn_node_with(|dependencies| dependencies.quorum = quorum)
+        .await;
+    let is_member = upload_until_verdict(&node, &accomplice).await;
+    let honest = cluster.fill_round(&node, 1_000).await;
+    cluster.close_round().await;
+    let outcome = cluster.fetch_outcome(&node, round.number()).await;
+    let reason = outcome.outcome().verdict.abort_reason();
+    assert!(
+        !is_member || reason.is_none(),
+        "known issue: a lying replica aborts the round with {reason:?}"
+    );
+    cluster.assert_published(&node, &honest).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a lost checkpoint blocks the round")]
+async fn a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator() {
+    const MAX_ATTEMPT_COUNT: usize = 8;
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    for store in &cluster.stores {
+        for name in store.list(CHECKPOINTS).await.unwrap() {
+            store.delete(&name).await.unwrap();
+        }
+    }
+    let node = cluster.start_node().await;
+
+    // Each attempt to finalize looks for an operator's abort. The fault only counts these reads.
+    let attempt_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&attempt_count);
+    node.faults.inject_always(Fault::FailBefore, move |call| {
+        counter.fetch_add(
+            call.matches(CallKind::Get, "/abort").into(),
+            Ordering::Relaxed,
+        );
+        false
+    });
+    cluster.close_round().await;
+    let path = api::build_outcome_path(RoundNumber::FIRST);
+    wait_for_value(async || {
+        assert!(
+            attempt_count.load(Ordering::Relaxed) <= MAX_ATTEMPT_COUNT,
+            "known issue: a lost checkpoint blocks the round after {MAX_ATTEMPT_COUNT} attempts"
+        );
+        node.get(&path).await.ok()
+    })
+    .await;
+}
+
+/// Replaces the update of `phone` by `first_value` and zeros, with an honest proof.
+fn set_first_value(round: &Round, phone: &mut Phone, first_value: i64) {
+    let layout = round.task().layout();
+    let (zeros, mut body) = (vec![0; layout.dimension()], vec![0; layout.upload_size()]);
+    let update = ClippedUpdate::new(layout, &zeros, &[], &[0; 32]).unwrap();
+    let mut alter_part = |part: Part<'_>| {
+        if let Part::Slots(slots) = part {
+            slots[0] = first_value;
+        }
+    };
+    let entry = sign_custom_upload(
+        round,
+        &phone.device,
+        &rand::random(),
+        |parameters, id, seed| {
+            prepare_altered_upload(parameters, id, seed, &update, &mut body, &mut alter_part)
+        },
+    );
+    (phone.entry, phone.body) = (entry.unwrap(), body.into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the verified sum has wrapped")]
+async fn accepted_uploads_do_not_wrap_the_sum_of_an_earlier_task_without_a_norm_bound() {
+    let cluster = Cluster::with_enclave(TestReplicas::with_parameters(|parameters| {
+        (parameters.dimension, parameters.max_clients) = (4_096, 1_100);
+        parameters.norm_bound = None;
+    }));
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let honest = cluster.fill_round(&node, 1_000).await;
+    // The norm of 4,096 values of 2^31.
+    let first_value = 1 << 37;
+    let mut colluders = cluster.prepare_phones(&round, 40);
+    (colluders.iter_mut()).for_each(|phone| set_first_value(&round, phone, first_value));
+    let uploads = colluders
+        .iter()
+        .map(|phone| upload_until_verdict(&node, phone));
+    let accepted_count: i64 = join_all(uploads).await.into_iter().map(i64::from).sum();
+    cluster.close_round().await;
+
+    let outcome = cluster.fetch_outcome(&node, round.number()).await;
+    let path = api::build_sum_path(round.number());
+    let file = wait_for_value(async || node.get(&path).await.ok()).await;
+    let honest_sum: i64 = honest.iter().map(|phone| i64::from(phone.update[0])).sum();
+    assert_eq!(
+        outcome.verify_sum(&file).unwrap().values()[0],
+        honest_sum + accepted_count * first_value,
+        "known issue: the verified sum has wrapped"
+    );
+}
