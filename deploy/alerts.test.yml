@@ -180,6 +180,18 @@ tests:
         eval_time: 70m
         exp_samples: []
 
+  - name: an idle task raises no alert after early uploads and a skipped round
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x57 57000x23 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x60 1x20 }
+      - { series: 'onesum_last_outcome_members{job="onesum", instance="a"}', values: 3000x61 0x19 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[80m]))
+        eval_time: 80m
+        exp_samples: []
+
   - name: an export of the ratchet pages, but a count that falls does not
     interval: 1m
     input_series:

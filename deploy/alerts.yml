@@ -137,13 +137,17 @@ groups:
             / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.25)
 
       - alert: OnesumReceiptRateLow
-        expr: onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
+        expr: |
+          onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
+            unless min(onesum_awaiting_model{job="onesum"}) == 1
         labels: { severity: page }
         annotations:
           summary: Receipts are at under a quarter of the last hour's rate. If no other alert names a cause, check the load balancer and the devices' model.
 
       - alert: OnesumMemberCountFalling
-        expr: max(onesum_last_outcome_members{job="onesum"}) < 0.5 * max(avg_over_time(onesum_last_outcome_members{job="onesum"}[1h]))
+        expr: |
+          max(onesum_last_outcome_members{job="onesum"}) < 0.5 * max(avg_over_time(onesum_last_outcome_members{job="onesum"}[1h]))
+            unless min(min_over_time(onesum_awaiting_model{job="onesum"}[4m])) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -23,6 +23,8 @@ def main():
         2,
         "--dimension",
         DIMENSION,
+        "--norm-bound",
+        500_000_000,
         "--round-seconds",
         600,
         "--memory-budget-mib",

@@ -1,0 +1,15 @@
+# An idle task paged the operator
+
+**Found by.** A model-run test of the alerts, with a real Prometheus.
+
+**Symptom.** `OnesumReceiptRateLow` fired while the task awaited its model, after a round whose devices had all uploaded at its start.
+
+**Cause.** The rate's six-minute window still held the rest of that round's intake time after its receipts had left it. No rule but the one for
+aborts asked whether the task was idle, so a skipped round also raised `OnesumMemberCountFalling`.
+
+**Fix.** The first alert is off while every node awaits a model. The second is off after four idle minutes: it waits five, and the short wait for a
+model between two rounds must not restart that wait.
+
+**Test.** "an idle task raises no alert after early uploads and a skipped round" in deploy/alerts.test.yml failed before the fix.
+
+**Cost.** During a real collapse, the page resolves while a round awaits its model, and fires again when it has one.
