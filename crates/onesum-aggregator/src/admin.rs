@@ -1,22 +1,24 @@
 //! An operator's commands. Each is a ledger write that the running aggregators act on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{
-    DeviceId, EpochChain, OWNER_THRESHOLD, RoundNumber, SignedEpoch, SigningKey, Trust,
-    generate_secret,
+    DeviceId, EpochChain, OWNER_THRESHOLD, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, SignedEpoch,
+    SigningKey, Trust, generate_secret,
 };
-use onesum_quorum::SharedMembers;
+use onesum_quorum::{Quorum, ReplicaError, SharedMembers};
 use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
+use onesum_transport::ClientTls;
 use url::Url;
 
 use crate::config::AggregatorConfig;
-use crate::error::AggregatorError;
+use crate::error::{AggregatorError, LedgerMismatch};
 use crate::ledger::{
     Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
 };
-use crate::recovery::{KnownState, plan_epoch};
+use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 
 /// A task that takes uploads writes its clock within this time, also while its leader changes.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(3);
@@ -141,6 +143,46 @@ impl Admin {
         Ok(true)
     }
 
+    /// Asks the replicas at `enclave_urls`, of which none need answer, before a recovery.
+    /// Returns why `onesum restore` is due, if it is. Their latest outcome becomes the pending witness if
+    /// the ledger lacks it, so that the gap begins after it.
+    pub async fn compare_with_replicas(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<Option<LedgerMismatch>, AggregatorError> {
+        let quorum = Quorum::connect(self.read_trust().await?, enclave_urls, tls)?;
+        let states = quorum.probe_replicas().await;
+        let (trust, head) = self.read_epoch_and_head().await?;
+        if let Some((head, last)) = head.zip(quorum.get_last_outcome())
+            && last.statement.round() >= head.pending_round()
+        {
+            // A conflict comes from a running aggregator, which records that outcome itself.
+            let _ = (self
+                .ledger
+                .commit(head.build_pending_witness(&build_witness(last))))
+            .await?;
+        }
+        if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
+            return Ok(Some(LedgerMismatch::LostEpoch));
+        }
+        let held_marks: BTreeMap<_, _> = ((0..).zip(states))
+            .filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark)))
+            .collect();
+        if held_marks.len() < QUORUM_SIZE {
+            return Ok(None);
+        }
+        let unused_key = SigningKey::generate();
+        let marks = LedgerMarks::new(trust, unused_key, quorum, self.ledger.clone());
+        marks.find_mismatch(&held_marks).await
+    }
+
+    /// Returns the open round's duration without extensions, unless the ledger is empty.
+    pub async fn read_round_duration(&self) -> Result<Option<Duration>, AggregatorError> {
+        Ok((self.read_head().await?)
+            .map(|head| Duration::from_millis(head.clock.value.duration_ms)))
+    }
+
     /// Reads the members of a round without an outcome, in a task with `max_clients`.
     pub async fn read_members(
         &self,
@@ -166,9 +208,7 @@ impl Admin {
             .chain([known_epochs])
             .map(|chain| Ok(trust.with_epochs(chain)?.task))
             .collect::<Result<Vec<_>, AggregatorError>>()?;
-        let pending_witness =
-            (head.as_ref()).and_then(|head| Some(&head.pending_witness.as_ref()?.value));
-        let outcomes: Vec<_> = (pending_witness
+        let outcomes: Vec<_> = (witness
             .and_then(|witness| witness.outcome.as_ref())
             .into_iter())
         .chain(head.as_ref().and_then(Head::last_certificate))

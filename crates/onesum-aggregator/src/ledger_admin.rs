@@ -90,10 +90,35 @@ impl LedgerAdmin {
             .read_head()
             .await?
             .ok_or(AggregatorError::EmptyLedger)?;
-        merge_revocations(&*self.ledger, head.get_lineage().revocation_count, saved).await?;
-        self.marks
-            .adopt_ledger(saved.revocation_count, lost_revocations)
-            .await
+        let old_count = head.get_lineage().revocation_count;
+        let old_devices = read_revoked_devices(&*self.ledger, "").await?;
+        let (saved_count, saved_devices) = (saved.revocation_count, saved.revoked_devices);
+        merge_revocations(&*self.ledger, old_count, saved).await?;
+        self.raise_revocation_count(saved_count).await?;
+        let is_adopted = self.marks.adopt_ledger(lost_revocations).await?;
+
+        // No count may stand for two sets of devices, or a later restore would take one for the other.
+        let count = self.raise_revocation_count(saved_count).await?;
+        let devices = read_revoked_devices(&*self.ledger, "").await?;
+        let is_count_reused = match count == saved_count {
+            true => devices != saved_devices,
+            false => count == old_count && devices != old_devices,
+        };
+        while is_count_reused && !self.confirm_revocations(&[], true).await? {}
+        Ok(is_adopted)
+    }
+
+    /// Returns the ledger's count of revoke commands, after raising it to `min_count`.
+    async fn raise_revocation_count(&self, min_count: u64) -> Result<u64> {
+        loop {
+            let head = (self.read_head().await?).ok_or(AggregatorError::EmptyLedger)?;
+            let mut lineage = head.get_lineage();
+            if lineage.revocation_count >= min_count {
+                return Ok(lineage.revocation_count);
+            }
+            lineage.revocation_count = min_count;
+            let _read_back = (self.ledger.commit(head.build_lineage_change(lineage))).await?;
+        }
     }
 
     /// Compares certificates with the ledger, the replicas and the stores `blobs`.

@@ -46,7 +46,7 @@ pub enum ClusterError {
     )]
     NotHalted(String),
     #[error(
-        "{0} has another ledger than the enclave replicas recorded; run `onesum restore` instead. A recovery would discard their record of revocations and models; to accept that, pass --force"
+        "{0} has another ledger than the enclave replicas recorded; run `onesum restore` instead. A recovery would abort the rounds that a restore can still finish; to accept that, pass --force"
     )]
     RestoreRequired(String),
     #[error(

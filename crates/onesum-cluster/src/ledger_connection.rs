@@ -1,6 +1,6 @@
 //! Connects an operator's command to the ledger of a deployment, whose nodes may be stopped.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use onesum_aggregator::{Admin, AggregatorConfig, AggregatorError};
@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Dropping it kills the etcd members that were started for it, and deletes its certificate.
 pub(crate) struct LedgerConnection {
     pub admin: Admin,
+    /// The replicas accept it too.
+    pub tls: ClientTls,
     _etcd_members: Vec<(String, NodeProcess)>,
     _key_directory: TempDir,
 }
@@ -56,6 +58,7 @@ impl Deployment {
                 result => {
                     return Ok(LedgerConnection {
                         admin: result.map_err(Box::new)?,
+                        tls,
                         _etcd_members: members,
                         _key_directory: key_directory,
                     });
@@ -85,8 +88,11 @@ impl Deployment {
         }
     }
 
-    /// Reads the first aggregator's settings, which the operator may have edited.
-    fn read_ledger_config(&self) -> Result<(LedgerConfig, ClientTls), ClusterError> {
+    /// Reads the first aggregator's settings on one host, which the operator may have edited. Returns
+    /// them with the directory to which their paths are relative.
+    pub(crate) fn read_aggregator_config(
+        &self,
+    ) -> Result<(AggregatorConfig, PathBuf), ClusterError> {
         let nodes = manifest::read_manifest(&self.directory)?;
         let aggregator = nodes.iter().find(|node| node.role == Role::Aggregator);
         let aggregator = aggregator.ok_or_else(|| {
@@ -94,7 +100,14 @@ impl Deployment {
             ClusterError::from_contents(&path, "it lists no aggregator")
         })?;
         let directory = self.directory.join(&aggregator.name);
-        let config: AggregatorConfig = files::read_toml(&directory.join(layout::CONFIG_FILE))?;
+        Ok((
+            files::read_toml(&directory.join(layout::CONFIG_FILE))?,
+            directory,
+        ))
+    }
+
+    fn read_ledger_config(&self) -> Result<(LedgerConfig, ClientTls), ClusterError> {
+        let (config, directory) = self.read_aggregator_config()?;
         let ledger = match config.ledger {
             LedgerConfig::Sqlite { path } => LedgerConfig::Sqlite {
                 path: directory.join(path),

@@ -11,6 +11,7 @@ use onesum_aggregator::Admin;
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, SigningKey, Task};
 
 use crate::files::{self, Mode};
+use crate::ledger_connection::LedgerConnection;
 use crate::readiness::Prober;
 use crate::{ClusterError, Deployment, Role, layout};
 
@@ -44,6 +45,7 @@ impl Deployment {
         if !options.is_forced && (connection.admin.is_clock_running().await).map_err(Box::new)? {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
+        self.check_ledger(&connection, options.is_forced).await?;
         (self.begin_epoch(&connection.admin, &owner_keys, options.absent_replica)).await
     }
 
@@ -61,7 +63,8 @@ impl Deployment {
         // Stored first, so that no later epoch has this one's recovery_count or first round.
         let chain = task.to_chain();
         files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
-        let round_duration = Duration::from_secs(self.spec.aggregator.round_seconds.into());
+        let round_duration =
+            self.choose_round_duration(admin.read_round_duration().await.map_err(Box::new)?)?;
         (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
         Ok(task)
     }
@@ -83,6 +86,42 @@ impl Deployment {
             }
         }
         (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
+    }
+
+    /// Returns the duration that the aggregators give a round. Those on separate hosts show theirs only
+    /// by `ledger_duration`, the open round's.
+    pub(crate) fn choose_round_duration(
+        &self,
+        ledger_duration: Option<Duration>,
+    ) -> Result<Duration, ClusterError> {
+        let to_duration = |seconds: u32| Duration::from_secs(seconds.into());
+        Ok(match self.spec.topology.has_separate_hosts() {
+            true => ledger_duration.unwrap_or(to_duration(self.spec.aggregator.round_seconds)),
+            false => to_duration(self.read_aggregator_config()?.0.round_seconds),
+        })
+    }
+
+    /// Requires the ledger to be the task's, as far as the replicas that answer can tell.
+    async fn check_ledger(
+        &self,
+        connection: &LedgerConnection,
+        is_forced: bool,
+    ) -> Result<(), ClusterError> {
+        let (admin, topology) = (&connection.admin, &self.spec.topology);
+        let urls = if topology.has_separate_hosts() {
+            let urls = (topology.select_nodes(Role::Enclave))
+                .map(|replica| Ok(self.spec.describe_node(replica)?.url))
+                .collect::<Result<Vec<_>, ClusterError>>()?;
+            let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
+            (urls.try_into())
+                .map_err(|_| ClusterError::from_contents(&path, "it does not list four replicas"))?
+        } else {
+            self.read_aggregator_config()?.0.enclave_urls
+        };
+        match (admin.compare_with_replicas(&urls, &connection.tls).await).map_err(Box::new)? {
+            Some(_) if !is_forced => Err(ClusterError::RestoreRequired("this deployment".into())),
+            _ => Ok(()),
+        }
     }
 
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {

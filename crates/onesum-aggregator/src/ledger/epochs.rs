@@ -16,7 +16,7 @@ pub(crate) async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Tr
 
 /// Builds the transaction that drops every unfinished round of `head`, and opens the first round of
 /// the epoch `task`. It fails every later write of a process in the old epoch. `head` is `None` for
-/// an empty ledger.
+/// an empty ledger. The evidence of a halt becomes the pending witness, for the new epoch to check.
 pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) -> Transaction {
     let schedule = head.map(|head| head.schedule.clone());
     let mut unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
@@ -27,6 +27,9 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
     }
     if let Some(head) = head {
         unchanged = head.require_same_witnesses(unchanged);
+        if let Some(witness) = head.merge_witnesses() {
+            unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
+        }
         // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
         let lineage = Lineage {
             generation: 0,

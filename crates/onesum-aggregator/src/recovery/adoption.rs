@@ -28,26 +28,12 @@ pub enum LostRevocations {
 
 impl LedgerMarks {
     /// Makes this ledger the task's, unless it is that already, and thereby excludes every other.
-    /// The ledger holds at least the first `revocation_count` revocations. Returns whether it changed.
-    pub async fn adopt_ledger(
-        &self,
-        revocation_count: u64,
-        lost_revocations: LostRevocations,
-    ) -> Result<bool> {
+    /// Returns whether it changed.
+    pub async fn adopt_ledger(&self, lost_revocations: LostRevocations) -> Result<bool> {
         let (mut is_adopted, mut is_other_ledger_idle) = (false, false);
         loop {
             let mut marks = self.fetch_marks().await?;
             let result = match self.reconcile_ledger(&marks).await {
-                // After a recovery, no mark counts the revoke commands that a backup has added.
-                Ok(head) if head.get_lineage().revocation_count < revocation_count => {
-                    let lineage = Lineage {
-                        revocation_count,
-                        ..head.get_lineage()
-                    };
-                    let change = head.build_lineage_change(lineage);
-                    let _read_back = self.ledger.commit(change).await?;
-                    continue;
-                }
                 Ok(head) => self.persist_head(&head).await,
                 Err(error) => Err(error),
             };
@@ -65,7 +51,6 @@ impl LedgerMarks {
             let lineage = plan_lineage(
                 &head,
                 &summaries,
-                revocation_count,
                 self.count_earlier_revocations(&marks),
                 lost_revocations,
             )?;
@@ -165,14 +150,13 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
 fn plan_lineage(
     head: &Head,
     summaries: &[LedgerSummary],
-    revocation_count: u64,
     earlier_count: u64,
     lost_revocations: LostRevocations,
 ) -> Result<Lineage> {
     let own = head.get_lineage();
     let lineages = || summaries.iter().map(|marked| marked.lineage);
     let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
-    let held_count = own.revocation_count.max(revocation_count);
+    let held_count = own.revocation_count;
     let marked_count = lineages().fold(held_count.max(earlier_count), |max, next| {
         max.max(next.revocation_count)
     });

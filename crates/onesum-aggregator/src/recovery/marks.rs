@@ -60,6 +60,14 @@ impl LedgerMarks {
         Ok(lost.is_ok_and(|lost| lost.is_empty()))
     }
 
+    /// Returns the difference from `marks` that only an operator can resolve. It writes nothing.
+    pub async fn find_mismatch(&self, marks: &HeldMarks) -> Result<Option<LedgerMismatch>> {
+        let Some(head) = Head::read(&*self.ledger, &self.trust.task).await? else {
+            return Ok((marks.values().any(Option::is_some)).then_some(LedgerMismatch::OtherLedger));
+        };
+        Ok((self.find_lost_records(&self.summarize(&head).await?, &head, marks)).err())
+    }
+
     /// Returns a head that includes `marks`, after writing the halt and the models that the ledger has
     /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {

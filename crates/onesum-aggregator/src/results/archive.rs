@@ -18,6 +18,7 @@ use onesum_runtime::run_blocking;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
+use super::certificates::find_latest_certificate;
 use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, LedgerView};
@@ -150,12 +151,20 @@ impl Archive {
         Err(match self.task.find_gap(round) {
             // A store that did not answer may have the only copy.
             _ if !listing.is_complete => AggregatorError::OutcomeMissing(round),
-            Some(epoch) => {
+            Some(epoch) if !self.has_later_certificate(round).await? => {
                 let first_round = epoch.parameters.first_round;
                 AggregatorError::RoundInGap { round, first_round }
             }
-            None => AggregatorError::OutcomeLost(round),
+            _ => AggregatorError::OutcomeLost(round),
         })
+    }
+
+    /// Whether a later round of the epoch of `round` has a certificate, so that `round` had one too. A
+    /// gap can begin too early, since a recovery does not read the stores.
+    async fn has_later_certificate(&self, round: RoundNumber) -> Result<bool> {
+        let latest = find_latest_certificate(&self.blobs, &self.task, round.next()).await?;
+        let task_digest = self.task.for_round(round).digest();
+        Ok(latest.is_some_and(|latest| latest.statement.task_digest() == task_digest))
     }
 
     /// Returns the outcome of a round before the pending round of `head`.

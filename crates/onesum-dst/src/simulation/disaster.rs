@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use onesum_client::Wait;
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Hashable, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -156,6 +157,12 @@ impl Simulation {
                 Ok(true) => trace::add_count("receipts in a gap", 1),
                 Ok(false) => {}
                 Err(_) if checker.is_decided_after_revert(round) => {}
+                Err(error)
+                    if error.code() == Some(ErrorCode::OutcomeLost)
+                        && checker.is_served_and_reverted(round) =>
+                {
+                    trace::add_count("receipts whose result a revert removed", 1);
+                }
                 Err(error) => trace::record_violation(format!(
                     "P1, round {round}: a receipt got no final answer after the recovery: {error}"
                 )),

@@ -95,6 +95,11 @@ impl GapChecker {
             .flat_map(|(&round, digests)| digests.iter().map(move |&digest| (round, digest)))
     }
 
+    /// Whether this round or a later one had a served outcome, and a revert may have removed its files.
+    pub fn is_served_and_reverted(&self, round: RoundNumber) -> bool {
+        self.revert.is_some() && self.served_outcomes.range(round..).next().is_some()
+    }
+
     /// Whether the round has an outcome that knows nothing of the receipts from before the revert.
     pub fn is_decided_after_revert(&self, round: RoundNumber) -> bool {
         let times = self.decisions.get(&(round, Subject::Outcome));

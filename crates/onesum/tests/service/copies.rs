@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use onesum_client::npy;
+use onesum_client::{Wait, npy};
 use onesum_cluster::{Backend, layout};
 use onesum_launcher::{
     PermitScope, STATE_FILE_NAME, StateFile, StoredState, get_memory_directory, grant_permit,
@@ -74,7 +74,14 @@ async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
 
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 1).await;
-    assert_round_is_in_gap(&service, 1).await;
+    // The witness shows that round 1 was published, so it does not count as aborted.
+    let client = service.build_client();
+    let outcome = client
+        .fetch_outcome(RoundNumber(1), Wait::UntilFinal)
+        .await
+        .unwrap();
+    assert_eq!(outcome.outcome().members.count as usize, FLOOR + 1);
+    assert_round_is_in_gap(&service, 2).await;
     submit_update(&service, 2).unwrap();
 }
 

@@ -8,7 +8,10 @@ use onesum_testing::wait_until_async;
 use crate::copies::{
     FIRST_RECOVERED_ROUND, copy_contents, renew_permits, stop_nodes, wait_for_epoch, wait_for_halt,
 };
-use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
+use crate::harness::{
+    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
+};
+use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
 use crate::support::build_http_client;
 
 /// Stops the nodes, and replaces the deployment by a file copy of `source`.
@@ -55,7 +58,8 @@ async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
     service.expect_operator_failure("restore backup", "onesum recover");
     wait_for_halt(&mut service).await;
 
-    service.workspace.expect_success("recover task");
+    let output = service.workspace.expect_success("recover task");
+    assert!(output.contains("The rounds from 2 up"), "{output}");
     wait_for_epoch(&mut service, 1).await;
     service.run_operator_command("restore backup");
     let cohort = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;
@@ -106,4 +110,147 @@ async fn recovery_refuses_a_running_task_whose_aggregators_it_cannot_reach() {
 
     (service.workspace).expect_failure("recover task", 1, "is not halted");
     service.publish_round(&cohort).await;
+}
+
+fn erase_ledger(service: &Service) {
+    empty_directory(&service.workspace.resolve("task/storage/ledger"));
+}
+
+fn erase_replicas(service: &Service) {
+    for name in ENCLAVES {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
+}
+
+fn revoke_new_device(service: &Service) {
+    service.run_operator_command(&format!("revoke {}", service.enroll_devices(1)[0].id()));
+}
+
+async fn finish_empty_round(service: &Service, round: u64) {
+    service.run_operator_command(&format!("close {round}"));
+    service.wait_for_outcome(round).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_refuses_a_ledger_that_the_running_replicas_do_not_name() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let snapshot = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &snapshot);
+    finish_empty_round(&service, 1).await;
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &snapshot);
+
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
+    let output = service.workspace.expect_success("recover task --force");
+    assert!(output.contains("The rounds from 2 up"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_certificate_before_a_published_round_is_not_reported_as_aborted() {
+    // Without the first `restore`, the gap begins at round 1.
+    for is_restored_first in [true, false] {
+        let mut service = Service::start(build_options(Backend::Local)).await;
+        finish_empty_round(&service, 1).await;
+        service.run_operator_command("backup backup");
+        finish_empty_round(&service, 2).await;
+        finish_empty_round(&service, 3).await;
+        service.kill_nodes(&AGGREGATORS);
+        empty_directory(&service.workspace.resolve("task/storage"));
+        service.run_operator_command("restore backup");
+        service.start_nodes().await;
+        let published = service.fill_round(4, FLOOR).await;
+        service.publish_round(&published).await;
+        service.run_operator_command("backup backup");
+
+        stop_nodes(&mut service);
+        erase_ledger(&service);
+        erase_replicas(&service);
+        if is_restored_first {
+            service.expect_operator_failure("restore backup", "replica");
+        }
+        service.workspace.expect_success("recover task");
+        wait_for_epoch(&mut service, 1).await;
+        let restore = format!("restore backup {CONFIG_ARGUMENT}");
+        service.workspace.build_command(&restore).output().unwrap();
+        finish_empty_round(&service, FIRST_RECOVERED_ROUND).await;
+        published.assert_published(&service.build_client()).await;
+        let audit = format!("audit --trust task/trust.toml --url {}", service.get_url());
+        service.workspace.expect_failure(&audit, 1, "round 2");
+        assert!((service.run_client_command("audit --from 4")).contains("round 4: published"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_of_stopped_nodes_still_reports_a_lost_revocation() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let snapshot = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &snapshot);
+    revoke_new_device(&service);
+    service.run_operator_command("backup backup");
+    stop_nodes(&mut service);
+    replace_sqlite_ledger(&service, &snapshot);
+
+    service.workspace.expect_success("recover task");
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "lost 1 revoke command").await;
+    service.expect_operator_failure("restore", "--accept-lost-revocations");
+    service.run_operator_command("restore backup");
+    wait_for_epoch(&mut service, 1).await;
+    assert_eq!(
+        service
+            .run_operator_command("revoke --list")
+            .lines()
+            .count(),
+        1
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_of_an_earlier_epoch_does_not_supersede_the_marks() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS);
+    erase_ledger(&service);
+    service.run_operator_command("restore");
+    let snapshot = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &snapshot);
+
+    stop_nodes(&mut service);
+    erase_ledger(&service);
+    erase_replicas(&service);
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 1).await;
+    revoke_new_device(&service);
+
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &snapshot);
+    service.expect_operator_failure("restore", "--accept-lost-revocations");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_between_a_recovery_and_its_restore_is_not_lost_unnoticed() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    (0..2).for_each(|_| revoke_new_device(&service));
+    service.run_operator_command("backup backup");
+    stop_nodes(&mut service);
+    erase_ledger(&service);
+    erase_replicas(&service);
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 1).await;
+    revoke_new_device(&service);
+    service.run_operator_command("restore backup");
+
+    service.kill_nodes(&AGGREGATORS);
+    erase_ledger(&service);
+    service.expect_operator_failure("restore backup", "--accept-lost-revocations");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_round_of_a_recovery_has_the_configured_duration() {
+    let service = Service::create(build_options(Backend::Local));
+    for name in AGGREGATORS {
+        service.edit_aggregator_config(name, |config| config.round_seconds = 7_200);
+    }
+    service.workspace.expect_success("recover task --force");
+    let duration = service.connect_admin().await.read_round_duration().await;
+    assert_eq!(duration.unwrap().unwrap().as_secs(), 7_200);
 }
