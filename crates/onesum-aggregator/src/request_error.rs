@@ -48,10 +48,11 @@ impl From<Problem> for RequestError {
 
 impl From<AggregatorError> for RequestError {
     fn from(error: AggregatorError) -> Self {
-        let cause = match &error {
-            AggregatorError::Shared(shared) => shared,
-            error => error,
-        };
+        let mut cause = &error;
+        // A member list's cache reads through that of the files, and each wraps the error.
+        while let AggregatorError::Shared(shared) = cause {
+            cause = shared;
+        }
         let detail = match cause {
             AggregatorError::RoundInGap { .. } => return Self::new(ErrorCode::RoundInGap, error),
             AggregatorError::ResultExpired(round) => return Self::from_expired_round(*round),
