@@ -101,7 +101,7 @@ async fn stop_at_pending<T>(
     fetch: impl Future<Output = Result<T, ClientError>>,
 ) -> Result<Option<Result<T, Gap>>, ClientError> {
     match separate_gap(fetch).await {
-        Err(error) if error.code() == Some(ErrorCode::OutcomePending) => Ok(None),
+        Err(ClientError::Refused(problem)) if problem.code == ErrorCode::OutcomePending => Ok(None),
         result => result.map(Some),
     }
 }

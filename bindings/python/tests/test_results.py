@@ -1,8 +1,13 @@
 """Fetching, verifying and following results."""
 
 import shutil
+from contextlib import closing
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import islice
 from pathlib import Path
+from threading import Thread
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -91,6 +96,31 @@ def test_a_restarted_trainer_follows_every_round_in_order(
     assert [result.round_number for result in results] == expected_numbers
     assert [result.abort_reason for result in results[:2]] == ["too_few_members", None]
     np.testing.assert_array_equal(results[1].sum, published_round.updates.sum(0, dtype=np.int64))
+
+
+def test_a_follower_raises_if_a_finished_round_s_sum_stays_pending(
+    cluster: onesum.LocalCluster, published_round: PublishedRound
+) -> None:
+    class LaggingAggregator(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            path = self.path
+            if path.endswith("/sum"):
+                path = path.replace(f"/rounds/{published_round.number}/", "/rounds/999999/")
+            with closing(HTTPConnection(urlsplit(cluster.client.urls[0]).netloc)) as connection:
+                connection.request("GET", path)
+                reply = connection.getresponse()
+                self.send_response(reply.status)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+    cluster.client.fetch_result(published_round.number)
+    with HTTPServer(("127.0.0.1", 0), LaggingAggregator) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        client = onesum.Client(cluster.trust_path, url, retry_timeout=0.1)
+        with pytest.raises(onesum.UnavailableError):
+            next(client.follow_results(published_round.number))
+        server.shutdown()
 
 
 def test_a_follower_that_does_not_wait_resumes_later(cluster: onesum.LocalCluster) -> None:

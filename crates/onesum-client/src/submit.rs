@@ -9,6 +9,7 @@ use onesum_protocol::{
     Update,
 };
 use onesum_runtime::run_blocking;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::reply::parse_receipt;
@@ -72,25 +73,48 @@ impl Client {
         // The history may name an epoch that only the witness has.
         client.load_witness().await?;
         let (trust, reader, model) = (self.get_latest_trust(), Arc::clone(&store), options.model);
-        let (update, checked, history) = run_blocking(move || {
+        let (update, checked, mut history) = run_blocking(move || {
             let checked = check_update(&trust.task, reader.device(), &update, model)?;
             Ok::<_, ClientError>((update, checked, reader.load_history()?))
         })
         .await?;
-        let is_clipped = checked.is_clipped;
-        let submission = client.submit_checked(store, update, checked, history, options);
-        Ok(SubmitReport {
-            receipt: submission.await?,
-            is_clipped,
-        })
+        // The mutex only makes the update shareable with the preparing thread.
+        let (update, is_clipped) = (Arc::new(Mutex::new(update)), checked.is_clipped);
+        loop {
+            let result = client
+                .submit_checked(
+                    Arc::clone(&store),
+                    Arc::clone(&update),
+                    checked,
+                    &history,
+                    options,
+                )
+                .await;
+            if let Err(
+                ClientError::RoundPassed { .. } | ClientError::UpdateReused { receipt: None, .. },
+            ) = result
+            {
+                // Another process may have saved the update since the history was loaded.
+                let reader = Arc::clone(&store);
+                let latest = run_blocking(move || reader.load_history()).await?;
+                if latest != history {
+                    history = latest;
+                    continue;
+                }
+            }
+            return result.map(|receipt| SubmitReport {
+                receipt,
+                is_clipped,
+            });
+        }
     }
 
     async fn submit_checked(
         &self,
         store: Arc<dyn DeviceStore>,
-        update: impl Update + Send + 'static,
+        update: Arc<Mutex<impl Update + Send + 'static>>,
         checked: CheckedUpdate,
-        history: History,
+        history: &History,
         options: &SubmitOptions,
     ) -> Result<Receipt, ClientError> {
         let (device_id, task) = (store.device().id(), &self.get_latest_trust().task);
@@ -100,10 +124,10 @@ impl Client {
             let round = options
                 .round
                 .filter(|_| identity.source_hash == Digest::default())?;
-            history.find_zero_source(task, round)
+            history.find_zero_source(task.for_round(round).digest(), round)
         });
         // With noise, a lookup of the earlier receipt would tell the server that the tensors repeat.
-        let private_round = options.round.filter(|_| update.noise().is_some());
+        let private_round = options.round.filter(|_| update.lock().noise().is_some());
         let round = match first_attempt {
             None => self.choose_round(device_id, model_digest, options).await?,
             Some(first)
@@ -152,7 +176,8 @@ impl Client {
             round: round.number(),
         });
         let upload =
-            run_blocking(move || prepare_checked_upload(&*store, &round, &update, checked)).await?;
+            run_blocking(move || prepare_checked_upload(&*store, &round, &*update.lock(), checked))
+                .await?;
         self.send_upload(&upload, true).await
     }
 

@@ -6,6 +6,7 @@ use onesum_protocol::{Device, Digest, ModelDigest, Task, Update, UpdateNoise, ha
 use crate::ClientError;
 
 /// What is known about an update before it has a round.
+#[derive(Clone, Copy)]
 pub(crate) struct CheckedUpdate {
     /// The hash that ties the update to one round: of the caller's values, before noise and clipping.
     pub(crate) hash: Digest,

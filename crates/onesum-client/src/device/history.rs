@@ -7,7 +7,7 @@
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
 
-use onesum_protocol::{DeviceId, Digest, ModelDigest, ReceiptStatement, RoundNumber, Task};
+use onesum_protocol::{DeviceId, Digest, ModelDigest, ReceiptStatement, RoundNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -152,8 +152,12 @@ impl History {
     }
 
     /// Finds an attempt in `round` whose update was zero before any noise.
-    pub(crate) fn find_zero_source(&self, task: &Task, round: RoundNumber) -> Option<&Attempt> {
-        let task_digest = task.for_round(round).digest();
+    #[cfg(feature = "network")]
+    pub(crate) fn find_zero_source(
+        &self,
+        task_digest: Digest,
+        round: RoundNumber,
+    ) -> Option<&Attempt> {
         self.0.iter().find(|attempt| {
             attempt.get_source_hash() == Digest::default()
                 && (attempt.task_digest, attempt.round) == (task_digest, round)

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_client::{ClientError, DeviceFile, DeviceStore, SubmitOptions, prepare_upload};
 use onesum_protocol::{Credential, RoundNumber};
 use onesum_tensors::{Model, Schema, Tensor};
 use tempfile::TempDir;
+use tokio::time::sleep;
 
-use crate::mock::Mock;
+use crate::mock::{Fault, Mock};
 use crate::privacy::build_fixture;
 
 fn build_first_round_options() -> SubmitOptions {
@@ -118,5 +120,30 @@ async fn equal_tensors_with_another_metric_do_not_get_the_first_receipt() {
             submit_loss(9.0).await,
             Err(ClientError::UpdateReused { receipt: None, .. })
         ));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slower_of_two_overlapping_submissions_gets_the_receipt() {
+    for has_earlier_attempt in [false, true] {
+        let (mock, options) = (Mock::new(1), build_first_round_options());
+        let (client, device) = (mock.build_client(1), mock.build_device());
+        if has_earlier_attempt {
+            prepare_upload(
+                &*device,
+                &mock.fixture.derive_round(RoundNumber::FIRST),
+                &[1],
+            )
+            .unwrap();
+        }
+        mock.inject_once("/current", Fault::Hang);
+        let submit_update = || client.submit(device.clone(), [1], &options);
+        let (slow_result, receipt) = tokio::join!(submit_update(), async {
+            sleep(Duration::from_secs(1)).await;
+            let receipt = submit_update().await.unwrap();
+            mock.abort_round();
+            receipt
+        });
+        assert_eq!(slow_result.unwrap(), receipt);
     }
 }

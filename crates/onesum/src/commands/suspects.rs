@@ -2,8 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::iter;
-use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -83,16 +81,17 @@ async fn find_suspects(
     let open_round = client.fetch_open_round().await?.round.number();
     let last_round = to.unwrap_or(open_round).min(open_round);
     // Newest first, so that the work is bounded by the retention and not by the task's age.
-    let gaps = fetch_uncertified_ranges(client).await?;
-    let rounds = iterate_backwards(last_round, &gaps).take_while(|&round| round >= from);
-    let mut refusals = Vec::new();
-    for round in rounds.clone() {
+    let mut next_round = skip_gaps_backwards(client, Some(last_round), from).await?;
+    let (mut rounds, mut refusals) = (Vec::new(), Vec::new());
+    while let Some(round) = next_round {
         display.show_step(format!("reading the refusals of round {round}"));
         let uploads = fetch_retained_refusals(client, round).await;
         let Some(uploads) = uploads.with_context(|| format!("round {round}"))? else {
             break;
         };
         refusals.extend(uploads.into_iter().map(|upload| (round, upload)));
+        rounds.push(round);
+        next_round = skip_gaps_backwards(client, round.previous(), from).await?;
     }
 
     let mut suspects = rank_suspects(refusals);
@@ -117,42 +116,38 @@ async fn find_suspects(
     Ok(suspects)
 }
 
-/// Returns the rounds of each ended epoch that follow its last certificate.
-async fn fetch_uncertified_ranges(client: &Client) -> Result<Vec<Range<RoundNumber>>, ClientError> {
-    let (trust, mut ranges) = (client.get_latest_trust(), Vec::new());
-    let mut epoch_start = RoundNumber::FIRST;
-    for link in trust.task.to_chain().0 {
-        let epoch_end = link.epoch.gap().end;
-        // Within an epoch, exactly a suffix of the rounds answers `round_in_gap`.
-        let (mut low, mut high) = (epoch_start, epoch_end);
+/// Returns the latest round from `first_round` to `last_round` that does not answer `round_in_gap`.
+async fn skip_gaps_backwards(
+    client: &Client,
+    mut last_round: Option<RoundNumber>,
+    first_round: RoundNumber,
+) -> Result<Option<RoundNumber>, ClientError> {
+    let task = &client.get_latest_trust().task;
+    while let Some(round) = last_round.filter(|&round| round >= first_round) {
+        if task.find_gap(round).is_none() {
+            return Ok(Some(round));
+        }
+        // Within an epoch, exactly a suffix of the rounds gives that answer.
+        let start = task
+            .for_round(round)
+            .parameters()
+            .first_round
+            .max(first_round);
+        let (mut low, mut high) = (start, round.next());
         while low < high {
-            let round = RoundNumber(low.0.midpoint(high.0));
-            match skip_lost(client.fetch_outcome(round, Wait::NonBlocking).await) {
-                Ok(_) => low = round.next(),
-                Err(ClientError::RoundInGap(_)) => high = round,
+            let middle = RoundNumber(low.0.midpoint(high.0));
+            match skip_lost(client.fetch_outcome(middle, Wait::NonBlocking).await) {
+                Ok(_) => low = middle.next(),
+                Err(ClientError::RoundInGap(_)) => high = middle,
                 Err(error) => return Err(error),
             }
         }
-        ranges.push(low..epoch_end);
-        epoch_start = epoch_end;
-    }
-    Ok(ranges)
-}
-
-/// Yields the rounds from `last_round` down, and skips each of `gaps` in one step.
-fn iterate_backwards(
-    last_round: RoundNumber,
-    gaps: &[Range<RoundNumber>],
-) -> impl Iterator<Item = RoundNumber> + Clone {
-    let skip_gaps = |mut round: RoundNumber| {
-        while let Some(gap) = gaps.iter().find(|gap| gap.contains(&round)) {
-            round = gap.start.previous()?;
+        last_round = low.previous();
+        if low > start {
+            return Ok(last_round);
         }
-        Some(round)
-    };
-    iter::successors(skip_gaps(last_round), move |round| {
-        skip_gaps(round.previous()?)
-    })
+    }
+    Ok(None)
 }
 
 /// Returns `None` if `round` is no longer retained.
@@ -228,18 +223,6 @@ fn print_table(suspects: &[Suspect]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn nested_gaps_are_skipped() {
-        let gaps = [(3, 1_000_001), (3, 2_000_001)]
-            .map(|(start, end)| RoundNumber(start)..RoundNumber(end));
-        let list_rounds = |last_round| {
-            let rounds = iterate_backwards(RoundNumber(last_round), &gaps);
-            rounds.map(|round| round.0).collect::<Vec<_>>()
-        };
-        assert_eq!(list_rounds(2_000_002), [2_000_002, 2_000_001, 2, 1]);
-        assert_eq!(list_rounds(500), [2, 1]);
-    }
 
     #[test]
     fn only_a_confirmed_refusal_isolates_a_device() {

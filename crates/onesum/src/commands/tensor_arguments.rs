@@ -85,7 +85,8 @@ pub struct MeanSummary {
 pub struct MeanWriter(Option<(Schema, PathBuf)>);
 
 impl DecodeArguments {
-    /// Fails before anything is downloaded, if the schema is not that of `task`.
+    /// Fails before anything is downloaded, if the schema is not that of `task`, or if the mean would
+    /// replace another kind of file.
     pub fn build_writer(&self, task: &Task) -> anyhow::Result<MeanWriter> {
         let (Some(schema_path), Some(mean_path)) = (&self.schema, &self.mean) else {
             return Ok(MeanWriter(None));
@@ -94,6 +95,15 @@ impl DecodeArguments {
             read_schema(schema_path)?.accept_unbounded_weight(self.accept_unbounded_weight);
         (schema.check_encoding(task)).with_context(|| describe_unusable(schema_path))?;
         (schema.check_decoding()).with_context(|| describe_unusable(schema_path))?;
+        let is_replaceable = mean_path.metadata().ok().is_none_or(|metadata| {
+            metadata.is_file()
+                && (metadata.len() == 0 || with_tensor_file(mean_path, |_| Ok(())).is_ok())
+        });
+        ensure!(
+            is_replaceable,
+            "--mean {} exists and is not a safetensors file; choose another path",
+            mean_path.display()
+        );
         Ok(MeanWriter(Some((schema, mean_path.clone()))))
     }
 }

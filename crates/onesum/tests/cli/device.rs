@@ -496,9 +496,14 @@ fn safetensors_files_go_through_a_round_with_noise_and_metrics() {
             .unwrap()
     });
     service.close_round(1);
-    let summary = service.run_for_json(&format!(
-        "result 1 --output bundle --wait {schema_option} --mean mean.safetensors"
-    ));
+    let fetch_mean = format!("result 1 --output bundle --wait {schema_option} --mean");
+    service.expect_failure(
+        &format!("{fetch_mean} device.json"),
+        1,
+        "choose another path",
+    );
+    service.run_for_json(&format!("{fetch_mean} mean.safetensors"));
+    let summary = service.run_for_json(&format!("{fetch_mean} mean.safetensors"));
     // Each tolerance is at least six standard deviations.
     assert!((summary["metrics"]["loss"].as_f64().unwrap() - 3.0).abs() < 0.13);
     let file = fs::read(service.workspace.resolve("mean.safetensors")).unwrap();
