@@ -139,7 +139,11 @@ impl ModelFiles {
                 None => Err(AggregatorError::ListingIncomplete(directory)),
             }
         };
-        (apply_storage_timeout(read).await??).ok_or_else(|| describe_absence(round, digest))
+        let file = apply_storage_timeout(read).await??;
+        // The directory names only a part of `digest`.
+        let has_digest = move |file: &Bytes| ModelFile::hash_bytes(file).ok() == Some(digest);
+        let file = run_blocking(move || file.filter(has_digest)).await;
+        file.ok_or_else(|| describe_absence(round, digest))
     }
 }
 

@@ -82,6 +82,23 @@ async fn only_the_file_that_the_trainer_signed_is_stored_and_offered() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_closed_round_serves_its_model_only_under_the_whole_digest() {
+    let cluster = Cluster::with_models(2);
+    let node = cluster.start_node().await;
+    let (round, mut digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
+    let signed = cluster.enclave.fixture.assign_model(round, digest);
+    assert_eq!(put_file(&node, round, &signed, FILE).await, None);
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, round).await;
+
+    let reply = node.get(&api::build_model_file_path(round, digest)).await;
+    assert_eq!(reply.unwrap(), FILE);
+    digest.0[31] ^= 1;
+    let reply = node.get(&api::build_model_file_path(round, digest)).await;
+    assert_eq!(get_code(reply), Some(ErrorCode::ModelNotPublished));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_on_an_empty_ledger_reports_no_model_and_no_refusal_as_absent() {
     let mut cluster = Cluster::with_models(2);
     let node = cluster.start_node().await;
