@@ -97,6 +97,7 @@ impl Validation {
     /// Reports the replicas whose reply differs from `correct_reply`.
     fn report_faulty_replies(&self, replies: &[IndexedReply], correct_reply: &ValidationReply) {
         for (replica_index, _) in replies.iter().filter(|(_, reply)| reply != correct_reply) {
+            self.quorum.record_wrong_reply(*replica_index);
             self.faulty_reply_counts
                 .with_label_values(&[replica_index.to_string()])
                 .inc();

@@ -108,6 +108,13 @@ impl Admission {
     }
 }
 
+impl WindowGuard {
+    /// Removes a complete upload whose round closed during its validation. It counts as no verdict.
+    pub fn abandon_upload(&self) {
+        self.admission.window.lock().abandon_upload(self.id);
+    }
+}
+
 impl Drop for WindowGuard {
     fn drop(&mut self) {
         self.admission.window.lock().remove_upload(self.id);

@@ -310,3 +310,23 @@ async fn repeated_failing_uploads_do_not_fill_the_window() {
         (0..2 * admission.compute_window_size()).map(|_| admission.try_admit(DEVICE_ID, 0));
     assert!(attempts.collect::<Result<Vec<_>, _>>().is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_the_close_discards_limits_the_window_to_the_rate_of_verdicts() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
+    advance(Duration::from_millis(750)).await;
+    uploads.drain(..15);
+    uploads.iter().for_each(WindowGuard::abandon_upload);
+    drop(uploads);
+    assert_eq!(admission.compute_window_size(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
+    advance(Duration::from_secs(3)).await;
+    drop(uploads);
+    assert_eq!(admission.compute_window_size(), 40);
+}

@@ -23,6 +23,9 @@ const ARRIVAL_BYTES: f64 = 1e6;
 /// The longest time that a refused device is told to wait.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
+/// A validation takes one round trip, so one that has lasted this long has waited behind others.
+const MIN_QUEUED_VALIDATION_TIME: Duration = Duration::from_millis(250);
+
 /// Ids ascend with time.
 pub(super) type UploadId = u64;
 
@@ -37,12 +40,15 @@ pub(super) struct Window {
     verdict_times: VecDeque<Instant>,
     /// The latest verdict before those.
     expired_verdict_at: Option<Instant>,
+    /// The upload of the latest late verdict, and the time of that verdict.
+    last_late_verdict: Option<(PendingUpload, Instant)>,
     verdict_count: usize,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
 }
 
+#[derive(Clone, Copy)]
 struct PendingUpload {
     completed_at: Instant,
     earlier_verdict_count: usize,
@@ -58,6 +64,7 @@ impl Window {
             pending: BTreeMap::new(),
             verdict_times: VecDeque::new(),
             expired_verdict_at: None,
+            last_late_verdict: None,
             verdict_count: 0,
             next_id: 0,
             last_retry_at: Instant::now(),
@@ -120,9 +127,33 @@ impl Window {
         // Verdicts come in batches, and the work on the oldest began after the batch before it.
         let work_time =
             (self.expired_verdict_at).map_or(target, |time| time.elapsed().min(target + latency));
-        let capacity = (recent_count as f64 * target.div_duration_f64(work_time)) as usize;
-        if self.target.is_late(latency) || capacity > self.capacity {
+        let mut capacity = (recent_count as f64 * target.div_duration_f64(work_time)) as usize;
+        let is_late = self.target.is_late(latency);
+        if is_late {
+            self.last_late_verdict = Some((upload, Instant::now()));
+        }
+        // A whole queue can get its verdicts at once, although the work on it took much longer.
+        if let Some((late_upload, verdict_at)) = self.last_late_verdict
+            && verdict_at.elapsed() <= target
+        {
+            capacity = capacity.min(self.measure_capacity_since(late_upload));
+        }
+        if is_late || capacity > self.capacity {
             self.capacity = capacity;
+        }
+    }
+
+    /// Removes a complete upload whose round closed during its validation. The close has emptied the
+    /// queue before any verdict could be late, so the rate until then limits the capacity instead.
+    pub fn abandon_upload(&mut self, id: UploadId) {
+        let Some(upload) = self.pending.remove(&id) else {
+            return;
+        };
+        let wait = upload.completed_at.elapsed();
+        let capacity = self.measure_capacity_since(upload);
+        if wait >= MIN_QUEUED_VALIDATION_TIME && self.pending.len() > capacity.max(MIN_WINDOW_SIZE)
+        {
+            self.capacity = self.capacity.min(capacity);
         }
     }
 
@@ -135,6 +166,13 @@ impl Window {
             .min(MAX_RETRY_DELAY);
         self.last_retry_at = now + delay;
         delay
+    }
+
+    /// Returns the verdicts per target time since `upload` became complete.
+    fn measure_capacity_since(&self, upload: PendingUpload) -> usize {
+        let verdict_count = (self.verdict_count - upload.earlier_verdict_count) as f64;
+        let target = self.target.get_duration();
+        (verdict_count * target.div_duration_f64(upload.completed_at.elapsed())) as usize
     }
 
     fn count_recent_verdicts(&mut self) -> usize {
