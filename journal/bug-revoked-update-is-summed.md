@@ -7,8 +7,8 @@ retry at another node got `revoked`, which clients report as not saved. The firs
 
 **Cause.** Only the start of a request checked revocations.
 
-**Fix.** A node checks each batch against its copy of the list, and the append requires the version of `head/revocations` that the copy was loaded for. After a
-conflict it loads the change and checks again. So no device joins a round while the ledger lists it. Before it answers `revoked`, a node reads the ledger,
+**Fix.** A node checks each batch against the list, and the append requires the version of `head/revocations` that it checked. After a
+conflict it checks again. So no device joins a round while the ledger lists it. Before it answers `revoked`, a node reads the ledger,
 since an attempt may have been committed just before the revocation. That device gets its receipt.
 
 A verdict in the round's log was the first plan, because it would also outlast `revoke --undo`. It was dropped: after an undo the same upload is accepted in the same

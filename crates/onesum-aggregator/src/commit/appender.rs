@@ -1,6 +1,9 @@
 //! Appends one batch to a round's log, exactly once.
 
+use std::collections::BTreeSet;
+
 use futures::TryFutureExt;
+use onesum_protocol::{DeviceId, Entry};
 use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
 
 use super::progress::CommitProgress;
@@ -13,8 +16,8 @@ pub(super) enum AppendResult {
     Accepted,
     /// Another node gave one of the devices a verdict first, or the batch did not fit in the round.
     Void,
-    /// One of the devices was revoked, so nothing was appended.
-    Revoked,
+    /// These devices are revoked, so nothing was appended.
+    Revoked(BTreeSet<DeviceId>),
     /// The round closed. The batch may have been appended first, so its checkpoint must stay.
     Closed,
 }
@@ -47,11 +50,18 @@ impl Appender<'_> {
         let batch_index = log.count_batches(self.process);
         let transaction = log.build_append(head.require_open_round_and_model(), batch);
         loop {
-            let version = self.revocations.wait_until_loaded(self.view).await;
-            if (batch.members.iter().flat_map(|new| &new.entries))
-                .any(|entry| self.revocations.is_revoked(entry.device_id()))
+            let version = self.view.wait_for(|_| true).await.revocations_version;
+            match (self
+                .revocations
+                .find_revoked_devices(list_device_ids(batch), version))
+            .await
             {
-                return Ok(AppendResult::Revoked);
+                Ok(revoked) if revoked.is_empty() => {}
+                Ok(revoked) => return Ok(AppendResult::Revoked(revoked)),
+                Err(error) => {
+                    self.back_off("append", error).await?;
+                    continue;
+                }
             }
             loop {
                 let attempt = repair_checkpoint()
@@ -97,4 +107,9 @@ impl Appender<'_> {
             BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
         }
     }
+}
+
+fn list_device_ids(batch: &Batch) -> Vec<DeviceId> {
+    let entries = batch.members.iter().flat_map(|new| &new.entries);
+    entries.map(Entry::device_id).collect()
 }

@@ -17,7 +17,7 @@ use super::pacing::{MAX_BATCH_SIZE, Pacing};
 use super::queue::{CommitQueue, ProvenBody, QueuedUpload};
 use crate::announcements::Announcements;
 use crate::error::Result;
-use crate::ledger::{LedgerView, Revocations, RoundLog};
+use crate::ledger::{LedgerView, RoundLog};
 use crate::retry::FailureLog;
 
 /// One batch can be checked while another is persisted.
@@ -42,7 +42,6 @@ pub(super) struct Checker<'a> {
     pub pacing: &'a Pacing,
     pub view: &'a LedgerView,
     pub announcements: &'a Announcements,
-    pub revocations: &'a Revocations,
     pub queue: &'a CommitQueue,
     pub adders: &'a AdderPool,
     pub failures: &'a FailureLog,
@@ -106,9 +105,8 @@ impl Checker<'_> {
         (!log.is_complete()).then_some((log, parameters))
     }
 
-    /// Answers the uploads that the log or a revocation settles, and selects one per device up to
-    /// `max_clients`. The others return to the queue, since the log does not settle them until this
-    /// batch is in it.
+    /// Answers the uploads that the log settles, and selects one per device up to `max_clients`. The
+    /// others return to the queue, since the log does not settle them until this batch is in it.
     fn select_admissible(
         &self,
         log: &RoundLog,
@@ -117,10 +115,7 @@ impl Checker<'_> {
         let free_count = log.count_free_slots();
         uploads
             .extract_if(.., |upload| {
-                let device_id = upload.device_id();
-                free_count == 0
-                    || log.has_verdict(device_id)
-                    || self.revocations.is_revoked(device_id)
+                free_count == 0 || log.has_verdict(upload.device_id())
             })
             .for_each(QueuedUpload::settle);
         let mut device_ids = HashSet::with_capacity(uploads.len());

@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use super::appender::{AppendResult, Appender};
 use super::checker::{AdderPool, CheckedBatch};
 use super::progress::Stage;
-use super::queue::{CommitQueue, Reply};
+use super::queue::{CommitQueue, QueuedUpload, Reply};
 use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
 use crate::error::Result;
 use crate::ledger::{Batch, Extent, NewMembers, RoundLog};
@@ -80,7 +80,10 @@ impl Persister<'_> {
             .appender
             .append_batch(&batch.log, &record, repair_checkpoint))
         .await?;
-        if matches!(result, AppendResult::Revoked) {
+        if let AppendResult::Revoked(device_ids) = &result {
+            (batch.accepted)
+                .extract_if(.., |upload| device_ids.contains(&upload.device_id()))
+                .for_each(QueuedUpload::settle);
             let retried = batch
                 .refused
                 .drain(..)
@@ -96,7 +99,7 @@ impl Persister<'_> {
             (AppendResult::Accepted, Some(sum)) => {
                 return self.commit_sum(batch, sum).await.map(Some);
             }
-            (AppendResult::Void | AppendResult::Revoked, Some(sum)) => {
+            (AppendResult::Void | AppendResult::Revoked(_), Some(sum)) => {
                 self.record_conflict(batch);
                 self.running_sum.discard_checkpoint(sum);
             }

@@ -232,12 +232,15 @@ impl Submissions {
         let losses = Arc::clone(&self.losses);
         let task = tokio::spawn(async move {
             tokio::select! {
-                biased;
-                verdict = check.finish(received) => {
-                    queue.push(pending, verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _));
-                }
-                _ = view.wait_for(|head| head.open_round() > round) => pending.reply.settle(),
+                            biased;
+                            verdict = check.finish(received) => {
+                                queue.push(pending, verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _));
+                            }
+                            _ = view.wait_for(|head| head.open_round() > round) => {
+            window_guard.abandon_upload();
+            pending.reply.settle();
             }
+                        }
             let result = done.await.inspect_err(|_| losses.record_loss());
             drop((guard, window_guard));
             result
@@ -325,10 +328,12 @@ impl Submissions {
     ) -> RequestResult<Option<Receipt>> {
         let check = async {
             let is_revoked = async || {
-                self.revocations.wait_until_loaded(&self.view).await;
-                self.revocations.is_revoked(entry.device_id())
+                let version = self.view.head().and_then(|head| head.revocations_version);
+                let revoked =
+                    (self.revocations).find_revoked_devices(vec![entry.device_id()], version);
+                revoked.await.map(|device_ids| !device_ids.is_empty())
             };
-            if !is_revoked().await {
+            if !is_revoked().await? {
                 return Ok(None);
             }
             // The view may lack a batch that precedes the revocation, or a later reinstatement.
@@ -336,7 +341,7 @@ impl Submissions {
                 .receipts
                 .find_current_membership(round, entry.device_id()))
             .await?;
-            let is_still_revoked = is_revoked().await;
+            let is_still_revoked = is_revoked().await?;
             match self.find_receipt(round, entry).await? {
                 None if is_still_revoked => {
                     let detail = "the operator has revoked this device";

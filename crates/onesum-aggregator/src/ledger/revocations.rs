@@ -14,15 +14,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use onesum_protocol::DeviceId;
 use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
 
 use super::keys;
 use super::view::LedgerView;
 use crate::error::Result;
 use crate::retry::FailureLog;
 
-/// A command can change all 256 shards, and uploads wait until they have been read.
-const CONCURRENT_SHARD_READ_COUNT: usize = 32;
+/// A command can change all 256 shards, and a batch can have 2,048 devices.
+const CONCURRENT_READ_COUNT: usize = 32;
 
 pub(crate) struct Revocations {
     ledger: Arc<dyn Ledger>,
@@ -31,7 +30,7 @@ pub(crate) struct Revocations {
     /// The shards' versions before they were last read, once they have been.
     shard_versions: Mutex<Option<BTreeMap<u8, Version>>>,
     /// The copy holds every change up to this `revocations_version` of a head, and possibly later ones.
-    loaded_version: watch::Sender<Option<Version>>,
+    loaded_version: Mutex<Option<Version>>,
 }
 
 impl Revocations {
@@ -40,11 +39,11 @@ impl Revocations {
             ledger,
             shards: RwLock::default(),
             shard_versions: Mutex::default(),
-            loaded_version: watch::Sender::default(),
+            loaded_version: Mutex::default(),
         }
     }
 
-    pub fn is_revoked(&self, device_id: DeviceId) -> bool {
+    fn is_revoked(&self, device_id: DeviceId) -> bool {
         (self.shards.read().get(&device_id.0[0]))
             .is_some_and(|shard| shard.binary_search(&device_id).is_ok())
     }
@@ -53,20 +52,30 @@ impl Revocations {
         self.shards.read().values().map(Vec::len).sum()
     }
 
-    /// Waits until the copy holds every change that `view` shows now. Returns a version of the list
-    /// that equals the copy for as long as the ledger has that version.
-    pub async fn wait_until_loaded(&self, view: &LedgerView) -> Option<Version> {
-        let get_shown_version = || view.head()?.revocations_version;
-        let (target, mut versions) = (get_shown_version(), self.loaded_version.subscribe());
-        loop {
-            let version = *versions.borrow_and_update();
-            // A restore of the ledger can lower the version.
-            if version >= target.min(get_shown_version()) {
-                return version;
-            }
-            // This fails only if the sender is dropped, and `self` holds it.
-            let _ = versions.changed().await;
-        }
+    /// Returns those of `device_ids` that are revoked at `version` of the list, or at a later one.
+    /// While the copy is behind, it reads their own records, so a slow load delays nobody.
+    pub async fn find_revoked_devices(
+        &self,
+        device_ids: Vec<DeviceId>,
+        version: Option<Version>,
+    ) -> Result<BTreeSet<DeviceId>> {
+        let check_device = |device_id| async move {
+            let is_loaded = *self.loaded_version.lock() == version;
+            let is_revoked = match is_loaded {
+                true => self.is_revoked(device_id),
+                false => (self
+                    .ledger
+                    .get(&keys::build_revocation_key(device_id))
+                    .await?)
+                    .is_some(),
+            };
+            Ok(is_revoked.then_some(device_id))
+        };
+        (stream::iter(device_ids).map(check_device))
+            .buffer_unordered(CONCURRENT_READ_COUNT)
+            .try_filter_map(futures::future::ok)
+            .try_collect()
+            .await
     }
 
     /// Extends `transaction` to fail unless the list has `version`.
@@ -86,7 +95,7 @@ impl Revocations {
             failures
                 .retry_step("revocations", || self.load_changes())
                 .await?;
-            self.loaded_version.send_replace(version);
+            *self.loaded_version.lock() = version;
         }
     }
 
@@ -100,7 +109,7 @@ impl Revocations {
                 .filter(|first_byte| known_versions.get(first_byte) != versions.get(first_byte))
                 .collect();
             (stream::iter(changed).map(|first_byte| self.load_shard(first_byte)))
-                .buffer_unordered(CONCURRENT_SHARD_READ_COUNT)
+                .buffer_unordered(CONCURRENT_READ_COUNT)
                 .try_collect::<()>()
                 .await?;
         } else {
