@@ -159,7 +159,7 @@ impl Simulation {
                 Err(_) if checker.is_decided_after_revert(round) => {}
                 Err(error)
                     if error.code() == Some(ErrorCode::OutcomeLost)
-                        && checker.is_served_and_reverted(round) =>
+                        && checker.is_decided_before_revert(round) =>
                 {
                     trace::add_count("receipts whose result a revert removed", 1);
                 }

@@ -95,15 +95,20 @@ impl GapChecker {
             .flat_map(|(&round, digests)| digests.iter().map(move |&digest| (round, digest)))
     }
 
-    /// Whether this round or a later one had a served outcome, and a revert may have removed its files.
-    pub fn is_served_and_reverted(&self, round: RoundNumber) -> bool {
-        self.revert.is_some() && self.served_outcomes.range(round..).next().is_some()
+    /// Whether a revert followed the round's outcome, and so may have removed its files.
+    pub fn is_decided_before_revert(&self, round: RoundNumber) -> bool {
+        (self.list_outcome_times(round))
+            .any(|time| self.revert.is_some_and(|revert| time <= revert.time))
     }
 
     /// Whether the round has an outcome that knows nothing of the receipts from before the revert.
     pub fn is_decided_after_revert(&self, round: RoundNumber) -> bool {
+        (self.list_outcome_times(round))
+            .any(|time| self.revert.is_some_and(|revert| time > revert.time))
+    }
+
+    fn list_outcome_times(&self, round: RoundNumber) -> impl Iterator<Item = Timestamp> {
         let times = self.decisions.get(&(round, Subject::Outcome));
-        (times.into_iter().flat_map(BTreeMap::values))
-            .any(|&time| self.revert.is_some_and(|revert| time > revert.time))
+        times.into_iter().flat_map(BTreeMap::values).copied()
     }
 }
