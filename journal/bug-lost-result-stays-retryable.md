@@ -12,3 +12,6 @@ lookup answered `unavailable`.
 **Test.** `absence::a_certified_file_that_every_store_has_lost_gets_a_final_error`.
 
 **Cost.** None.
+
+**Failed attempt.** The first fix passed a test of the list's download, but receipt lookups still said "retry". They pass through two caches, and
+only one wrapper of the error was removed. The original script showed that.

@@ -6,8 +6,9 @@ use onesum_aggregator::{AggregatorConfig, AggregatorError, StorageAdmin};
 use onesum_cluster::{Backend, read_toml};
 use onesum_protocol::api::{
     build_members_path, build_model_file_path, build_outcome_path, build_refusals_path,
+    build_update_path,
 };
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_protocol::{DeviceId, ModelDigest, RoundNumber};
 use onesum_testing::{wait_until, wait_until_async};
 
 use crate::backup::{abort_empty_round, lose_storage, recover_task};
@@ -56,8 +57,14 @@ async fn a_certified_file_that_every_store_has_lost_gets_a_final_error() {
     service.run_operator_command("restore");
     service.start_nodes().await;
     service.wait_for_outcome(1).await;
-    let reply = fetch_reply(&service, &build_members_path(RoundNumber::FIRST)).await;
-    assert!(reply.contains("outcome_lost"), "{reply}");
+    let round = RoundNumber::FIRST;
+    for path in [
+        build_members_path(round),
+        build_update_path(round, DeviceId([1; 16])),
+    ] {
+        let reply = fetch_reply(&service, &path).await;
+        assert!(reply.contains("outcome_lost"), "{path}: {reply}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
