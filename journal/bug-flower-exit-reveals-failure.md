@@ -8,6 +8,8 @@
 
 **Fix.** It also does after `SystemExit` and `CancelledError`. By its source, Flower's own exit starts a timer that ends the process in any case.
 
+That list was [incomplete](bug-flower-panic-reveals-failure.md).
+
 **Test.** The case `exit` of `test_an_invalid_result_becomes_the_zero_update` failed before the fix.
 
 **Cost.** None.

@@ -67,6 +67,13 @@ def test_the_strategy_gets_the_mean_in_the_order_of_its_model(monkeypatch):
     assert list(arrays) == list(MODEL)
 
 
+def test_a_mean_of_lists_is_in_the_order_of_its_indexes(monkeypatch):
+    mean = name_tensors([np.float32([index]) for index in range(12)])
+    mock_averager(monkeypatch, _strategy, dict(sorted(mean.items())))
+    model = {f"layer {name}": tensor for name, tensor in mean.items()}
+    assert list(run_strategy(FedAvgM(fraction_evaluate=0), model)) == list(mean)
+
+
 @pytest.mark.parametrize(
     ("strategy", "failure_count", "is_applied"),
     [

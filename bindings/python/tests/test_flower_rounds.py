@@ -109,6 +109,7 @@ INVALID_HANDLERS: dict[str, Handler] = {
     "infinite metric": build_handler(metrics={**METRICS, "loss": np.inf}),
     "error reply": lambda message, _: Message(Error(2, "no data"), reply_to=message),
     "exception": MagicMock(side_effect=KeyError("no data")),
+    "panic": MagicMock(side_effect=BaseException("no data")),
     "exit": MagicMock(side_effect=SystemExit("no data")),
 }
 

@@ -114,8 +114,10 @@ pub(crate) fn deserialize_hex<'de, D: Deserializer<'de>, const SIZE: usize>(
             let mut bytes = [0; SIZE];
             match hex::decode_to_slice(text, &mut bytes) {
                 Ok(()) => Ok(bytes),
-                Err(FromHexError::InvalidHexCharacter { .. }) => {
-                    Err(E::invalid_value(Unexpected::Str(text), &self))
+                Err(FromHexError::InvalidHexCharacter { index, .. }) => {
+                    // The text may be a mistyped secret.
+                    let description = format!("the character at index {index}");
+                    Err(E::invalid_value(Unexpected::Other(&description), &self))
                 }
                 Err(_) => Err(E::invalid_length(text.len(), &self)),
             }

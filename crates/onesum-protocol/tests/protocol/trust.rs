@@ -218,11 +218,15 @@ fn a_syntax_error_names_its_position_but_not_the_url_key() {
     for (variant, position) in [
         (text.replace('\n', " "), "line 1, column"),
         (text.replace(&format!("\"{key}\""), &key), "line 2, column"),
+        (
+            text.replace(&key, &format!("O{}", &key[1..])),
+            "line 2, column",
+        ),
         (text.replace("url_key", "urlkey"), "line 2, column 1:"),
     ] {
         let error = Trust::from_toml(&variant).unwrap_err();
         let message = format!("{error} {error:?}");
         assert!(message.contains(position), "{message}");
-        assert!(!message.contains(&key), "{message}");
+        assert!(!message.contains(&key[1..]), "{message}");
     }
 }

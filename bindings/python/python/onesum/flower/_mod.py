@@ -3,7 +3,6 @@
 import logging
 import os
 import time
-from asyncio import CancelledError
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -166,7 +165,9 @@ class OnesumMod:
             reply = Message(RecordDict(), reply_to=message)
             try:
                 update = encoder.encode_reply(train(message, context))
-            except (Exception, SystemExit, CancelledError):
+            except KeyboardInterrupt:
+                raise
+            except BaseException:
                 logger.exception("the update is zero, since training failed")
                 update = encoder.encode_zero()
             try:

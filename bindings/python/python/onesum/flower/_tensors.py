@@ -25,8 +25,9 @@ def build_array_record(tensors: Tensors) -> ArrayRecord:
 
 
 def order_tensors(tensors: Tensors, names: Sequence[str]) -> Tensors:
-    """Puts those of `names` first, in that order. Strategies pair two models by position."""
-    return {name: tensors[name] for name in names if name in tensors} | tensors
+    """Orders by `names`, and a list by index. Strategies pair two models by position."""
+    order = [*names, *map(str, range(len(tensors)))]
+    return {name: tensors[name] for name in order if name in tensors} | tensors
 
 
 def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
