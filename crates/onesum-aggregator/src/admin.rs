@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onesum_protocol::{
     DeviceId, EpochChain, OWNER_THRESHOLD, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, SignedEpoch,
-    SigningKey, Trust, generate_secret,
+    SigningKey, Task, Trust, generate_secret,
 };
 use onesum_quorum::{Quorum, ReplicaError, SharedMembers};
 use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
@@ -16,7 +16,7 @@ use url::Url;
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, LedgerMismatch};
 use crate::ledger::{
-    Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
+    Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices, write_permit,
 };
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 
@@ -226,6 +226,12 @@ impl Admin {
         let mut chain = previous.to_chain();
         chain.0.push(SignedEpoch::sign(epoch, owner_keys));
         Ok(trust.with_epochs(&chain)?)
+    }
+
+    /// Lets this ledger have the ratchet of the epoch `task` generated. Call it only for an epoch
+    /// that has had none, and before [`Self::begin_epoch`].
+    pub async fn permit_generation(&self, task: &Task) -> Result<(), AggregatorError> {
+        write_permit(&*self.ledger, task).await
     }
 
     /// Moves the ledger to the last epoch of `chain`, whose first round lasts `round_duration`.

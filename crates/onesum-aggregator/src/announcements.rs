@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::lease::Lease;
-use crate::ledger::{Head, LedgerView, read_announcement};
+use crate::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
 use crate::retry::FailureLog;
 
 /// A verified announcement.
@@ -29,7 +29,7 @@ pub(crate) struct Announcements {
     ledger: Arc<dyn Ledger>,
     quorum: Quorum,
     rounds: RwLock<BTreeMap<RoundNumber, Arc<AnnouncedRound>>>,
-    /// When this node learned that the epoch has announced a round, and so has had a ratchet.
+    /// When this node learned that the epoch has announced a round, or for another reason gets no new ratchet.
     first_announced_at: OnceLock<Instant>,
 }
 
@@ -48,7 +48,7 @@ impl Announcements {
         self.rounds.read().get(&round).cloned()
     }
 
-    /// Whether this node knew before `instant` that the epoch has announced a round.
+    /// Whether this node knew before `instant` that the epoch gets no new ratchet.
     pub fn has_announced_before(&self, instant: Instant) -> bool {
         (self.first_announced_at.get()).is_some_and(|announced_at| *announced_at < instant)
     }
@@ -65,17 +65,43 @@ impl Announcements {
         }
     }
 
-    /// Has the replicas generate the epoch's ratchet, unless the ledger shows that it has had one.
+    /// Has the replicas generate the epoch's ratchet, unless the ledger forbids that.
     /// Replicas that all lost their disks would otherwise give an announced round a second key.
     pub async fn generate_ratchet(&self, head: &Head) -> Result<()> {
-        if self.first_announced_at.get().is_some() || self.has_announced_round(head).await? {
-            self.first_announced_at.get_or_init(Instant::now);
+        if !self.check_permission(head).await? {
             return Ok(());
         }
         if let Some(certificate) = head.last_certificate() {
             self.quorum.observe_outcome(certificate);
         }
         Ok(self.quorum.generate_ratchet().await?)
+    }
+
+    /// Returns whether the ledger permits a generation. In epoch 0 the replicas hold the permits.
+    async fn check_permission(&self, head: &Head) -> Result<bool> {
+        let task = &self.trust.task;
+        let is_permitted = self.first_announced_at.get().is_none()
+            && head.ratchet.is_none()
+            && !self.has_announced_round(head).await?
+            && (task.epoch().is_none() || has_permit(&*self.ledger, task).await?);
+        if !is_permitted {
+            self.first_announced_at.get_or_init(Instant::now);
+        }
+        Ok(is_permitted)
+    }
+
+    /// Binds this node's calls to the ledger's ratchet, which it records first if the ledger has none.
+    /// Returns `false` if `head` is too old for that.
+    async fn bind_ratchet(&self, head: &Head) -> Result<bool> {
+        let mut ratchet_id = head.ratchet.as_ref().map(|record| record.value.0);
+        if ratchet_id.is_none() {
+            let record = head.build_ratchet_record(self.quorum.fetch_ratchet_id().await?);
+            let _read_back = self.ledger.commit(record).await?;
+            ratchet_id = read_ratchet_id(&*self.ledger).await?;
+        }
+        Ok(ratchet_id
+            .inspect(|id| self.quorum.require_ratchet(*id))
+            .is_some())
     }
 
     async fn has_announced_round(&self, head: &Head) -> Result<bool> {
@@ -154,6 +180,12 @@ pub(crate) struct Announcer {
 impl Announcer {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
+        // Every node, and not only the lease's holder, must report replicas that get no ratchet as lost.
+        let head = self.view.wait_for(|_| true).await;
+        let check_permission = || self.announcements.check_permission(&head);
+        self.failures
+            .retry_step("announce", check_permission)
+            .await?;
         loop {
             (self
                 .view
@@ -195,7 +227,11 @@ impl Announcer {
                 continue;
             }
             announcements.generate_ratchet(&head).await?;
-            announcements.fetch_announcement(&head, round).await?;
+            if announcements.bind_ratchet(&head).await? {
+                announcements.fetch_announcement(&head, round).await?;
+            } else {
+                self.view.refresh().await?;
+            }
         }
         Ok(())
     }

@@ -53,6 +53,15 @@ impl LedgerAdmin {
         }
     }
 
+    /// States that no replica's disk was reverted, so that decisions need not wait for uploads.
+    pub async fn confirm_replicas(&self) -> Result<()> {
+        let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let starts: Vec<_> = (states.iter())
+            .filter_map(|(index, state)| Some((*index, state.unconfirmed_start?)))
+            .collect();
+        Ok(self.quorum.confirm_states(&starts).await?)
+    }
+
     /// Refuses the devices' uploads from now on. Updates that are already receipted stay.
     pub async fn revoke_devices(&self, device_ids: &[DeviceId]) -> Result<()> {
         self.set_revoked(device_ids, true).await

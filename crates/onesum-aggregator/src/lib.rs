@@ -18,6 +18,7 @@
 //! | `round` | The leader, the intake time and the deadline. |
 //! | `readiness` | Whether an upload can expect a receipt. |
 //! | `finalize` | From a closed round to its certified outcome. |
+//! | `confirmation` | Delays decisions after a reboot of the replicas' hosts. |
 //! | `recovery` | Brings a restored ledger up to what the replicas hold. |
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
@@ -34,6 +35,7 @@ mod blobs;
 mod check_in;
 mod commit;
 mod config;
+mod confirmation;
 mod error;
 mod finalize;
 mod http;

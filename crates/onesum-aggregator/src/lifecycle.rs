@@ -56,6 +56,14 @@ pub(crate) enum Unready {
     )]
     QuorumLost(usize),
     #[error(
+        "the task is halted: the enclave replicas hold another ratchet than the ledger records; use the ledger with which they ran, or run `onesum recover`"
+    )]
+    OtherRatchet,
+    #[error(
+        "{0} enclave replicas started without their state, and do not admit each other. If two were replaced, stop their old processes, create the file predecessor.stopped in the state_directory of one, and restart it; otherwise run `onesum recover`"
+    )]
+    ReplicasNotAdmitted(usize),
+    #[error(
         "the enclave replicas have yet to generate their ratchet, which needs all of them up once"
     )]
     AwaitingRatchet,

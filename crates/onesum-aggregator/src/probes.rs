@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use onesum_protocol::api::{ReplicaStatus, StoreStatus};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
-use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
+use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
 use onesum_storage::{Ledger, StoreId, StoreSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -161,6 +161,9 @@ impl ReplicaProbe {
             {
                 quorum.observe_outcome(certificate);
             }
+            if let Some(record) = head.as_ref().and_then(|head| head.ratchet.as_ref()) {
+                quorum.require_ratchet(record.value.0);
+            }
             let report = Arc::new(ReplicaReport {
                 started_at,
                 states: quorum.probe_replicas().await,
@@ -214,7 +217,12 @@ impl ReplicaReport {
             },
             Err(error) => ReplicaStatus {
                 error: Some(match error {
-                    ReplicaError::Empty | ReplicaError::AwaitsGeneration => error.to_string(),
+                    ReplicaError::Empty
+                    | ReplicaError::AwaitsGeneration
+                    | ReplicaError::NotAdmitted
+                    | ReplicaError::Refused(Refusal::OtherRatchet | Refusal::OtherReplica(_)) => {
+                        error.to_string()
+                    }
                     _ => REDACTED_ERROR.into(),
                 }),
                 ..ReplicaStatus::default()

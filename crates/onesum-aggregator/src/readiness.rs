@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::QUORUM_SIZE;
+use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
 use onesum_quorum::{Refusal, ReplicaError};
 
 use crate::announcements::Announcements;
@@ -70,6 +70,18 @@ impl Readiness {
         if replicas.count_working_replicas() < QUORUM_SIZE && replicas.list_errors().any(is_forked)
         {
             return Err(Unready::EpochForked);
+        }
+        let is_blocking = |count| count > REPLICA_COUNT - QUORUM_SIZE;
+        if is_blocking(replicas.count_replicas_with(&Refusal::OtherRatchet.into())) {
+            return Err(Unready::OtherRatchet);
+        }
+        // While a replica is unreachable, its return may admit the others.
+        let unadmitted_count = replicas.count_replicas_with(&ReplicaError::NotAdmitted);
+        let unregistered_count = replicas.count_replicas_with(&Refusal::NotRegistered.into());
+        if is_blocking(unadmitted_count)
+            && unadmitted_count + unregistered_count == replicas.list_errors().count()
+        {
+            return Err(Unready::ReplicasNotAdmitted(unadmitted_count));
         }
         if waiting_count > 0 && replicas.count_working_replicas() == 0 {
             return Err(Unready::AwaitingRatchet);

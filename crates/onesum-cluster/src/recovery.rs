@@ -65,6 +65,11 @@ impl Deployment {
         files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
         let round_duration =
             self.choose_round_duration(admin.read_round_duration().await.map_err(Box::new)?)?;
+        admin.permit_generation(&task).await.map_err(Box::new)?;
+        // A file copy of an etcd cluster keeps its id, so the ledger's permit does not reveal it.
+        if !self.spec.topology.has_separate_hosts() {
+            self.write_permits(&task)?;
+        }
         (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
         Ok(task)
     }

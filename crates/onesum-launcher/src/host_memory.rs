@@ -8,10 +8,11 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_fs::{FileIdentity, get_parent_directory};
+use onesum_fs::{FileIdentity, get_parent_directory, ignore_not_found};
 use onesum_protocol::{Digest, Document, PublicKey, generate_secret};
 use rustix::process::geteuid;
 
+const PERMIT_PREFIX: &str = "permit-";
 const RECORD_NAME_CONTEXT: &str = "onesum v4 state record name";
 
 /// Identifies one store of a state. It precedes the sealed state on disk, and the host remembers the
@@ -100,15 +101,22 @@ impl HostMemory {
         self.version_file.write_all_at(&version.to_bytes(), 0)
     }
 
+    /// `permit_id` is that of a permit file, or the task digest of an epoch that the ledger permits.
     pub fn remember_used_permit(&self, permit_id: Digest) -> io::Result<()> {
-        File::create(self.build_permit_path(permit_id)).map(drop)
+        let path = self.directory.join(format!("{PERMIT_PREFIX}{permit_id}"));
+        // An administrator may have emptied the memory file system.
+        ignore_not_found(File::create(path)).map(drop)
     }
 
-    pub fn has_used_permit(&self, permit_id: Digest) -> io::Result<bool> {
-        self.build_permit_path(permit_id).try_exists()
-    }
-
-    fn build_permit_path(&self, permit_id: Digest) -> PathBuf {
-        self.directory.join(format!("permit-{permit_id}"))
+    pub fn list_used_permits(&self) -> io::Result<Vec<Digest>> {
+        let mut permit_ids = Vec::new();
+        for entry in self.directory.read_dir()? {
+            let name = entry?.file_name();
+            let id = name
+                .to_str()
+                .and_then(|name| name.strip_prefix(PERMIT_PREFIX));
+            permit_ids.extend(id.and_then(|id| id.parse::<Digest>().ok()));
+        }
+        Ok(permit_ids)
     }
 }

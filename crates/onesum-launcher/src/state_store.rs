@@ -6,7 +6,6 @@
 use std::{fs, io};
 
 use onesum_enclave::{HostEvidence, SealedUpdate, StoredState};
-use onesum_fs::ignore_not_found;
 use onesum_protocol::{Digest, Document, Trust};
 
 use crate::error::map_file_error;
@@ -24,6 +23,8 @@ pub(crate) struct StateStore {
     /// `None` if the host has no usable memory file system.
     memory: Option<HostMemory>,
     version: StateVersion,
+    /// The task digest of epoch 0.
+    first_epoch: Digest,
     /// The epoch of the last stored ratchet, whose permit has been erased.
     active_epoch: Option<Digest>,
 }
@@ -48,11 +49,12 @@ impl StateStore {
             permit_file: PermitFile::new(&config.platform_secret),
             memory,
             version,
+            first_epoch: trust.task.root().digest(),
             active_epoch: None,
         };
         let (stored_state, is_state_unconfirmed) =
             (store.load_state()).map_err(map_file_error("read", &store.file.path))?;
-        let excluded_epochs = (store.list_excluded_epochs(trust.task.root().digest()))
+        let excluded_epochs = (store.list_excluded_epochs())
             .map_err(map_file_error("read", &store.permit_file.path))?;
         let statement_path = config.state_directory.join(PREDECESSOR_STOPPED_FILE_NAME);
         // A read-only file system refuses the removal even of a missing file.
@@ -120,31 +122,35 @@ impl StateStore {
         Ok((state, is_unconfirmed))
     }
 
-    fn list_excluded_epochs(&self, first_epoch: Digest) -> io::Result<Vec<Digest>> {
-        let mut epochs = vec![first_epoch];
-        let Some((permit, is_valid)) = self.permit_file.read_permit()? else {
-            return Ok(epochs);
-        };
-        let is_used =
-            (self.memory.as_ref()).map_or(Ok(false), |memory| memory.has_used_permit(permit.id))?;
-        epochs.retain(|epoch| *epoch != permit.task_digest);
-        if is_used || !is_valid {
-            tracing::warn!(path = %self.permit_file.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
-            epochs.push(permit.task_digest);
+    fn list_excluded_epochs(&self) -> io::Result<Vec<Digest>> {
+        let mut used_ids =
+            (self.memory.as_ref()).map_or(Ok(Vec::new()), HostMemory::list_used_permits)?;
+        let mut epochs = vec![self.first_epoch];
+        if let Some((permit, is_valid)) = self.permit_file.read_permit()? {
+            epochs.retain(|epoch| *epoch != permit.task_digest);
+            if used_ids.contains(&permit.id) || !is_valid {
+                tracing::warn!(path = %self.permit_file.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
+                epochs.push(permit.task_digest);
+            }
         }
+        // The id of a permit file is the digest of no epoch.
+        epochs.append(&mut used_ids);
         Ok(epochs)
     }
 
     /// Reads the permit again, since `onesum recover` may have replaced it after the start.
     fn consume_permit(&self, epoch: Digest) -> io::Result<()> {
         let permit = self.permit_file.read_permit()?;
-        let Some((permit, _)) = permit.filter(|(permit, _)| permit.task_digest == epoch) else {
-            return Ok(());
+        let file_id =
+            permit.and_then(|(permit, _)| (permit.task_digest == epoch).then_some(permit.id));
+        let used_id = if epoch == self.first_epoch {
+            file_id
+        } else {
+            Some(epoch)
         };
-        if let Some(memory) = &self.memory {
-            // An administrator may have emptied the memory file system.
-            ignore_not_found(memory.remember_used_permit(permit.id))?;
+        if let Some((memory, id)) = self.memory.as_ref().zip(used_id) {
+            memory.remember_used_permit(id)?;
         }
-        self.permit_file.erase_permit()
+        file_id.map_or(Ok(()), |_| self.permit_file.erase_permit())
     }
 }

@@ -48,6 +48,18 @@ async fn renamed_directory_keeps_its_state() {
     assert_eq!(read_next_round(&mut cluster).await, Some(RoundNumber(2)));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_that_is_renamed_back_counts_as_empty() {
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    cluster.stop_replica(0).await;
+    run_shell(&cluster, "mv 0 old");
+    cluster.start_replica(0).await;
+    abort_round_and_stop(&mut cluster).await;
+    run_shell(&cluster, "rm -r 0 && mv old 0");
+    assert_eq!(read_next_round(&mut cluster).await, None);
+}
+
 /// A deployment that is created twice from one image must not repeat a round's key. The second
 /// generates no ratchet at all while a host remembers the first.
 #[tokio::test(flavor = "multi_thread")]

@@ -252,6 +252,9 @@ pub struct Status {
     /// Whether that reason is a ledger which differs from what the replicas recorded.
     #[serde(default)]
     pub has_ledger_mismatch: bool,
+    /// Why the task decides no round although it may take uploads, and what ends that.
+    #[serde(default)]
+    pub delay_reason: Option<String>,
     /// The open round, once the aggregator has read the ledger.
     pub open_round: Option<OpenRoundStatus>,
     /// The number of closed rounds without an outcome. They directly precede the open round.

@@ -62,6 +62,8 @@ enum Command {
     Close(commands::close::Arguments),
     /// Permit the abort of a round whose checkpoints are lost
     Abort(commands::abort::Arguments),
+    /// Confirm that no replica's disk was reverted, so that results need not wait after a reboot
+    Confirm(commands::node::Arguments),
     /// Restore the missing copies of blobs
     Repair(commands::repair::Arguments),
     /// Copy the certificates, results and revocations to a directory
@@ -136,6 +138,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Revoke(arguments) => commands::revoke::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
         Command::Abort(arguments) => commands::abort::run(arguments),
+        Command::Confirm(arguments) => commands::confirm::run(arguments),
         Command::Repair(arguments) => commands::repair::run(arguments),
         Command::Backup(arguments) => commands::backup::run_backup(arguments),
         Command::Restore(arguments) => commands::backup::run_restore(arguments),

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use super::gauges::collect_gauges;
 use super::member_history::MemberHistory;
 use super::shared_reply::SharedReply;
+use crate::confirmation::DELAY_REASON;
 use crate::ingest::{Admission, Staging};
 use crate::ledger::{Head, LedgerView, ProcessId};
 use crate::lifecycle::Unready;
@@ -97,6 +98,9 @@ impl StatusReporter {
             dimension: self.task.parameters().dimension,
             unready_reason: unready.map(|reason| reason.to_string()),
             has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
+            delay_reason: (head.as_ref())
+                .and_then(|head| head.unconfirmed_start.as_ref())
+                .map(|_| DELAY_REASON.into()),
             open_round: head.as_deref().map(|head| self.describe_open_round(head)),
             unfinalized_round_count: head.map_or(0, |head| {
                 (head.open_round().0).saturating_sub(head.pending_round().0)

@@ -22,6 +22,7 @@ mod outages;
 mod overload;
 mod partial_upload;
 mod pipeline;
+mod reboots;
 mod refusals;
 mod replica_probe;
 mod restored_ledger;

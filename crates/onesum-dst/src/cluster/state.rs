@@ -123,6 +123,8 @@ impl Cluster {
         let signing =
             admin.sign_recovery(self.owner_keys.each_ref(), &known_epochs, absent_replica);
         let trust = signing.await.expect("the owner keys are the trust file's");
+        let permit = admin.permit_generation(&trust.task).await;
+        permit.expect("the memory ledger does not fail");
         let result = admin
             .begin_epoch(&trust.task.to_chain(), self.plan.round_duration)
             .await;

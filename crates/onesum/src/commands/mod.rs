@@ -11,6 +11,7 @@ pub mod backup;
 pub mod bench;
 pub mod check_in;
 pub mod close;
+pub mod confirm;
 pub mod enroll;
 pub mod init;
 pub mod issue_certificate;

@@ -76,6 +76,9 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
             format!("{}, dimension {}", status.task_digest, status.dimension),
         ),
     ];
+    if let Some(reason) = &status.delay_reason {
+        lines.push(("delayed".into(), reason.clone()));
+    }
     if let Some(open) = &status.open_round {
         lines.push((format!("round {}", open.round), describe_open_round(open)));
         let closed_rounds = std::iter::successors(open.round.previous(), |round| round.previous());

@@ -19,6 +19,8 @@ mod migration;
 mod models;
 mod monitoring;
 mod phones;
+mod ratchets;
+mod reboots;
 mod replacement;
 mod restores;
 mod rollout;

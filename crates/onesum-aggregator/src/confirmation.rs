@@ -1,0 +1,164 @@
+//! Delays decisions after a reboot of the replicas' hosts, which may have been the revert of a snapshot.
+//!
+//! A device uploads only to a round that follows its witness, and otherwise halts the task. So
+//! `min_member_count` uploads confirm the replicas' states, and so does an operator. The replicas
+//! keep the mark; the ledger only counts the uploads.
+
+use std::sync::Arc;
+
+use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
+use onesum_quorum::{Quorum, ReplicaState};
+use onesum_storage::{CommitStatus, Ledger};
+
+use crate::error::Result;
+use crate::ledger::{Head, LedgerView, UnconfirmedStart};
+use crate::probes::{ReplicaProbe, ReplicaReport};
+use crate::retry::FailureLog;
+
+/// This many replicas include a member of every quorum, and one that is not faulty.
+const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;
+
+/// Why the task decides no round while the ledger has an [`UnconfirmedStart`].
+pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted, and cannot tell that from a reverted snapshot; results wait until min_member_count more devices have uploaded to one round. If no disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
+
+pub(crate) struct StateConfirmer {
+    pub min_member_count: u32,
+    pub ledger: Arc<dyn Ledger>,
+    pub quorum: Quorum,
+    pub view: Arc<LedgerView>,
+    pub replica_probe: Arc<ReplicaProbe>,
+    pub failures: FailureLog,
+}
+
+impl StateConfirmer {
+    /// Returns once three replicas are confirmed, or the view delays decisions.
+    pub async fn check_replicas(&self) -> Result<()> {
+        let mut report = self.replica_probe.wait_for_report(None).await;
+        loop {
+            match self.check_report(&report).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) => self.failures.back_off("confirm", error).await?,
+            }
+            report = self.replica_probe.wait_for_report(Some(&report)).await;
+        }
+    }
+
+    /// Follows the periodic probes, until a fatal error.
+    pub async fn run(&self) -> Result<()> {
+        loop {
+            let report = self.replica_probe.get_report();
+            self.check_replicas().await?;
+            self.replica_probe.wait_for_report(report.as_ref()).await;
+        }
+    }
+
+    /// Returns whether the view now agrees with `report`.
+    async fn check_report(&self, report: &ReplicaReport) -> Result<bool> {
+        if report.count_working_replicas() < QUORUM_SIZE {
+            return Ok(false);
+        }
+        let (mut confirmed, mut starts) = (Vec::new(), Vec::new());
+        for (index, state) in (0..).zip(&report.states) {
+            match state.as_ref().map(|state| state.unconfirmed_start) {
+                Ok(None) => confirmed.push(index),
+                Ok(Some(start)) => starts.push((index, start)),
+                Err(_) => {}
+            }
+        }
+        if confirmed.len() < INTERSECTING_COUNT {
+            return self.count_uploads(report, &starts).await;
+        }
+        let mut confirmed_count = confirmed.len();
+        for (index, _) in starts {
+            match self.quorum.confirm_from_peers(index, &confirmed).await {
+                Ok(()) => confirmed_count += 1,
+                Err(error) => self.failures.report_failure("confirm", &error.into()),
+            }
+        }
+        if confirmed_count < QUORUM_SIZE {
+            return Ok(false);
+        }
+        let head = self.view.wait_for(|_| true).await;
+        if head.unconfirmed_start.is_some()
+            && self
+                .ledger
+                .commit(head.build_unconfirmed_start(None))
+                .await?
+                != CommitStatus::Conflict
+        {
+            tracing::info!("the replicas' states are confirmed");
+        }
+        Ok(true)
+    }
+
+    /// Begins the count of uploads for `starts`, or confirms them if it is complete. Returns whether
+    /// the view has that count.
+    async fn count_uploads(&self, report: &ReplicaReport, starts: &[(u8, Digest)]) -> Result<bool> {
+        let head = self.view.refresh().await?;
+        let recorded = head.unconfirmed_start.as_ref().map(|record| &record.value);
+        // A snapshot may hold the count of an earlier reboot.
+        let is_current = |recorded: &&UnconfirmedStart| {
+            let new_starts =
+                (starts.iter()).filter(|(_, start)| !recorded.replica_starts.contains(start));
+            report.count_working_replicas() - new_starts.count() >= INTERSECTING_COUNT
+        };
+        if let Some(recorded) = recorded.filter(is_current) {
+            if self.has_enough_uploads(recorded) {
+                self.quorum.confirm_states(starts).await?;
+            }
+            return Ok(true);
+        }
+        let start = UnconfirmedStart {
+            first_round: recorded.map_or_else(
+                || find_first_unsealed_round(&head, report),
+                |recorded| recorded.first_round,
+            ),
+            replica_starts: starts.iter().map(|(_, start)| *start).collect(),
+            open_round: head.open_round(),
+            member_count: self.view.get_log(head.open_round())?.count_members(),
+        };
+        if self
+            .ledger
+            .commit(head.build_unconfirmed_start(Some(&start)))
+            .await?
+            == CommitStatus::Conflict
+        {
+            return Ok(false);
+        }
+        tracing::warn!(first_round = %start.first_round, "{DELAY_REASON}");
+        self.view.refresh().await.map(|_| true)
+    }
+
+    /// Each round counts alone, since a device can be a member of several.
+    fn has_enough_uploads(&self, start: &UnconfirmedStart) -> bool {
+        self.view
+            .list_logs_from(start.open_round)
+            .iter()
+            .any(|log| {
+                let earlier_count = if log.round() == start.open_round {
+                    start.member_count
+                } else {
+                    0
+                };
+                log.count_members().saturating_sub(earlier_count) >= self.min_member_count
+            })
+    }
+}
+
+/// A round whose final watermark precedes the reboot has the same members, and so the same result,
+/// in every history.
+fn find_first_unsealed_round(head: &Head, report: &ReplicaReport) -> RoundNumber {
+    let round = head.pending_round();
+    let holds_final_watermark = |state: &&ReplicaState| {
+        (state.watermarks.iter())
+            .any(|held| held.statement.round == round && held.statement.exclusion.is_final())
+    };
+    let holder_count = report
+        .states
+        .iter()
+        .flatten()
+        .filter(holds_final_watermark)
+        .count();
+    round.advance_by((holder_count >= INTERSECTING_COUNT).into())
+}

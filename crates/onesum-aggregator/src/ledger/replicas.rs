@@ -1,0 +1,78 @@
+//! What the ledger records about the epoch's replicas: their ratchet, the permission to generate it,
+//! and the wait for evidence that their disks were not reverted.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{Digest, Document, Task};
+use onesum_storage::{Ledger, LedgerId, Transaction};
+
+use super::head::{Head, require_unchanged};
+use super::keys;
+use super::replica_records::{RatchetRecord, UnconfirmedStart};
+use super::versioned::Versioned;
+use crate::error::Result;
+
+/// Lets one ledger, and no copy of it, have the ratchet of an epoch after the first generated.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct PermitRecord {
+    task_digest: Digest,
+    ledger_id: LedgerId,
+}
+
+impl Document for PermitRecord {
+    const NAME: &'static str = "permit record";
+    const MAGIC: [u8; 4] = *b"1SLY";
+}
+
+impl PermitRecord {
+    async fn new(ledger: &dyn Ledger, task: &Task) -> Result<Self> {
+        Ok(Self {
+            task_digest: task.digest(),
+            ledger_id: ledger.read_id().await?,
+        })
+    }
+}
+
+/// Permits the generation of the ratchet of the epoch `task`, and of no other epoch after the first.
+pub(crate) async fn write_permit(ledger: &dyn Ledger, task: &Task) -> Result<()> {
+    let permit = PermitRecord::new(ledger, task).await?;
+    let _unconditional = ledger
+        .commit(Transaction::new().put(keys::PERMIT, permit.to_bytes()))
+        .await?;
+    Ok(())
+}
+
+/// Whether [`write_permit`] was last called with this very ledger and `task`.
+pub(crate) async fn has_permit(ledger: &dyn Ledger, task: &Task) -> Result<bool> {
+    let Some(record) = ledger.get(keys::PERMIT).await? else {
+        return Ok(false);
+    };
+    Ok(
+        Versioned::<PermitRecord>::decode(&record)?.value
+            == PermitRecord::new(ledger, task).await?,
+    )
+}
+
+/// Reads the ratchet id of the ledger's epoch, if it has recorded one.
+pub(crate) async fn read_ratchet_id(ledger: &dyn Ledger) -> Result<Option<Digest>> {
+    let record = ledger.get(keys::RATCHET).await?;
+    (record.map(|record| Ok(Versioned::<RatchetRecord>::decode(&record)?.value.0))).transpose()
+}
+
+impl Head {
+    /// Builds the transaction that records the epoch's ratchet, unless it has one.
+    pub fn build_ratchet_record(&self, ratchet_id: Digest) -> Transaction {
+        (self.require_open_round().require_absent(keys::RATCHET))
+            .put(keys::RATCHET, RatchetRecord(ratchet_id).to_bytes())
+    }
+
+    /// Builds the transaction that replaces or deletes the unconfirmed start, unless that has changed.
+    pub fn build_unconfirmed_start(&self, start: Option<&UnconfirmedStart>) -> Transaction {
+        let key = keys::UNCONFIRMED_START;
+        let transaction =
+            require_unchanged(self.require_open_round(), key, &self.unconfirmed_start);
+        match start {
+            Some(start) => transaction.put(key, start.to_bytes()),
+            None => transaction.delete(key),
+        }
+    }
+}

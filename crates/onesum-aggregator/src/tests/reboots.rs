@@ -1,0 +1,79 @@
+//! Which rounds wait after a reboot of the replicas' hosts, and what ends the wait.
+
+use onesum_protocol::{AbortReason, Document, ModelDigest, RoundNumber, api};
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::wait_for_value;
+
+use super::harness::{Cluster, TestNode, crash, send};
+
+/// Reboots the first `replica_count` replicas together with `node`, and returns the new node.
+async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -> TestNode {
+    crash(node).await;
+    let replicas = &cluster.enclave.replicas[..replica_count];
+    replicas.iter().for_each(|replica| replica.stop());
+    replicas.iter().for_each(|replica| replica.reboot());
+    cluster.start_node().await
+}
+
+async fn read_earlier_member_count(cluster: &Cluster) -> Option<u32> {
+    let start = cluster.read_head().await.unconfirmed_start?;
+    Some(start.value.member_count)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hosts_that_have_not_rebooted_confirm_the_others() {
+    let cluster = Cluster::new(2);
+    let node = reboot_hosts(&cluster, cluster.start_node().await, 2).await;
+    assert_eq!(read_earlier_member_count(&cluster).await, None);
+    for state in cluster.enclave.connect().probe_replicas().await {
+        assert_eq!(state.unwrap().unconfirmed_start, None);
+    }
+    cluster.close_round().await;
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_that_was_sealed_before_the_reboot_does_not_wait() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let list_write = (node.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
+    cluster.close_round().await;
+    list_write.wait_until_triggered().await;
+    let node = reboot_hosts(&cluster, node, 4).await;
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
+    cluster.close_round().await;
+    assert!(!cluster.read_head().await.can_finalize());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_round_with_a_model_stays_open_for_the_uploads_since_the_last_reboot() {
+    let cluster = Cluster::with_models(2);
+    let node = cluster.start_node().await;
+    let (round, model) = (RoundNumber::FIRST, ModelDigest([1; 32]));
+    let assignment = cluster.enclave.fixture.assign_model(round, model);
+    let url = node.url.clone() + &api::build_model_path(round);
+    send(node.http.put(url).body(assignment.to_bytes()))
+        .await
+        .unwrap();
+    let open_round = cluster.fetch_open_round(&node).await.with_model(model);
+    let phones = cluster.prepare_phones(&open_round, 1_005);
+
+    let node = reboot_hosts(&cluster, node, 3).await;
+    cluster.upload_all(&node, &phones[..5]).await;
+    assert_eq!(read_earlier_member_count(&cluster).await, Some(0));
+    let node = reboot_hosts(&cluster, node, 3).await;
+    assert_eq!(read_earlier_member_count(&cluster).await, Some(5));
+
+    let paused_clock = cluster.read_head().await.clock.value;
+    let later_clock = wait_for_value(async || {
+        Some(cluster.read_head().await.clock.value)
+            .filter(|clock| clock.tick_count > paused_clock.tick_count + 2)
+    });
+    assert_eq!(later_clock.await.elapsed_ms, paused_clock.elapsed_ms);
+
+    cluster.upload_all(&node, &phones[5..]).await;
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}

@@ -1,0 +1,92 @@
+//! Disk snapshots that are reverted, and reboots, which a host cannot tell from a reverted snapshot.
+
+use std::fs;
+
+use onesum_client::Wait;
+use onesum_cluster::{Backend, layout};
+use onesum_protocol::RoundNumber;
+use onesum_protocol::api::ErrorCode;
+
+use crate::copies::{
+    assert_round_is_in_gap, copy_contents, erase_host_memory, revert_to_snapshot, stop_nodes,
+    wait_for_halt,
+};
+use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
+use crate::ratchets::recover_and_publish;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reverted_snapshot_halts_without_any_device() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "snapshot");
+    service.start_nodes().await;
+    service.run_operator_command("close 1");
+    service.wait_for_outcome(1).await;
+
+    stop_nodes(&mut service);
+    revert_to_snapshot(&service);
+    recover_and_publish(&mut service, 1).await;
+    assert_round_is_in_gap(&service, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_deployment_decides_once_enough_devices_have_uploaded() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let first = service.fill_round(1, FLOOR).await;
+    stop_nodes(&mut service);
+    erase_host_memory(&service);
+    service.run_operator_command("close 1");
+    service.start_nodes().await;
+    let mut second = service.fill_round(2, FLOOR / 2).await;
+
+    // A restart neither ends the wait nor begins it again.
+    stop_nodes(&mut service);
+    service.start_nodes().await;
+    let client = service.build_client();
+    let phones = service.prepare_phones(&second.round, FLOOR / 2);
+    second.upload_all(&client, &phones[1..]).await;
+    let outcome = client
+        .fetch_outcome(RoundNumber(1), Wait::NonBlocking)
+        .await;
+    assert_eq!(outcome.unwrap_err().code(), Some(ErrorCode::OutcomePending));
+
+    second.upload_all(&client, &phones[..1]).await;
+    first.assert_published(&client).await;
+    service.publish_round(&second).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_deployment_decides_once_an_operator_confirms() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    stop_nodes(&mut service);
+    erase_host_memory(&service);
+    service.start_nodes().await;
+    let reason = service.fetch_status().await.delay_reason.unwrap();
+    assert!(reason.contains("onesum confirm"), "{reason}");
+    service.run_operator_command("confirm");
+    service.publish_round(&cohort).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_replicas_on_new_hosts_vote_once_an_old_process_is_declared_stopped() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    service.kill_nodes(&ENCLAVES[..2]);
+    for name in &ENCLAVES[..2] {
+        let directory = service.cluster.get_data_directory(name);
+        empty_directory(&directory);
+        // A new file makes the start that of a new host.
+        let secret_path = directory.with_file_name(layout::PLATFORM_SECRET_FILE);
+        let copy_path = secret_path.with_extension("copy");
+        fs::copy(&secret_path, &copy_path).unwrap();
+        fs::rename(copy_path, secret_path).unwrap();
+    }
+    wait_for_halt(&mut service).await;
+
+    service.kill_nodes(&ENCLAVES[..1]);
+    let directory = service.cluster.get_data_directory(ENCLAVES[0]);
+    fs::write(directory.join("predecessor.stopped"), "").unwrap();
+    service.start_nodes().await;
+    service.publish_round(&cohort).await;
+}
