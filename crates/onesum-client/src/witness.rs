@@ -183,20 +183,13 @@ fn merge_outcome(
     let outcome = &certificate.statement;
     check_descriptor(known, &outcome.descriptor)?;
     let held = find_current_outcome(known).map(|held| &held.statement);
-    if held.is_some_and(|held| are_contradictory(held, outcome) || are_contradictory(outcome, held))
-    {
+    if held.is_some_and(|held| held.contradicts(outcome)) {
         return Err(RollbackError::ConflictingOutcome(outcome.round()));
     }
     if held.is_none_or(|held| held.round() < outcome.round()) {
         known.outcome = Some(certificate.clone());
     }
     Ok(())
-}
-
-/// Whether `later` is a second outcome of the round of `earlier`, or follows one.
-fn are_contradictory(earlier: &Outcome, later: &Outcome) -> bool {
-    (later.round() == earlier.round() && later != earlier)
-        || (later.round() == earlier.round().next() && later.previous_digest != earlier.digest())
 }
 
 fn check_descriptor(known: &Witness, descriptor: &Descriptor) -> Result<(), RollbackError> {

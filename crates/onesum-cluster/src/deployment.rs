@@ -214,7 +214,16 @@ pub(crate) struct AggregatorSettings {
     pub commit_interval_ms: u64,
     pub retained_rounds: u64,
     pub memory_budget_bytes: Option<u64>,
+    /// The operator sets it after changing the aggregators' `ledger.key_prefix`.
+    pub key_prefix: Option<String>,
     pub staging: StagingLimits,
+}
+
+impl AggregatorSettings {
+    /// Returns the prefix of the ledger's keys in etcd.
+    pub fn resolve_key_prefix(&self) -> String {
+        self.key_prefix.as_deref().unwrap_or("onesum/").to_owned()
+    }
 }
 
 /// One aggregator's limits for uploads in progress.

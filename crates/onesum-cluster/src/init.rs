@@ -378,6 +378,7 @@ fn choose_aggregator_settings(
         commit_interval_ms: options.commit_interval_ms,
         retained_rounds: options.retained_rounds,
         memory_budget_bytes: options.memory_budget_bytes,
+        key_prefix: None,
         staging,
     })
 }

@@ -12,7 +12,6 @@ use tokio::time::sleep;
 
 use crate::cluster::{build_node_command, build_startup_error};
 use crate::files::{self, Mode};
-use crate::node_files::ETCD_KEY_PREFIX;
 use crate::process::NodeProcess;
 use crate::{ClusterError, Deployment, Role, layout, manifest, ports};
 
@@ -140,7 +139,7 @@ impl Deployment {
         let endpoints = members.map(|member| member.host.build_url(member.port, true));
         let ledger = LedgerConfig::Etcd {
             endpoints: endpoints.collect::<Result<_, _>>()?,
-            key_prefix: ETCD_KEY_PREFIX.to_owned(),
+            key_prefix: self.spec.aggregator.resolve_key_prefix(),
         };
         Ok((ledger, tls))
     }

@@ -11,7 +11,6 @@ mod error;
 mod ledger_check;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use onesum_aggregator::{Admin, LedgerSnapshot};
 use onesum_launcher::read_enclave_binary;
@@ -203,7 +202,7 @@ impl Deployment {
     ) -> Result<Task, ClusterError> {
         let mut migrated_admin = None;
         if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.is_version_1) {
-            let round_duration = Duration::from_secs(self.spec.aggregator.round_seconds.into());
+            let round_duration = self.choose_round_duration(None)?;
             let migration = admin.migrate_ledger(snapshot, &self.trust, round_duration);
             let admin = migration.await.map_err(Box::new)?;
             migrated_admin = Some(admin.ok_or(MigrationError::LedgerInUse)?);
