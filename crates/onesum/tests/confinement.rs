@@ -7,15 +7,16 @@ mod support;
 
 use std::fs::{self, Permissions};
 use std::net::ToSocketAddrs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, fchown};
 use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::UNIX_EPOCH;
 use std::{env, io, thread};
 
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{AccessPolicy, Confinement, Role, confine_node, read_toml};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{IFlags, Mode, OFlags, XattrFlags, fremovexattr, fsetxattr, ioctl_setflags};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use support::{Workspace, get_program};
 
@@ -57,6 +58,33 @@ fn each_role_reaches_only_its_own_files() {
             assert!(fs::hard_link("../enclave-0/platform.key", "data/link").is_err());
             fs::read("tls-authority.pem").unwrap();
             fs::write("data/file", "").unwrap();
+        });
+    }
+}
+
+#[test]
+fn no_role_changes_metadata_through_a_readable_file() {
+    let workspace = Workspace::with_deployment("--backend cluster");
+    for role in CONFINED_ROLES {
+        run_in_node_directory(&workspace, role, || {
+            assert_eq!(confine_thread(role), Confinement::Enforced);
+            let file = fs::File::open("tls-authority.pem").unwrap();
+            assert_denied(
+                file.set_permissions(Permissions::from_mode(0o666)),
+                "fchmod",
+            );
+            assert_denied(fchown(&file, None, None), "fchown");
+            assert_denied(file.set_modified(UNIX_EPOCH), "utimensat");
+            for (result, name) in [
+                (
+                    fsetxattr(&file, "user.test", b"", XattrFlags::empty()),
+                    "fsetxattr",
+                ),
+                (fremovexattr(&file, "user.test"), "fremovexattr"),
+                (ioctl_setflags(&file, IFlags::NODUMP), "FS_IOC_SETFLAGS"),
+            ] {
+                assert_denied(result.map_err(Into::into), name);
+            }
         });
     }
 }

@@ -8,16 +8,20 @@ use seccompiler::{
     SeccompFilter, SeccompRule,
 };
 
-// These two are the same on every architecture, and the `libc` crate lacks them for some.
+// These are the same on every architecture, and the `libc` crate lacks them for some.
 const SYS_FCHMODAT2: c_long = 452;
 const SYS_SETXATTRAT: c_long = 463;
+const SYS_REMOVEXATTRAT: c_long = 466;
+const SYS_FILE_SETATTR: c_long = 469;
+const FS_IOC_FSSETXATTR: c_int = 0x401c_5820;
 /// The bits of a socket's type that are not flags.
 const SOCKET_TYPE_MASK: c_int = 0xf;
 /// On x86-64, each call has a second number with this bit set.
 const X32_SYSCALL_BIT: c_long = 0x4000_0000;
 
 const DENIED_SYSCALLS: &[c_long] = &[
-    // Landlock restricts truncation only from Linux 6.2, and never modes, owners or ACLs.
+    // Landlock restricts truncation only from Linux 6.2, and never modes, owners, times or
+    // attributes. A descriptor that is open for reading suffices to change those.
     libc::SYS_truncate,
     libc::SYS_fchmodat,
     SYS_FCHMODAT2,
@@ -25,6 +29,21 @@ const DENIED_SYSCALLS: &[c_long] = &[
     libc::SYS_setxattr,
     libc::SYS_lsetxattr,
     SYS_SETXATTRAT,
+    libc::SYS_fchmod,
+    libc::SYS_fchown,
+    libc::SYS_fsetxattr,
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
+    libc::SYS_fremovexattr,
+    libc::SYS_utimensat,
+    SYS_REMOVEXATTRAT,
+    SYS_FILE_SETATTR,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_utime,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_utimes,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_futimesat,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_chmod,
     #[cfg(target_arch = "x86_64")]
@@ -48,12 +67,14 @@ fn build_filter() -> Result<BpfProgram, BackendError> {
     let is_other_family = is_other_family.into_iter().collect::<Result<_, _>>()?;
     // The runtime needs a stream pair. A datagram pair could also send to any path.
     let datagram_types = [libc::SOCK_DGRAM, libc::SOCK_RAW];
+    let flag_requests = [libc::FS_IOC_SETFLAGS as c_int, FS_IOC_FSSETXATTR];
     let mut rules = BTreeMap::from([
         (libc::SYS_socket, vec![SeccompRule::new(is_other_family)?]),
         (
             libc::SYS_socketpair,
             match_bits(1, SOCKET_TYPE_MASK, datagram_types)?,
         ),
+        (libc::SYS_ioctl, match_bits(1, !0, flag_requests)?),
         (libc::SYS_openat, match_truncation_without_write_access(2)?),
         #[cfg(target_arch = "x86_64")]
         (libc::SYS_open, match_truncation_without_write_access(1)?),
