@@ -18,7 +18,8 @@ impl Participant {
             .update_privacy_budget(max_zcdp, dishonest_share)?)
     }
 
-    /// Returns the zCDP of the rounds with noise that the device has prepared an upload for.
+    /// Returns the zCDP of the rounds that the device has prepared an upload for. It is infinite if
+    /// one had no noise.
     pub fn get_spent_zcdp(&self) -> Result<f64, OnesumError> {
         Ok(self.open_device()?.compute_spent_privacy()?.zcdp)
     }

@@ -66,7 +66,8 @@ impl Device {
             .into_py_result()
     }
 
-    /// Returns the guarantee of the rounds with noise that the device has prepared an upload for.
+    /// Returns the guarantee of the rounds that the device has prepared an upload for. It is infinite if
+    /// one had no noise.
     fn compute_spent_privacy(&self, py: Python<'_>) -> PyResult<Guarantee> {
         (py.detach(|| self.0.compute_spent_privacy())
             .into_py_result())

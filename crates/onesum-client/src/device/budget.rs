@@ -53,8 +53,17 @@ impl PrivacyBudget {
         }
     }
 
-    /// Returns the guarantee of the rounds with noise in `history`.
+    /// Returns the guarantee of the rounds in `history`, which is infinite if one had no noise.
     pub fn compute_spent(&self, history: &History) -> Result<Guarantee, BudgetError> {
+        if history
+            .attempts()
+            .iter()
+            .any(|attempt| attempt.zcdp.is_none())
+        {
+            return Ok(Guarantee {
+                zcdp: f64::INFINITY,
+            });
+        }
         self.compose_attempts(history.attempts())
     }
 
@@ -75,7 +84,7 @@ impl PrivacyBudget {
         let total = (self.compose_attempts(history.attempts().iter().chain([attempt]))?).zcdp;
         if total > self.max_zcdp * (1.0 + ROUNDING_TOLERANCE) {
             return Err(BudgetError::Exceeded {
-                spent: self.compute_spent(history)?.zcdp,
+                spent: self.compose_attempts(history.attempts())?.zcdp,
                 total,
                 max_zcdp: self.max_zcdp,
             });

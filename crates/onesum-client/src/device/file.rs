@@ -137,7 +137,7 @@ impl DeviceFile {
     }
 
     /// From now on, refuses every update without noise, and every round that would exceed `budget`.
-    /// The file keeps it, in place of any earlier one. Rounds before this call count too.
+    /// The file keeps it, in place of any earlier one. Earlier rounds with noise count too.
     pub fn set_privacy_budget(&self, budget: PrivacyBudget) -> Result<(), ClientError> {
         self.update_privacy_budget(budget.max_zcdp, Some(budget.dishonest_share))
     }
@@ -161,8 +161,8 @@ impl DeviceFile {
         Ok(())
     }
 
-    /// Returns the guarantee of the rounds with noise that the device has prepared an upload for, with
-    /// its budget's `dishonest_share` or the default one.
+    /// Returns the guarantee of the rounds that the device has prepared an upload for, with its budget's
+    /// `dishonest_share` or the default one. It is infinite if one had no noise.
     pub fn compute_spent_privacy(&self) -> Result<Guarantee, ClientError> {
         let contents = self.read_contents()?;
         let budget = (contents.privacy_budget).unwrap_or(PrivacyBudget::new(0.0));

@@ -248,3 +248,26 @@ fn a_budget_of_exactly_some_rounds_admits_that_many() {
         prepare_within(round).unwrap();
     }
 }
+
+#[test]
+fn a_round_without_noise_leaves_no_guarantee() {
+    let phone = Phone::new();
+    phone
+        .prepare_update(1, &vec![1; phone.schema.dimension()])
+        .unwrap();
+    assert_eq!(
+        phone.file.compute_spent_privacy().unwrap().zcdp,
+        f64::INFINITY
+    );
+
+    // A later budget still limits the rounds with noise.
+    phone
+        .file
+        .set_privacy_budget(PrivacyBudget::new(100.0))
+        .unwrap();
+    phone.prepare_update(2, &phone.encode_update(0.1)).unwrap();
+    assert_eq!(
+        phone.file.compute_spent_privacy().unwrap().zcdp,
+        f64::INFINITY
+    );
+}
