@@ -191,6 +191,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Forgets the stopped node `name` if the manifest is readable and no longer lists it. Returns
+    /// whether it did.
+    pub(crate) fn remove_unlisted_node(&mut self, name: &str) -> bool {
+        let is_unlisted = manifest::read_manifest(&self.directory)
+            .is_ok_and(|nodes| nodes.iter().all(|node| node.name != name));
+        if is_unlisted {
+            self.nodes.retain(|node| node.name != name);
+        }
+        is_unlisted
+    }
+
     /// Starts every node that is not running.
     pub fn start_all(&mut self) -> Result<(), ClusterError> {
         // Aggregators come first in the manifest, and depend on all the others.

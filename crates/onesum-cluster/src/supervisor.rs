@@ -169,6 +169,14 @@ impl Supervisor {
                 tracing::warn!(log = %log.display(), "{name} exited ({status}); restarting in {delay:?}");
             }
             if !history.is_running && history.start_time <= Instant::now() {
+                if self.cluster.remove_unlisted_node(&name) {
+                    tracing::info!(
+                        "{name} is no longer in {}, and stays stopped",
+                        layout::MANIFEST_FILE
+                    );
+                    self.histories.remove(&name);
+                    continue;
+                }
                 history.start_time = Instant::now();
                 history.is_running = true;
                 if let Err(error) = self.cluster.start(&name) {

@@ -94,6 +94,22 @@ fn restarts_every_node_that_dies() {
 }
 
 #[test]
+fn restarts_no_node_that_was_removed_from_the_manifest() {
+    let workspace = Workspace::with_deployment("");
+    let mut supervisor = workspace.start_supervisor("task");
+    let mut processes = supervisor.wait_until_ready();
+    let removed = processes.remove(1);
+    let manifest = workspace.read_text("task/nodes.toml");
+    let tables = (manifest.split("[[node]]")).filter(|table| !table.contains(&removed.name));
+    workspace.write_file("task/nodes.toml", Vec::from_iter(tables).join("[[node]]"));
+    send_signal(removed.pid, Signal::KILL);
+    wait_until("the exit is noticed", || {
+        !supervisor.read_processes().contains(&removed)
+    });
+    assert_eq!(supervisor.read_processes(), processes);
+}
+
+#[test]
 fn killed_supervisor_leaves_nothing_and_can_start_again() {
     let workspace = Workspace::with_deployment("--backend cluster --aggregators 1");
     let mut supervisor = workspace.start_supervisor("task");
