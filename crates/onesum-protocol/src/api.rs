@@ -417,6 +417,10 @@ pub enum ErrorCode {
     BadRequest,
     /// No such route.
     NotFound,
+    /// The route does not have the request's method.
+    MethodNotAllowed,
+    /// The `Range` header starts at or after the end of the file.
+    RangeNotSatisfiable,
     /// The entry is malformed or holds an invalid point.
     InvalidEntry,
     /// The credential is not from the task's enrolment authority.
@@ -503,12 +507,14 @@ impl ErrorCode {
                 (404, false)
             }
             Self::NoReceipt | Self::RoundNotOpen | Self::OutcomePending => (404, true),
+            Self::MethodNotAllowed => (405, false),
             Self::IncompleteBody => (408, true),
             Self::WrongOffset | Self::Superseded | Self::ModelPending => (409, true),
             Self::ConflictingUpdate
             | Self::WrongModel
             | Self::ModelConflict
             | Self::UntrustedReceiptKey => (409, false),
+            Self::RangeNotSatisfiable => (416, false),
             Self::InvalidUpload => (422, false),
             Self::RoundClosed
             | Self::RoundFull

@@ -1,14 +1,15 @@
 //! Replies with an immutable file: its entity tag and its ranges.
 
 use std::fmt::Display;
-use std::ops::Bound;
+use std::ops::{self, Bound};
 
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, Range};
+use headers::{ContentRange, ETag, HeaderMapExt, IfNoneMatch, IfRange, Range};
+use onesum_protocol::api::ErrorCode;
 
-use crate::request_error::RequestResult;
+use crate::request_error::{RequestError, RequestResult};
 
 pub(super) const IMMUTABLE: [(header::HeaderName, &str); 1] =
     [(header::CACHE_CONTROL, "public, max-age=31536000, immutable")];
@@ -32,25 +33,37 @@ pub(super) async fn serve_file(
         return Ok((StatusCode::NOT_MODIFIED, reply_headers, IMMUTABLE).into_response());
     }
     let bytes = load.await?;
-    let Some((content_range, part)) = headers
-        .typed_get()
-        .and_then(|range| select_range(&range, &bytes))
-    else {
+    let size = bytes.len() as u64;
+    let is_modified = (headers.typed_get::<IfRange>())
+        .is_some_and(|condition| condition.is_modified(Some(&etag), None));
+    let range = headers.typed_get().filter(|_| !is_modified);
+    let Some(range) = range.and_then(|range| select_range(&range, size)) else {
         return Ok((reply_headers, IMMUTABLE, bytes).into_response());
     };
-    reply_headers.typed_insert(content_range);
+    if range.is_empty() {
+        reply_headers.typed_insert(ContentRange::unsatisfied_bytes(size));
+        let detail = format!(
+            "the Range header starts at byte {}, but the file has {size}",
+            range.start
+        );
+        let error = RequestError::new(ErrorCode::RangeNotSatisfiable, detail);
+        return Ok((reply_headers, error).into_response());
+    }
+    let part = bytes.slice(range.start as usize..range.end as usize);
+    reply_headers.typed_insert(ContentRange::bytes(range, size).expect("the range has an end"));
     Ok((StatusCode::PARTIAL_CONTENT, reply_headers, IMMUTABLE, part).into_response())
 }
 
-fn select_range(range: &Range, bytes: &Bytes) -> Option<(ContentRange, Bytes)> {
-    let size = bytes.len() as u64;
-    let (start, end) = match range.satisfiable_ranges(size).next()? {
-        (Bound::Included(start), Bound::Included(last)) => {
-            (start, last.saturating_add(1).min(size))
-        }
-        (Bound::Included(start), Bound::Unbounded) => (start, size),
-        _ => return None,
-    };
-    let content_range = (start < end).then(|| ContentRange::bytes(start..end, size).ok())??;
-    Some((content_range, bytes.slice(start as usize..end as usize)))
+/// Returns the first valid range that starts within `size`, or else an empty one if any is valid.
+fn select_range(header: &Range, size: u64) -> Option<ops::Range<u64>> {
+    let ranges = header
+        .satisfiable_ranges(size)
+        .filter_map(|bounds| match bounds {
+            (Bound::Included(start), Bound::Included(last)) if start <= last => {
+                Some(start..last.saturating_add(1).min(size))
+            }
+            (Bound::Included(start), Bound::Unbounded) => Some(start..size),
+            _ => None,
+        });
+    ranges.min_by_key(ops::Range::is_empty)
 }

@@ -52,6 +52,7 @@ pub(crate) fn build_router(
             "/v1/rounds/{*path}",
             any(async || reply::reject_version_1()),
         )
+        .method_not_allowed_fallback(async |method| reply::reject_method(&method))
         .fallback(async || reply::reject_route())
         .layer(middleware::map_response_with_state(
             error_replies,

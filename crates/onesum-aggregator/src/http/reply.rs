@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, Path, RawPathParams, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
@@ -158,6 +158,11 @@ pub(super) fn reject_route() -> RequestError {
     let detail =
         "no such route; a task's API is under /v2/tasks/ and the url_key of its current trust file";
     RequestError::new(ErrorCode::NotFound, detail)
+}
+
+pub(super) fn reject_method(method: &Method) -> RequestError {
+    let detail = format!("this route has no method {method}; the Allow header lists its methods");
+    RequestError::new(ErrorCode::MethodNotAllowed, detail)
 }
 
 /// A version 1 client does not know the code, so `detail` says everything.

@@ -94,8 +94,11 @@ async fn get_model_file(
     connection: Option<Extension<ConnectionHandle>>,
     headers: HeaderMap,
 ) -> RequestResult<Response> {
-    let load = models.load_model_file(round, digest, connection.as_deref());
-    serve_file(digest, load, &headers).await
+    // Only the read shows that the file exists, so it precedes the conditional headers.
+    let bytes = models
+        .load_model_file(round, digest, connection.as_deref())
+        .await?;
+    serve_file(digest, async { Ok(bytes) }, &headers).await
 }
 
 async fn get_refusals(

@@ -2,12 +2,13 @@
 
 use onesum_protocol::api::{self, ErrorCode, Status};
 use onesum_protocol::{
-    AbortReason, DeviceId, Digest, Document, InclusionProof, Receipt, RoundNumber, Verdict,
+    AbortReason, DeviceId, Digest, Document, InclusionProof, ModelDigest, Receipt, RoundNumber,
+    Verdict,
 };
 use onesum_testing::wait_for_value;
 use reqwest::{StatusCode, header};
 
-use super::harness::{Cluster, get_code};
+use super::harness::{Cluster, TestNode, get_code, send};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
@@ -103,12 +104,7 @@ async fn files_support_ranges_and_revalidation() {
         fetch(header::RANGE, "bytes=-4").await,
         (StatusCode::PARTIAL_CONTENT, list[list.len() - 4..].into())
     );
-    for ignored_range in [
-        "bytes=9999-",
-        "bytes=5-2",
-        "bytes=18446744073709551615-18446744073709551615",
-        "lines=1-2",
-    ] {
+    for ignored_range in ["bytes=5-2", "bytes=-9999", "lines=1-2"] {
         assert_eq!(
             fetch(header::RANGE, ignored_range).await,
             (StatusCode::OK, list.clone())
@@ -122,6 +118,72 @@ async fn files_support_ranges_and_revalidation() {
         .await,
         (StatusCode::NOT_MODIFIED, vec![])
     );
+}
+
+/// Returns a node with the URL and the contents of a member list.
+async fn serve_member_list(cluster: &Cluster) -> (TestNode, String, Vec<u8>) {
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1).await;
+    cluster.close_round().await;
+    let list = cluster.fetch_members(&node, RoundNumber(1)).await;
+    let url = node.url.clone() + &api::build_members_path(RoundNumber(1));
+    (node, url, list.to_bytes())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_past_the_end_is_refused_with_the_size() {
+    let cluster = Cluster::new(1);
+    let (node, url, list) = serve_member_list(&cluster).await;
+    for range in [
+        format!("bytes={}-", list.len()),
+        format!("bytes={0}-{0}", u64::MAX),
+    ] {
+        let request = node.http.get(&url).header(header::RANGE, range);
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status(), StatusCode::RANGE_NOT_SATISFIABLE);
+        assert_eq!(
+            response.headers()[header::CONTENT_RANGE],
+            format!("bytes */{}", list.len())
+        );
+        assert!(!response.json::<api::Problem>().await.unwrap().retry);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_of_another_entity_tag_gives_the_whole_file() {
+    let cluster = Cluster::new(1);
+    let (node, url, list) = serve_member_list(&cluster).await;
+    for (digest, offset) in [(Digest::hash_bytes(&list), 9), (Digest::default(), 0)] {
+        let request = (node.http.get(&url).header(header::RANGE, "bytes=9-"))
+            .header(header::IF_RANGE, format!("\"{digest}\""));
+        assert_eq!(send(request).await.unwrap(), list[offset..]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_model_is_refused_despite_its_entity_tag() {
+    let cluster = Cluster::with_models(1);
+    let (node, digest) = (cluster.start_node().await, ModelDigest([1; 32]));
+    let url = node.url.clone() + &api::build_model_file_path(RoundNumber(1), digest);
+    let request = (node.http.get(url)).header(header::IF_NONE_MATCH, format!("\"{digest}\""));
+    assert_eq!(
+        request.send().await.unwrap().status(),
+        StatusCode::NOT_FOUND
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_method_gets_a_problem_document() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    for url in [
+        node.url.clone() + &api::build_outcome_path(RoundNumber(1)),
+        format!("http://{}/readyz", node.address),
+    ] {
+        let response = node.http.post(url).send().await.unwrap();
+        assert_eq!(response.headers()[header::ALLOW], "GET,HEAD");
+        assert_eq!(response.json::<api::Problem>().await.unwrap().status, 405);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
