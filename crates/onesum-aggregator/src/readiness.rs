@@ -12,7 +12,7 @@ use crate::error::LedgerMismatch;
 use crate::ledger::LedgerView;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
-use crate::request_error::{RequestResult, apply_storage_timeout};
+use crate::request_error::{RequestResult, StorageBudget};
 
 /// A view older than this turns uploads away. It outlasts an etcd election.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
@@ -39,7 +39,17 @@ impl Readiness {
     /// Bounds an `operation` that waits for the replicas too. If they are the cause of a timeout, the
     /// error names them.
     pub async fn apply_timeout<T>(&self, operation: impl Future<Output = T>) -> RequestResult<T> {
-        (apply_storage_timeout(operation).await).map_err(|error| match self.check_readiness() {
+        self.apply_budget(&mut StorageBudget::default(), operation)
+            .await
+    }
+
+    /// Like [`Self::apply_timeout`], for one of several operations that share `budget`.
+    pub async fn apply_budget<T>(
+        &self,
+        budget: &mut StorageBudget,
+        operation: impl Future<Output = T>,
+    ) -> RequestResult<T> {
+        (budget.apply_timeout(operation).await).map_err(|error| match self.check_readiness() {
             Err(reason @ (Unready::ReplicasUnreachable | Unready::QuorumLost(_))) => reason.into(),
             _ => error,
         })

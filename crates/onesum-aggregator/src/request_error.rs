@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{ErrorCode, Problem};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::error::AggregatorError;
 
@@ -75,8 +75,30 @@ impl From<AggregatorError> for RequestError {
 pub(crate) async fn apply_storage_timeout<T>(
     operation: impl Future<Output = T>,
 ) -> RequestResult<T> {
-    timeout(STORAGE_TIMEOUT, operation).await.map_err(|_| {
-        let detail = "the aggregator's storage is not responding; look up the receipt before uploading again";
-        RequestError::new(ErrorCode::Unavailable, detail)
-    })
+    StorageBudget::default().apply_timeout(operation).await
+}
+
+/// The part of [`STORAGE_TIMEOUT`] that a request has left.
+pub(crate) struct StorageBudget(Duration);
+
+impl Default for StorageBudget {
+    fn default() -> Self {
+        Self(STORAGE_TIMEOUT)
+    }
+}
+
+impl StorageBudget {
+    /// Bounds `operation` by the budget, and subtracts its duration.
+    pub async fn apply_timeout<T>(
+        &mut self,
+        operation: impl Future<Output = T>,
+    ) -> RequestResult<T> {
+        let start_time = Instant::now();
+        let result = timeout(self.0, operation).await;
+        self.0 = self.0.saturating_sub(start_time.elapsed());
+        result.map_err(|_| {
+            let detail = "the aggregator's storage is not responding; look up the receipt before uploading again";
+            RequestError::new(ErrorCode::Unavailable, detail)
+        })
+    }
 }

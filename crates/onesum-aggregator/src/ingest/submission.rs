@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_crypto::{ProvenUpload, StagedUpload};
 use onesum_protocol::api::{CurrentRound, ErrorCode, Problem, encode_base64};
@@ -21,7 +22,7 @@ use crate::error::AggregatorError;
 use crate::ledger::{LedgerView, Revocations};
 use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
-use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
+use crate::request_error::{RequestError, RequestResult, StorageBudget};
 use crate::round::{RoundTimer, UploadLosses, get_deadline_ms};
 
 pub(crate) struct Submissions {
@@ -129,13 +130,14 @@ impl Submissions {
         body: BodyReader<'_>,
     ) -> RequestResult<Receipt> {
         self.readiness.check_started()?;
+        let budget = &mut StorageBudget::default();
         if self
             .view
             .head()
             .is_none_or(|head| round > head.open_round() || head.get_model(round) != model)
         {
             // The device may have learned of the round or its model from a node with a later view.
-            apply_storage_timeout(self.view.refresh()).await??;
+            budget.apply_timeout(self.view.refresh()).await??;
         }
         if self
             .view
@@ -144,10 +146,13 @@ impl Submissions {
         {
             // A restored ledger may lack a round in which the device has a receipt.
             let membership = (self.receipts).find_current_membership(round, entry.device_id());
-            self.readiness.apply_timeout(membership).await??;
+            self.readiness.apply_budget(budget, membership).await??;
         }
         if let Some(pending) = self.pending_verdicts.find_upload(round, entry.device_id()) {
-            (self.readiness.apply_timeout(pending.ended.cancelled())).await?;
+            (self
+                .readiness
+                .apply_budget(budget, pending.ended.cancelled()))
+            .await?;
         }
         // No upload starts after the deadline. Its refusal waits for the close, since until then the
         // round may be extended, or another node may commit an earlier attempt of the device.
@@ -156,7 +161,7 @@ impl Submissions {
             .head()
             .is_some_and(|head| head.open_round() == round);
         let is_overdue = is_open && self.timer.wait_for_intake(&self.view).await.is_none();
-        if let Some(receipt) = self.find_receipt(round, entry).await? {
+        if let Some(receipt) = self.find_receipt(round, entry, budget).await? {
             return Ok(receipt);
         }
         self.check_model(round, model)?;
@@ -166,7 +171,7 @@ impl Submissions {
         let arrival = self.check_admission(round, entry.device_id())?;
         let round_with_model = announced.round.clone().with_model(model);
         let valid_entry = (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
-        if let Some(receipt) = self.check_revocation(round, entry).await? {
+        if let Some(receipt) = self.check_revocation(round, entry, budget).await? {
             return Ok(receipt);
         }
         self.readiness.check_readiness()?;
@@ -185,7 +190,7 @@ impl Submissions {
             Ok(upload) => upload,
             Err(error @ StagingError::Evicted(_)) => {
                 return self
-                    .find_receipt(round, entry)
+                    .find_receipt(round, entry, budget)
                     .await?
                     .ok_or_else(|| error.into());
             }
@@ -200,14 +205,17 @@ impl Submissions {
         self.check_member_memory(round)?;
         let received_at = Instant::now();
         self.readiness
-            .apply_timeout(self.validate_and_commit(round, &valid_entry, upload, check))
+            .apply_budget(
+                budget,
+                self.validate_and_commit(round, &valid_entry, upload, check),
+            )
             .await?
             .map_err(|error| RequestError::new(ErrorCode::Unavailable, error))?;
-        let Some(receipt) = self.find_receipt(round, entry).await? else {
+        let Some(receipt) = self.find_receipt(round, entry, budget).await? else {
             // Only a revocation ends an upload without an answer in the log.
             let detail =
                 "the device was revoked and reinstated during this upload; upload it again";
-            return (self.check_revocation(round, entry).await?)
+            return (self.check_revocation(round, entry, budget).await?)
                 .ok_or_else(|| RequestError::new(ErrorCode::Unavailable, detail));
         };
         self.receipt_seconds
@@ -292,8 +300,12 @@ impl Submissions {
 
     fn refuse_upload(&self, cause: impl ToString) -> RequestError {
         self.losses.record_loss();
+        // The other half is for the upload.
+        let remaining_ms =
+            (self.view.head()).map_or(0, |head| self.timer.estimate_remaining_ms(&head));
+        let max_delay = Duration::from_millis(remaining_ms / 2);
         RequestError {
-            retry_after: Some(self.admission.schedule_retry()),
+            retry_after: Some(self.admission.schedule_retry(max_delay)),
             ..RequestError::new(ErrorCode::Overloaded, cause)
         }
     }
@@ -325,6 +337,7 @@ impl Submissions {
         &self,
         round: RoundNumber,
         entry: &Entry,
+        budget: &mut StorageBudget,
     ) -> RequestResult<Option<Receipt>> {
         let check = async {
             let is_revoked = async || {
@@ -342,7 +355,7 @@ impl Submissions {
                 .find_current_membership(round, entry.device_id()))
             .await?;
             let is_still_revoked = is_revoked().await?;
-            match self.find_receipt(round, entry).await? {
+            match self.wait_for_receipt(round, entry).await? {
                 None if is_still_revoked => {
                     let detail = "the operator has revoked this device";
                     Err(RequestError::new(ErrorCode::Revoked, detail))
@@ -350,7 +363,7 @@ impl Submissions {
                 receipt => Ok(receipt),
             }
         };
-        self.readiness.apply_timeout(check).await?
+        self.readiness.apply_budget(budget, check).await?
     }
 
     async fn stage_body(
@@ -376,9 +389,20 @@ impl Submissions {
         &self,
         round: RoundNumber,
         entry: &Entry,
+        budget: &mut StorageBudget,
+    ) -> RequestResult<Option<Receipt>> {
+        let receipt = self.wait_for_receipt(round, entry);
+        self.readiness.apply_budget(budget, receipt).await?
+    }
+
+    /// [`Self::find_receipt`] without a timeout.
+    async fn wait_for_receipt(
+        &self,
+        round: RoundNumber,
+        entry: &Entry,
     ) -> RequestResult<Option<Receipt>> {
         let membership = self.receipts.find_membership(round, entry.device_id());
-        match resolve_membership(self.readiness.apply_timeout(membership).await??, round)? {
+        match resolve_membership(membership.await?, round)? {
             Some(receipt) if receipt.statement.entry_digest != entry.digest() => {
                 Err(RequestError::new(
                     ErrorCode::ConflictingUpdate,

@@ -1,5 +1,7 @@
 //! Bodies in progress: resumption, spilling, overload and draining.
 
+use std::time::Duration;
+
 use onesum_protocol::{AbortReason, api};
 use onesum_testing::wait_for_value;
 use tokio::io::AsyncWriteExt;
@@ -7,6 +9,7 @@ use tokio::io::AsyncWriteExt;
 use super::harness::{Cluster, get_code, send};
 use super::partial_upload::{read_reply, send_prefix, wait_for_prefix};
 use crate::ingest::{CHUNK_SIZE, compute_slot_overhead};
+use crate::round::get_deadline_ms;
 
 /// An upload of this many values has three full chunks and a partial one.
 const MULTI_CHUNK_DIMENSION: u32 = 130_001;
@@ -156,4 +159,30 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     cluster
         .assert_aborted(&node, 1, AbortReason::TooFewMembers)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_device_is_told_to_retry_before_the_deadline() {
+    let mut cluster = Cluster::new(2);
+    // Enough for one staging slot.
+    cluster.settings.staging.memory_bytes = Some(300 << 10);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let _open_upload = send_prefix(&node, &phones[0], 1).await;
+    wait_for_prefix(&node, &phones[0], 1).await;
+    let admission = node.state.upgrade().unwrap().admission.clone();
+    cluster
+        .set_elapsed_ms(|head| get_deadline_ms(head) - 25_000)
+        .await;
+    while admission.schedule_retry(Duration::MAX) < Duration::from_secs(30) {}
+
+    let refusal = node.build_upload(&phones[1]).send().await.unwrap();
+    let seconds: u64 = refusal.headers()["retry-after"]
+        .to_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    let problem: api::Problem = refusal.json().await.unwrap();
+    assert_eq!(problem.code, api::ErrorCode::Overloaded);
+    assert!(seconds <= 12, "Retry-After is {seconds} s, with 25 s left");
 }

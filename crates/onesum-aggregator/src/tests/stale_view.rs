@@ -1,5 +1,7 @@
 //! A node whose view of the ledger is behind what another node has served.
 
+use std::time::{Duration, Instant};
+
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_storage::testing::{Call, CallKind, Fault};
@@ -101,4 +103,30 @@ async fn a_node_that_missed_a_receipt_and_its_rollback_does_not_deny_it() {
         matches!(code, Some(ErrorCode::Unavailable | ErrorCode::RoundClosed)),
         "{code:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_has_one_timeout_for_the_ledger_and_the_stores() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let announcements = stale.state.upgrade().unwrap().announcements.clone();
+    wait_for_value(async || announcements.get(RoundNumber(2))).await;
+    let reads = (stale.faults).inject_always(Fault::BlockBefore, Call::is_scan_or_watch);
+    reads.wait_until_triggered().await;
+    let _writes = (stale.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::PutBlob, "checkpoints")
+    });
+    cluster.close_round().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&current).await, 1);
+
+    let (start_time, upload) = (Instant::now(), stale.spawn_upload(&phones[0]));
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    reads.release().await;
+    assert_eq!(
+        get_code(upload.await.unwrap()),
+        Some(ErrorCode::Unavailable)
+    );
+    // One timeout ends after 10 s, and a second one for the stores after 18 s.
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(17), "{duration:?}");
 }

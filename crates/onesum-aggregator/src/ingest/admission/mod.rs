@@ -83,8 +83,8 @@ impl Admission {
     }
 
     /// Returns when a device that is refused now, for any lack of room, should retry.
-    pub fn schedule_retry(&self) -> Duration {
-        self.window.lock().schedule_retry()
+    pub fn schedule_retry(&self, max_delay: Duration) -> Duration {
+        self.window.lock().schedule_retry(max_delay)
     }
 
     pub fn compute_window_size(&self) -> usize {

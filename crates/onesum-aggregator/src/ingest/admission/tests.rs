@@ -232,7 +232,11 @@ async fn a_stall_under_light_load_does_not_hold_back_a_later_ramp() {
 #[tokio::test(start_paused = true)]
 async fn refused_devices_return_at_the_rate_of_the_capacity() {
     let admission = Admission::new(SMALL_UPLOAD_SIZE);
-    let refuse_devices = |count| (0..count).map(|_| admission.schedule_retry()).last();
+    let refuse_devices = |count| {
+        (0..count)
+            .map(|_| admission.schedule_retry(Duration::MAX))
+            .last()
+    };
     let to_seconds = |delay: Option<Duration>| delay.unwrap().as_secs();
     assert_eq!(to_seconds(refuse_devices(1)), 0);
     assert_eq!(to_seconds(refuse_devices(5 * 200)), 5);

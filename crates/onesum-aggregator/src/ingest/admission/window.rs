@@ -159,11 +159,11 @@ impl Window {
 
     /// Returns a refused device's delay. Devices return at the rate of the node's capacity, so
     /// however many wait, their retries do not become the load.
-    pub fn schedule_retry(&mut self) -> Duration {
+    pub fn schedule_retry(&mut self, max_delay: Duration) -> Duration {
         let now = Instant::now();
         let delay = (self.last_retry_at.duration_since(now)
             + self.target.get_duration() / self.capacity.max(MIN_WINDOW_SIZE) as u32)
-            .min(MAX_RETRY_DELAY);
+            .min(max_delay.min(MAX_RETRY_DELAY));
         self.last_retry_at = now + delay;
         delay
     }

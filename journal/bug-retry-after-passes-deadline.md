@@ -1,0 +1,11 @@
+# `Retry-After` sent devices past the deadline
+
+**Found** by a model-run load test with 7 s rounds. After a replica outage, idle nodes answered `overloaded` with up to 30 s, and 51 to 69% of on-time devices got a receipt.
+
+**Cause.** Each refusal moved the next one's retry later, up to 30 s, whatever the round had left.
+
+**Fix.** The delay is at most half of the round's remaining time.
+
+**Test.** `a_refused_device_is_told_to_retry_before_the_deadline` got 30 s with 25 s left before the fix.
+
+**Cost.** A device that is refused throughout a round's last minute retries about five more times.
