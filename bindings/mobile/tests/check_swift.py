@@ -28,6 +28,7 @@ def main() -> None:
         for error in find_syntax_errors(name, text)
     ]
     generated = sources.pop(GENERATED_SOURCE)
+    errors += find_unmet_requirements(generated)
     for name, text in sources.items():
         errors += find_unknown_calls(name, text, generated)
     if errors:
@@ -55,6 +56,18 @@ def find_syntax_errors(name: str, text: str) -> Iterator[str]:
     for node in parse_source(text):
         if node.is_error or node.is_missing:
             yield f"{name}:{node.start_point.row + 1}: syntax error"
+
+
+def find_unmet_requirements(generated: str) -> Iterator[str]:
+    """Reports each method of an object's protocol that no class has with equal parameters."""
+    methods = set(re.findall(r"open func (\w+\(.*?\))", generated))
+    methods = {re.sub(r" = [^,)]+", "", method) for method in methods}
+    protocols = re.findall(r"(?ms)^public protocol (\w+Protocol)\b(.*?)^}", generated)
+    assert protocols, f"{GENERATED_SOURCE} declares no protocol"
+    for name, body in protocols:
+        for requirement in re.findall(r"func (\w+\(.*?\))", body):
+            if requirement not in methods:
+                yield f"{GENERATED_SOURCE}: no class implements {name}.{requirement}"
 
 
 def find_unknown_calls(name: str, text: str, generated: str) -> Iterator[str]:
