@@ -152,8 +152,7 @@ impl Phones {
             match check_refusal(record, is_refused) {
                 Ok(()) => {}
                 Err(Discrepancy::UnrecordedRefusal(_))
-                    if self.cluster.rollbacks.may_have_lost_log(record.round)
-                        || self.cluster.rollbacks.may_have_lost_result(record.round) => {}
+                    if self.cluster.rollbacks.may_have_lost_log(record.round) => {}
                 Err(discrepancy) => trace::record_violation(discrepancy),
             }
         }

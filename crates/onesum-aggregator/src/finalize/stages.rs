@@ -100,7 +100,7 @@ impl OutcomeBuilder {
                 "store members",
                 self.store_members(number, Arc::clone(&members))
             ),
-            store_refusals(&self.blobs, &log),
+            store_refusals(&*self.ledger, &self.blobs, head, &log),
         )?;
         let members = members.read().to_set();
         Ok(Outcome::new(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Announcement, Document, RoundNumber};
@@ -14,13 +15,28 @@ use super::head::Head;
 use super::keys;
 use super::migration::Refusals;
 use super::records::{CoveredPrefix, RangeRecord};
-use super::versioned::Versioned;
+use super::versioned::{Versioned, decode_migrated};
 use crate::error::Result;
 
 /// Every node's watch gets an event for each deleted record, ahead of all later commits. These limit
 /// the rate to 1,000 records a second, which is several times the rate at which 150 nodes add them.
 const DELETION_RECORD_COUNT: NonZeroU16 = NonZeroU16::new(100).unwrap();
 const DELETION_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A copy of the refusals of a finished round.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RefusalRecord(Vec<RefusedUpload>);
+
+impl Document for RefusalRecord {
+    const NAME: &'static str = "refusal list record";
+    const MAGIC: [u8; 4] = *b"1SLX";
+}
+
+impl From<Refusals> for RefusalRecord {
+    fn from(old: Refusals) -> Self {
+        Self(old.uploads)
+    }
+}
 
 impl Head {
     /// Builds the transaction that stores the announcement of `round`, unless a round has ended.
@@ -37,6 +53,12 @@ impl Head {
     pub fn build_range_record(&self, range_index: usize, record: &RangeRecord) -> Transaction {
         let prefix = keys::build_range_prefix(self.pending_round());
         (self.require_pending_round()).put(format!("{prefix}{range_index}"), record.to_bytes())
+    }
+
+    /// Builds the transaction that keeps `uploads` past the pending round's log, while that is pending.
+    pub fn build_refusal_record(&self, uploads: Vec<RefusedUpload>) -> Transaction {
+        let key = keys::build_refusals_prefix(self.pending_round()) + "list";
+        (self.require_pending_round()).put(key, RefusalRecord(uploads).to_bytes())
     }
 
     /// Builds the transaction that permits the abort of `round`, unless a round has ended.
@@ -77,14 +99,14 @@ pub(crate) async fn has_abort_request(ledger: &dyn Ledger, round: RoundNumber) -
     Ok(ledger.get(&keys::build_abort_key(round)).await?.is_some())
 }
 
-/// Reads the refusals of `round` that release 0.2 kept in the ledger. A device may have several.
+/// Reads the refusals of `round` that the ledger keeps past its log. A device may have several.
 pub(crate) async fn read_refusals(
     ledger: &dyn Ledger,
     round: RoundNumber,
 ) -> Result<Vec<RefusedUpload>> {
     let mut uploads = Vec::new();
     for record in ledger.scan(&keys::build_refusals_prefix(round), "").await? {
-        uploads.extend(Versioned::<Refusals>::decode(&record)?.value.uploads);
+        uploads.extend(decode_migrated::<Refusals, RefusalRecord>(&record)?.value.0);
     }
     Ok(uploads)
 }

@@ -1,4 +1,7 @@
 //! The record of a round's refused uploads: its log until the outcome, and then a result file.
+//!
+//! No certificate names that file, so its loss would look like a round without refusals. The ledger
+//! therefore keeps a copy.
 
 use std::sync::Arc;
 
@@ -10,7 +13,10 @@ use tokio::sync::Mutex;
 
 use crate::blobs::{RESULTS, build_round_directory};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{LedgerView, RoundLog, read_refusals};
+use crate::ledger::{Head, LedgerView, RoundLog, read_refusals};
+
+/// Bounds the ledger's copy, so that a fleet of faulty devices cannot fill the ledger.
+const MAX_RECORDED_REFUSAL_COUNT: usize = 4_096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RefusalList(Vec<RefusedUpload>);
@@ -34,7 +40,7 @@ impl RefusalReader {
         let head = self.view.refresh().await?;
         let mut uploads = match self.view.get_log(round) {
             Ok(log) => log.list_refusals(),
-            Err(_) if round > head.open_round() => Vec::new(),
+            Err(_) if round > head.open_round() || head.retention.is_expired(round) => Vec::new(),
             Err(_) => self.read_stored_refusals(round).await?,
         };
         uploads.sort_by_key(|upload| (upload.device_id, !upload.is_confirmed));
@@ -51,8 +57,7 @@ impl RefusalReader {
             is_complete,
         } = self.blobs.read_listing(&directory).await?;
         let has_result = names.iter().any(|name| name.directory == directory);
-        let is_expired = (self.view.head()).is_some_and(|head| head.retention.is_expired(round));
-        if !(is_complete || has_result || is_expired) {
+        if !(is_complete || has_result) {
             return Err(AggregatorError::ListingIncomplete(directory));
         }
         names.retain(|name| name.directory == build_refusal_directory(round));
@@ -63,19 +68,31 @@ impl RefusalReader {
     async fn read_stored_refusals(&self, round: RoundNumber) -> Result<Vec<RefusedUpload>> {
         let _guard = self.read_lock.lock().await;
         let mut uploads = read_refusals(&*self.ledger, round).await?;
-        for name in self.list_refusal_files(round).await? {
+        let names = self.list_refusal_files(round).await?;
+        if names.is_empty() && uploads.len() == MAX_RECORDED_REFUSAL_COUNT {
+            return Err(AggregatorError::ResultLost(round));
+        }
+        for name in names {
             uploads.extend(RefusalList::from_bytes(&self.blobs.get(&name).await?)?.0);
         }
         Ok(uploads)
     }
 }
 
-/// Stores the refusals of a complete `log`, if it has any. This must precede the round's outcome.
-pub(crate) async fn store_refusals(blobs: &BlobStore, log: &RoundLog) -> Result<()> {
-    let list = RefusalList(log.list_refusals());
+/// Stores the refusals of the pending round's `log`, if it has any. This must precede its outcome.
+pub(crate) async fn store_refusals(
+    ledger: &dyn Ledger,
+    blobs: &BlobStore,
+    head: &Head,
+    log: &RoundLog,
+) -> Result<()> {
+    let mut list = RefusalList(log.list_refusals());
     if !list.0.is_empty() {
         let directory = build_refusal_directory(log.round());
         blobs.put(&directory, list.to_bytes().into()).await?;
+        list.0.truncate(MAX_RECORDED_REFUSAL_COUNT);
+        // A conflict means that another node has recorded the outcome, and so the list.
+        let _status = ledger.commit(head.build_refusal_record(list.0)).await?;
     }
     Ok(())
 }

@@ -4,8 +4,8 @@ use onesum_protocol::api::{self, ErrorCode, RefusalReason, RefusedUpload};
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Round, RoundNumber};
 use onesum_storage::testing::Fault;
-use onesum_storage::{Ledger, Transaction};
-use onesum_testing::wait_for_value;
+use onesum_storage::{Backend, Ledger, Transaction};
+use onesum_testing::{wait_for_value, wait_until_async};
 use tokio::io::AsyncWriteExt;
 
 use super::harness::{Cluster, Phone, TestNode, crash, get_code, is_append};
@@ -74,15 +74,21 @@ async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
 
     cluster.close_round().await;
     cluster.fetch_outcome(&node, RoundNumber(2)).await;
-    wait_until_refusals_expire(&node, round.number()).await;
+    wait_until_refusals_expire(&cluster, &node, round.number()).await;
 }
 
-async fn wait_until_refusals_expire(node: &TestNode, round: RoundNumber) {
-    wait_for_value(async || fetch_refusals(node, round).await.is_empty().then_some(())).await;
+async fn wait_until_refusals_expire(cluster: &Cluster, node: &TestNode, round: RoundNumber) {
+    wait_until_async("the refusals are deleted", async || {
+        let records = cluster.ledger.scan(&format!("refusals/{round}/"), "").await;
+        records.unwrap().is_empty()
+            && cluster.count_blobs(&format!("results/{round}")).await == 0
+            && fetch_refusals(node, round).await.is_empty()
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refusals_outlive_the_log_outside_the_ledger() {
+async fn refusals_outlive_the_log_and_the_loss_of_either_copy() {
     let cluster = Cluster::new(11);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
@@ -93,7 +99,22 @@ async fn refusals_outlive_the_log_outside_the_ledger() {
     cluster.close_round().await;
     cluster.fetch_outcome(&node, round.number()).await;
     assert_eq!(fetch_refusals(&node, round.number()).await, refusals);
-    assert_eq!(cluster.ledger.scan("refusals/", "").await.unwrap(), []);
+    let records = cluster.ledger.scan("refusals/", "").await.unwrap();
+    let deletion = Transaction::new().delete_prefix("refusals/");
+    let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
+    assert_eq!(fetch_refusals(&node, round.number()).await, refusals);
+
+    assert!(records.len() <= 1);
+    for record in records {
+        let put = Transaction::new().put(record.key, record.value);
+        let _unconditional = cluster.ledger.commit(put).await.unwrap();
+    }
+    for store in &cluster.stores {
+        for name in store.list("results").await.unwrap() {
+            store.delete(&name).await.unwrap();
+        }
+    }
+    assert_eq!(fetch_refusals(&node, round.number()).await, refusals);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -124,7 +145,7 @@ async fn the_refusals_of_release_0_2_stand_and_are_listed_until_they_expire() {
     for _ in 0..3 {
         cluster.close_round().await;
     }
-    wait_until_refusals_expire(&node, RoundNumber(2)).await;
+    wait_until_refusals_expire(&cluster, &node, RoundNumber(2)).await;
     assert_eq!(cluster.ledger.scan("refusals/", "").await.unwrap(), []);
 }
 
@@ -141,7 +162,7 @@ async fn refusals_expire_after_retained_rounds_is_lowered() {
     }
     crash(node).await;
     cluster.settings.retained_rounds = 1;
-    wait_until_refusals_expire(&cluster.start_node().await, round.number()).await;
+    wait_until_refusals_expire(&cluster, &cluster.start_node().await, round.number()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -34,6 +34,18 @@ async fn queries_are_spread_and_a_dead_replica_adds_no_delay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_gave_a_wrong_reply_is_asked_last_for_30_seconds() {
+    let (enclave, quorum, round) = start_round().await;
+    let query = build_first_query(&enclave, &round);
+    quorum.record_wrong_reply(1);
+    assert_eq!(count_replies(&quorum, &query).await[1], 0);
+    let reply = quorum.fetch_validation_reply(&query, &[0, 2, 3]).await;
+    assert_eq!(reply.unwrap().0, 1);
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(count_replies(&quorum, &query).await, [10; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn hung_replica_delays_one_query_and_is_then_avoided() {
     let (enclave, quorum, round) = start_round().await;
     let (query, start) = (build_first_query(&enclave, &round), Instant::now());
