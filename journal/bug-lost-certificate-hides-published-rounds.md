@@ -20,3 +20,6 @@ decided before every disk was reverted.
 
 **Cost.** A request for a round in a gap takes two more listings. The search for a later certificate ends at the first group of 1,000 rounds
 without one.
+
+`a_lost_certificate_inside_a_gap_hides_no_later_round` also runs `audit` and `suspects` across two such gaps. A client cannot find the later
+certificates itself: the lost rounds can be thousands, and the gap is a million long.
