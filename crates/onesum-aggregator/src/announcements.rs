@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use onesum_protocol::api::encode_base64;
-use onesum_protocol::{Announcement, DESCRIPTOR_LOOKAHEAD, Round, RoundNumber, Trust};
+use onesum_protocol::{
+    Announcement, DESCRIPTOR_LOOKAHEAD, EnclaveIdentity, Round, RoundNumber, Trust,
+};
 use onesum_quorum::Quorum;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
@@ -14,6 +16,7 @@ use tokio::time::Instant;
 use crate::error::Result;
 use crate::lease::Lease;
 use crate::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
+use crate::probes::ReplicaProbe;
 use crate::retry::FailureLog;
 
 /// A verified announcement.
@@ -21,6 +24,7 @@ pub(crate) struct AnnouncedRound {
     pub round: Round,
     /// The announcement as the API serves it.
     pub encoded: String,
+    identities: Vec<EnclaveIdentity>,
 }
 
 /// The announcements of rounds without an outcome.
@@ -121,6 +125,38 @@ impl Announcements {
         Ok(false)
     }
 
+    /// After each probe, replaces the announcements that attest a binary which a replica no longer runs.
+    /// A round's descriptor stays the same. Runs until a fatal error.
+    pub async fn follow_upgrades(
+        &self,
+        probe: &ReplicaProbe,
+        view: &LedgerView,
+        failures: &FailureLog,
+    ) -> Result<()> {
+        let mut report = None;
+        loop {
+            report = Some(probe.wait_for_report(report.as_ref()).await);
+            let head = view.wait_for(|_| true).await;
+            if let Err(error) = self.replace_outdated_announcements(&head).await {
+                failures.back_off("announce", error).await?;
+            }
+        }
+    }
+
+    async fn replace_outdated_announcements(&self, head: &Head) -> Result<()> {
+        let is_outdated = |round| {
+            self.get(round).is_some_and(|announced| {
+                (announced.identities.iter()).any(|identity| self.quorum.has_other_binary(identity))
+            })
+        };
+        for round in (0..DESCRIPTOR_LOOKAHEAD).map(|offset| head.open_round().advance_by(offset)) {
+            if is_outdated(round) {
+                self.fetch_announcement(head, round).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Asks the enclave, and puts its answer in the ledger.
     async fn fetch_announcement(
         &self,
@@ -161,6 +197,11 @@ impl Announcements {
         let announced = Arc::new(AnnouncedRound {
             round,
             encoded: encode_base64(announcement),
+            identities: (announcement
+                .identities
+                .iter()
+                .map(|signed| signed.statement))
+            .collect(),
         });
         let mut announcements = self.rounds.write();
         announcements.retain(|&round, _| round >= head.pending_round());

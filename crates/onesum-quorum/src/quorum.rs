@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_enclave::message::{Call, Confirmation, IncarnationVector, Refusal, Reply, Request};
-use onesum_protocol::{Certificate, Digest, Document, Outcome, REPLICA_COUNT, Task, Trust};
+use onesum_protocol::{
+    Certificate, DecodeError, Digest, Document, Outcome, REPLICA_COUNT, Task, Trust,
+};
 use onesum_transport::ClientTls;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -49,6 +51,8 @@ pub(crate) struct Connection {
     /// Separate from `call_slots`, so that no vote waits for a validation query.
     query_slots: Arc<Semaphore>,
     pub peak_memory_bytes: Mutex<Option<u64>>,
+    /// The measurement in the replica's last verified identity.
+    pub measurement: Mutex<Option<Digest>>,
     /// The count in the replica's last status, once there has been one.
     pub ratchet_export_count: Mutex<Option<u64>>,
 }
@@ -80,6 +84,7 @@ impl Quorum {
             call_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
             query_slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
             peak_memory_bytes: Mutex::default(),
+            measurement: Mutex::default(),
             ratchet_export_count: Mutex::default(),
         });
         Self(Arc::new(Shared {
@@ -173,14 +178,35 @@ impl Quorum {
         if reply.peak_memory_bytes.is_some() {
             *connection.peak_memory_bytes.lock() = reply.peak_memory_bytes;
         }
-        match Reply::from_bytes(&reply.frame).map_err(ReplicaError::from_invalid)? {
+        match decode_reply(&reply.frame)? {
             Reply::Refused(refusal) => Err(refusal.into()),
             reply => Ok(reply),
         }
     }
 }
 
+fn decode_reply(frame: &[u8]) -> Result<Reply, ReplicaError> {
+    Reply::from_bytes(frame).map_err(|error| match error {
+        DecodeError::UnsupportedVersion { version, .. } if version < Reply::VERSION => {
+            ReplicaError::from_invalid("it runs an earlier release; install this one on its host, with the files that `onesum migrate` names")
+        }
+        error => ReplicaError::from_invalid(error),
+    })
+}
+
 /// Lists the replica indexes.
 pub(crate) fn list_replicas() -> impl Iterator<Item = u8> {
     0..REPLICA_COUNT as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_of_an_earlier_release_names_the_upgrade() {
+        let frame = [&Reply::MAGIC[..], &[Reply::VERSION - 1]].concat();
+        let message = decode_reply(&frame).unwrap_err().to_string();
+        assert!(message.contains("`onesum migrate`"), "{message}");
+    }
 }

@@ -146,9 +146,18 @@ impl Quorum {
         replica_index: u8,
     ) -> Result<(), ReplicaError> {
         require_replica(identity.statement.replica_index, replica_index)?;
-        (identity.verify_identity(&self.0.trust, replica_index))
-            .map(drop)
-            .map_err(ReplicaError::from_invalid)
+        let identity = (identity.verify_identity(&self.0.trust, replica_index))
+            .map_err(ReplicaError::from_invalid)?;
+        let connection = &self.0.connections[usize::from(replica_index)];
+        *connection.measurement.lock() = Some(identity.measurement);
+        Ok(())
+    }
+
+    /// Whether the replica of `identity` last attested another binary to this client.
+    pub fn has_other_binary(&self, identity: &EnclaveIdentity) -> bool {
+        (self.0.connections.get(usize::from(identity.replica_index)))
+            .and_then(|connection| *connection.measurement.lock())
+            .is_some_and(|measurement| measurement != identity.measurement)
     }
 
     /// The holder of a platform secret can ask for the ratchet, and this count reveals it. Exports

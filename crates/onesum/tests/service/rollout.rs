@@ -7,12 +7,13 @@ use std::path::Path;
 
 use onesum_client::npy;
 use onesum_cluster::{Backend, InitOptions, layout};
-use onesum_protocol::{Digest, Document, RoundNumber, Trust};
+use onesum_protocol::api::{CurrentRound, decode_base64};
+use onesum_protocol::{Announcement, Digest, Document, RoundNumber, Trust};
 use onesum_testing::{wait_until, wait_until_async};
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{format_upload_head, start_upload};
-use crate::support::{Workspace, get_program, list_files};
+use crate::support::{Workspace, build_http_client, get_program, list_files};
 
 /// Writes a working enclave binary with another measurement, and returns that.
 fn write_new_binary(workspace: &Workspace) -> Digest {
@@ -20,6 +21,27 @@ fn write_new_binary(workspace: &Workspace) -> Digest {
     let contents = [fs::read(path).unwrap(), b"next release".to_vec()].concat();
     workspace.write_file("new-enclave", &contents);
     Digest::hash_bytes(&contents)
+}
+
+impl Service {
+    /// Waits until every aggregator's announcement of the open round attests only `measurement`.
+    pub async fn wait_for_attestation(&self, measurement: Digest) {
+        let trust = self.workspace.read_trust();
+        let (client, base_path) = (build_http_client(&trust), trust.build_base_path().unwrap());
+        for url in self.cluster.get_aggregator_urls() {
+            let url = url.join(&format!("{base_path}/rounds/current")).unwrap();
+            wait_until_async("the open round attests the binary", async || {
+                let reply = client.get(url.clone()).send().await.unwrap();
+                let current = serde_json::from_slice(&reply.bytes().await.unwrap());
+                current.is_ok_and(|current: CurrentRound| {
+                    let announcement: Announcement = decode_base64(&current.announcement).unwrap();
+                    (announcement.identities.iter())
+                        .all(|identity| identity.statement.measurement == measurement)
+                })
+            })
+            .await;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,7 +81,10 @@ async fn receipt_key_and_enclave_binary_change_during_a_round() {
         let restart = async || service.restart_in_turn(names).await;
         cohort.upload_during(&client, &phones, restart).await;
     }
+    service.wait_for_attestation(measurement).await;
     service.publish_round(&cohort).await;
+    service.wait_for_round(3).await;
+    service.wait_for_attestation(measurement).await;
 
     let last_receipt = cohort.receipts.last().unwrap();
     last_receipt.verify(&trust.receipt_keys[1..]).unwrap();
