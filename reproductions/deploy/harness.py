@@ -22,7 +22,6 @@ from pathlib import Path
 BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve()
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "24000"))
 IS_CONTROL = "--control" in sys.argv
-RELEASE_0_1, RELEASE_0_2, EARLIER_0_3 = "f86b687", "d969c7a", "73a71b8"
 
 
 class HarnessError(Exception):
@@ -32,11 +31,6 @@ class HarnessError(Exception):
 def require(condition, message):
     if not condition:
         raise HarnessError(message)
-
-
-def get_old_binary(commit):
-    require("ONESUM_OLD_BUILDS" in os.environ, "ONESUM_OLD_BUILDS is not set")
-    return Path(os.environ["ONESUM_OLD_BUILDS"]).resolve() / commit / "onesum"
 
 
 def run_command(*arguments, check=True, timeout=120, **options):

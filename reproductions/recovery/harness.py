@@ -37,7 +37,6 @@ BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve(
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "22000"))
 IS_CONTROL = "--control" in sys.argv
 DIMENSION = 8
-RELEASE_0_1, RELEASE_0_2, EARLIER_0_3 = "f86b687", "d969c7a", "73a71b8"
 
 
 class HarnessError(Exception):
@@ -47,11 +46,6 @@ class HarnessError(Exception):
 def require(condition, message):
     if not condition:
         raise HarnessError(message)
-
-
-def get_old_binary(commit):
-    require("ONESUM_OLD_BUILDS" in os.environ, "ONESUM_OLD_BUILDS is not set")
-    return Path(os.environ["ONESUM_OLD_BUILDS"]).resolve() / commit / "onesum"
 
 
 def edit_file(path, pattern, replacement):

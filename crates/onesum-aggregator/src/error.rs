@@ -36,6 +36,10 @@ pub enum AggregatorError {
         "the trust file is from an earlier release and lacks has_models; stop the deployment and run `onesum migrate`"
     )]
     HasModelsMissing,
+    #[error(
+        "an earlier release wrote the ledger; stop every node and run `onesum migrate` on the directory that `onesum init` created, or run that release again"
+    )]
+    UnmigratedLedger,
     #[error(transparent)]
     LedgerMismatch(#[from] LedgerMismatch),
     #[error(
@@ -211,6 +215,7 @@ impl AggregatorError {
         matches!(
             self,
             Self::WrongTask { .. }
+                | Self::UnmigratedLedger
                 | Self::LedgerRewound
                 | Self::LedgerMismatch(_)
                 | Self::Ledger(LedgerError::Replaced(_))

@@ -117,15 +117,17 @@ impl LedgerAdmin {
         Ok(is_adopted)
     }
 
-    /// Returns the ledger's count of revoke commands, after raising it to `min_count`.
+    /// Returns the ledger's count of revoke commands, after raising it to `min_count`. A count of 0 gets
+    /// the digest of the devices that an old backup has revoked.
     async fn raise_revocation_count(&self, min_count: u64) -> Result<u64> {
         loop {
             let head = (self.read_head().await?).ok_or(AggregatorError::EmptyLedger)?;
             let mut lineage = head.get_lineage();
-            if lineage.revocation_count >= min_count {
+            lineage.revocation_count = lineage.revocation_count.max(min_count);
+            let lineage = lineage.include_uncounted_revocations(&*self.ledger).await?;
+            if lineage == head.get_lineage() {
                 return Ok(lineage.revocation_count);
             }
-            lineage.revocation_count = min_count;
             let _read_back = (self.ledger.commit(head.build_lineage_change(lineage))).await?;
         }
     }

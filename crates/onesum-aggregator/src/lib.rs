@@ -82,7 +82,7 @@ pub use error::{AggregatorError, LedgerMismatch, StoreMismatch};
 pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
 pub use metered::CallMetrics;
-pub use migration::LedgerSnapshot;
+pub use migration::{LedgerSnapshot, StoredProgress};
 pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{RepairMode, StorageAdmin};

@@ -3,18 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{MIN_MEMBER_COUNT, ModelDigest, RoundNumber, Task, Trust, v1};
-use onesum_storage::CommitStatus;
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{
+    Digest, Document, MIN_MEMBER_COUNT, MemberSet, ModelDigest, RoundNumber, Trust, v1,
+};
+use onesum_storage::{BlobStore, CommitStatus};
 
 use crate::admin::Admin;
+use crate::blobs::parse_round;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Clock, Head, build_epoch_start};
+use crate::ledger::{Clock, Head, Lineage, build_epoch_start, load_epochs};
+
+/// The blob directory in which release 0.1.0 kept its watermarks.
+const WATERMARKS: &str = "watermarks";
 
 /// The progress of a ledger that any release wrote.
 #[derive(Clone, Debug)]
 pub struct LedgerSnapshot {
     /// Whether the ledger names the task of protocol version 1, which no aggregator of this release runs.
     pub is_version_1: bool,
+    /// Whether this release can use the ledger, and no earlier one.
+    pub is_migrated: bool,
     /// The first round without an outcome.
     pub pending_round: RoundNumber,
     /// The round that takes uploads.
@@ -40,19 +49,63 @@ impl LedgerSnapshot {
         (rounds.any(|(_, member_count)| member_count >= MIN_MEMBER_COUNT)).then_some(false)
     }
 
+    /// Returns the last round that has a model and has not closed.
+    pub fn find_last_assigned_round(&self) -> Option<RoundNumber> {
+        let mut models = self.head.models.range(self.open_round..);
+        (models.rfind(|(_, model)| model.value.0 != ModelDigest::NONE)).map(|(&round, _)| round)
+    }
+
     /// Whether an aggregator wrote the round's clock between `earlier` and this snapshot.
     pub fn has_clock_changed(&self, earlier: &Self) -> bool {
         self.head.clock.version != earlier.head.clock.version
     }
 }
 
+/// How far a deployment of release 0.1.0 has run, according to its stores. That release stored a
+/// watermark before each receipt, and an empty one for the next round before each outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredProgress {
+    /// The latest round that has opened.
+    pub open_round: RoundNumber,
+    /// Whether that round may have receipts.
+    pub has_receipts: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct WatermarkV1(RoundNumber, MemberSet);
+
+impl Document for WatermarkV1 {
+    const NAME: &'static str = "watermark";
+    const MAGIC: [u8; 4] = *b"1SWM";
+}
+
+impl StoredProgress {
+    /// Lists the watermarks of a majority of the stores.
+    pub async fn read_from_stores(blobs: &BlobStore) -> Result<Self> {
+        let names = blobs.list(WATERMARKS).await?;
+        let open_round = (names.iter().filter_map(parse_round).max()).unwrap_or(RoundNumber::FIRST);
+        let empty_digest =
+            Digest::hash_bytes(&WatermarkV1(open_round, MemberSet::default()).to_bytes());
+        let has_receipts = (names.iter())
+            .any(|name| parse_round(name) == Some(open_round) && name.digest != empty_digest.0);
+        Ok(Self {
+            open_round,
+            has_receipts,
+        })
+    }
+}
+
 impl Admin {
-    /// Reads the ledger of `task` or of its version 1 predecessor. Returns `None` if it is empty.
-    pub async fn read_snapshot(&self, task: &Task) -> Result<Option<LedgerSnapshot>> {
-        let parameters = task.parameters();
+    /// Reads the ledger of the task of `trust` or of its version 1 predecessor. Returns `None` if it is empty.
+    pub async fn read_snapshot(&self, trust: &Trust) -> Result<Option<LedgerSnapshot>> {
+        let parameters = trust.task.parameters();
         let old_task = v1::build_task(parameters).expect("the parameters are those of a task");
-        let (head, is_version_1) = match Head::read(&*self.ledger, &old_task).await {
-            Err(AggregatorError::WrongTask { .. }) => (self.read_head().await?, false),
+        let ledger = &*self.ledger;
+        let (head, is_version_1) = match Head::read_any_release(ledger, &old_task).await {
+            Err(AggregatorError::WrongTask { .. }) => {
+                let trust = load_epochs(ledger, trust).await?;
+                (Head::read_any_release(ledger, &trust.task).await?, false)
+            }
             head => (head?, true),
         };
         let Some(head) = head else {
@@ -62,6 +115,7 @@ impl Admin {
         let member_count = members.read().count();
         Ok(Some(LedgerSnapshot {
             is_version_1,
+            is_migrated: head.is_migrated,
             pending_round: head.pending_round(),
             open_round: head.open_round(),
             member_count,
@@ -69,8 +123,29 @@ impl Admin {
         }))
     }
 
-    /// Moves the version 1 ledger of `snapshot` to the task of `trust`, whose first round lasts
-    /// `round_duration`. The old release refuses the ledger from then on.
+    /// Returns the head after the write, or `None` if the ledger has changed since `head`.
+    async fn record_uncounted_revocations(
+        &self,
+        head: &Head,
+        trust: &Trust,
+    ) -> Result<Option<Head>> {
+        // The old release may have revoked more devices since an interrupted migration.
+        let lineage = Lineage {
+            uncounted_digest: None,
+            ..head.get_lineage()
+        };
+        let lineage = lineage.include_uncounted_revocations(&*self.ledger).await?;
+        if lineage != head.get_lineage() {
+            let change = head.require_same_clock(head.build_lineage_change(lineage));
+            if self.ledger.commit(change).await? == CommitStatus::Conflict {
+                return Ok(None);
+            }
+        }
+        Ok((self.read_snapshot(trust).await?).map(|snapshot| snapshot.head))
+    }
+
+    /// Gives the ledger of `snapshot` to this release; every earlier one refuses it from then on. A
+    /// version 1 ledger moves to the task of `trust`, whose first round lasts `round_duration`.
     ///
     /// Returns the connection for that task, or `None` if an aggregator has run since `snapshot`.
     pub async fn migrate_ledger(
@@ -79,9 +154,21 @@ impl Admin {
         trust: &Trust,
         round_duration: Duration,
     ) -> Result<Option<Self>> {
-        let head = &snapshot.head;
-        let start = build_epoch_start(Some(head), &trust.task, Clock::start(round_duration));
-        let status = self.ledger.commit(head.require_same_clock(start)).await?;
+        let Some(head) = self
+            .record_uncounted_revocations(&snapshot.head, trust)
+            .await?
+        else {
+            return Ok(None);
+        };
+        let head = &head;
+        let change = match snapshot.is_version_1 {
+            true => build_epoch_start(Some(head), &trust.task, Clock::start(round_duration)),
+            false => head.build_migration(),
+        };
+        let status = self
+            .ledger
+            .commit(snapshot.head.require_same_clock(change))
+            .await?;
         Ok((status != CommitStatus::Conflict)
             .then(|| Self::new(Arc::clone(&self.ledger), trust.clone())))
     }

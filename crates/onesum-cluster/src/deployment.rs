@@ -56,6 +56,7 @@ impl Deployment {
     ///
     /// A deployment on separate hosts needs a new or existing `host`, whose `roles` are ignored.
     pub fn add_aggregator(&mut self, host: Option<&Host>) -> Result<(PathBuf, Node), ClusterError> {
+        self.require_current_release()?;
         let location = self.locate_host(host)?;
         let mut spec = self.spec.clone();
         let placement = spec.topology.add_node(Role::Aggregator, location)?;
@@ -65,9 +66,7 @@ impl Deployment {
             .find_challenge_key_path()
             .map(|path| files::read_key(&path)))
         .transpose()?;
-        let source_directory = (self.spec.topology.select_nodes(Role::Aggregator))
-            .map(|node| node.resolve_directory(&self.directory))
-            .find(|directory| directory.join(layout::CONFIG_FILE).exists());
+        let source_directory = self.find_aggregator_directory();
         self.write_node(spec, &placement, |writer| {
             writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
             source_directory.map_or(Ok(()), |source_directory| {
@@ -86,6 +85,7 @@ impl Deployment {
         program: &Path,
         host: Option<&Host>,
     ) -> Result<(PathBuf, Node), ClusterError> {
+        self.require_current_release()?;
         let location = self.locate_host(host)?;
         self.check_new_store(&location)?;
         let mut spec = self.spec.clone();
@@ -102,6 +102,13 @@ impl Deployment {
         spec.topology.check_copy_isolation(&placement, is_removed)?;
         (connection.admin.add_store(id, &url).await).map_err(Box::new)?;
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
+    }
+
+    /// Returns the directory of an aggregator whose config is in the deployment's directory.
+    pub(crate) fn find_aggregator_directory(&self) -> Option<PathBuf> {
+        (self.spec.topology.select_nodes(Role::Aggregator))
+            .map(|node| node.resolve_directory(&self.directory))
+            .find(|directory| directory.join(layout::CONFIG_FILE).exists())
     }
 
     fn check_new_store(&self, location: &Location) -> Result<(), ClusterError> {
@@ -200,7 +207,8 @@ impl Deployment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct DeploymentSpec {
-    pub version: layout::FormatVersion,
+    /// Version 1 has the same keys. It marks the nodes' files as those of a release before 0.4.
+    pub version: layout::FormatVersion<2>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
 }

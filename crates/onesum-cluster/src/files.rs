@@ -40,9 +40,11 @@ pub(crate) fn read_text(path: &Path) -> Result<String, ClusterError> {
 }
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
-    let text =
-        toml::to_string_pretty(value).map_err(|error| ClusterError::from_contents(path, error))?;
-    write_file(path, text, Mode::Public)
+    write_file(path, format_toml(path, value)?, Mode::Public)
+}
+
+pub(crate) fn format_toml(path: &Path, value: &impl Serialize) -> Result<String, ClusterError> {
+    toml::to_string_pretty(value).map_err(|error| ClusterError::from_contents(path, error))
 }
 
 pub(crate) fn read_trust(directory: &Path) -> Result<Trust, ClusterError> {

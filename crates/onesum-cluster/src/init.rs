@@ -236,7 +236,7 @@ impl Plan {
         };
         Ok(Self {
             spec: DeploymentSpec {
-                version: layout::FormatVersion,
+                version: layout::FormatVersion::CURRENT,
                 aggregator,
                 topology,
             },

@@ -60,22 +60,20 @@ pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";
 pub(crate) const LOCK_FILE: &str = ".lock";
 
-/// The `version` key of the manifest and the deployment file. Any other value fails to parse.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(try_from = "u32", into = "u32")]
-pub(crate) struct FormatVersion;
+/// The `version` key of the manifest or the deployment file. A value outside `1..=CURRENT` fails to parse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub(crate) struct FormatVersion<const CURRENT: u32>(u32);
 
-impl From<FormatVersion> for u32 {
-    fn from(_: FormatVersion) -> Self {
-        1
-    }
+impl<const CURRENT: u32> FormatVersion<CURRENT> {
+    pub const CURRENT: Self = Self(CURRENT);
 }
 
-impl TryFrom<u32> for FormatVersion {
+impl<const CURRENT: u32> TryFrom<u32> for FormatVersion<CURRENT> {
     type Error = String;
 
     fn try_from(version: u32) -> Result<Self, String> {
-        (version == u32::from(Self)).then_some(Self).ok_or_else(|| {
+        ((1..=CURRENT).contains(&version).then_some(Self(version))).ok_or_else(|| {
             format!("this release cannot read format version {version}; upgrade onesum")
         })
     }

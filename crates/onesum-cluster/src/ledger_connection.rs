@@ -44,7 +44,7 @@ impl Deployment {
             ),
             false => (
                 self.read_ledger_config()?,
-                self.start_etcd_members(program)?,
+                self.start_stopped_nodes(program, Role::Etcd)?,
             ),
         };
         let uses_etcd = matches!(ledger, LedgerConfig::Etcd { .. });
@@ -81,8 +81,10 @@ impl Deployment {
     ) -> Result<Admin, AggregatorError> {
         let admin = Admin::new(open_ledger(ledger, Some(tls)).await?, self.trust.clone());
         match admin.read_trust().await {
-            // `migrate` expects the ledger of another task. Any other caller's next read fails.
-            Ok(_) | Err(AggregatorError::WrongTask { .. }) => Ok(admin),
+            // `migrate` expects the ledger of another task or release. Any other caller's next read fails.
+            Ok(_) | Err(AggregatorError::WrongTask { .. } | AggregatorError::UnmigratedLedger) => {
+                Ok(admin)
+            }
             Err(error) => Err(error),
         }
     }
@@ -144,14 +146,15 @@ impl Deployment {
         Ok((ledger, tls))
     }
 
-    /// Starts the members that are not running, and returns their names. Dropping them kills them.
-    fn start_etcd_members(
+    /// Starts the nodes of `role` that are not running, and returns their names. Dropping them kills them.
+    pub(crate) fn start_stopped_nodes(
         &self,
         program: &Path,
+        role: Role,
     ) -> Result<Vec<(String, NodeProcess)>, ClusterError> {
         let nodes = manifest::read_manifest(&self.directory)?.into_iter();
         nodes
-            .filter(|node| node.role == Role::Etcd && ports::check_ports(node).is_ok())
+            .filter(|node| node.role == role && ports::check_ports(node).is_ok())
             .map(|node| {
                 let command = build_node_command(&self.directory, program, &node)?;
                 Ok((node.name, NodeProcess::spawn(command)?))

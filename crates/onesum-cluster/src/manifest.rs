@@ -39,7 +39,7 @@ impl Node {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Manifest {
-    version: layout::FormatVersion,
+    version: layout::FormatVersion<1>,
     #[serde(default, rename = "node")]
     nodes: Vec<Node>,
 }
@@ -61,7 +61,7 @@ pub(crate) fn append_to_manifest(host_directory: &Path, node: Node) -> Result<()
     nodes.retain(|listed| listed.name != node.name);
     nodes.push(node);
     let manifest = Manifest {
-        version: layout::FormatVersion,
+        version: layout::FormatVersion::CURRENT,
         nodes,
     };
     files::write_toml(&host_directory.join(layout::MANIFEST_FILE), &manifest)

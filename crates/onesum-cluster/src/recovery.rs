@@ -34,6 +34,7 @@ impl Deployment {
         program: &Path,
         options: &RecoveryOptions,
     ) -> Result<Task, ClusterError> {
+        self.require_current_release()?;
         let base_path = (self.trust.build_base_path())
             .map_err(|_| ClusterError::MigrationRequired(self.directory.clone()))?;
         let owner_keys = self.read_owner_keys(&options.owner_key_files)?;

@@ -64,16 +64,21 @@ impl Deployment {
         self.write_trust_files()
     }
 
-    /// Whether the trust file is that of an earlier release.
+    /// Whether the files are those of an earlier release.
     pub fn needs_migration(&self) -> bool {
-        self.trust.has_models.is_none()
+        self.trust.has_models.is_none() || self.spec.version != layout::FormatVersion::CURRENT
+    }
+
+    pub(crate) fn require_current_release(&self) -> Result<(), ClusterError> {
+        match self.needs_migration() {
+            true => Err(ClusterError::MigrationRequired(self.directory.clone())),
+            false => Ok(()),
+        }
     }
 
     /// Makes the staged `binary` that of every replica.
     pub fn activate_enclave_binary(&self, binary: &Path) -> Result<Vec<PathBuf>, ClusterError> {
-        if self.needs_migration() {
-            return Err(ClusterError::MigrationRequired(self.directory.clone()));
-        }
+        self.require_current_release()?;
         let contents = read_compatible_binary(binary)?;
         let measurement = Digest::hash_bytes(&contents);
         if !self.trust.measurements.contains(&measurement) {

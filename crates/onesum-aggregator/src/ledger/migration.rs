@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Digest, Document, Entry, RoundNumber};
 
-use super::records::{Batch, Checkpoint, Clock, NewMembers, NodeRecord, ProcessId, Schedule};
+use super::records::{
+    Batch, Checkpoint, Clock, Lineage, NewMembers, NodeRecord, ProcessId, Schedule,
+};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ScheduleV1 {
@@ -25,6 +27,22 @@ impl From<ScheduleV1> for Schedule {
             task_digest: old.task_digest,
             open_round: old.open_round,
         }
+    }
+}
+
+/// Releases 0.2 and 0.3 wrote the current fields under this version.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct ScheduleV2(Schedule);
+
+impl Document for ScheduleV2 {
+    const NAME: &'static str = Schedule::NAME;
+    const MAGIC: [u8; 4] = Schedule::MAGIC;
+    const VERSION: u8 = 2;
+}
+
+impl From<ScheduleV2> for Schedule {
+    fn from(old: ScheduleV2) -> Self {
+        old.0
     }
 }
 
@@ -135,6 +153,27 @@ impl From<BatchV1> for Batch {
                 entries: old.entries,
             }),
             refusals: Vec::new(),
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct LineageV1 {
+    generation: u64,
+    revocation_count: u64,
+}
+
+impl Document for LineageV1 {
+    const NAME: &'static str = Lineage::NAME;
+    const MAGIC: [u8; 4] = Lineage::MAGIC;
+}
+
+impl From<LineageV1> for Lineage {
+    fn from(old: LineageV1) -> Self {
+        Self {
+            generation: old.generation,
+            revocation_count: old.revocation_count,
+            uncounted_digest: None,
         }
     }
 }

@@ -11,11 +11,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_protocol::DeviceId;
+use onesum_protocol::{DeviceId, Digest};
 use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
 
 use super::keys;
+use super::records::Lineage;
 use super::view::LedgerView;
 use crate::error::Result;
 use crate::retry::FailureLog;
@@ -149,6 +150,23 @@ pub(crate) async fn read_revoked_devices(
         .iter()
         .filter_map(|record| record.key.strip_prefix(keys::REVOKED_PREFIX)?.parse().ok());
     Ok(device_ids.collect())
+}
+
+/// Returns the digest of the revoked devices, or `None` if there are none.
+pub(crate) async fn hash_revoked_devices(ledger: &dyn Ledger) -> Result<Option<Digest>> {
+    let device_ids = read_revoked_devices(ledger, "").await?;
+    Ok((!device_ids.is_empty())
+        .then(|| Digest::hash_in_context("onesum v2 revoked devices", &device_ids)))
+}
+
+impl Lineage {
+    /// Adds the revocations in `ledger`, if this lineage has no evidence of any.
+    pub async fn include_uncounted_revocations(mut self, ledger: &dyn Ledger) -> Result<Self> {
+        if self.revocation_count == 0 && self.uncounted_digest.is_none() {
+            self.uncounted_digest = hash_revoked_devices(ledger).await?;
+        }
+        Ok(self)
+    }
 }
 
 /// Revokes or reinstates the devices, in several transactions if they are many.

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use onesum_protocol::{QUORUM_SIZE, RoundNumber};
+use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
 use onesum_storage::CommitStatus;
 use tokio::time::{Instant, sleep};
 
 use super::marks::{LedgerMarks, describe_replica_error};
 use super::summary::LedgerSummary;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Head, Lineage};
+use crate::ledger::{Head, Lineage, hash_revoked_devices};
 use crate::retry::RETRY_INTERVAL;
 
 /// A running aggregator clears a contested mark within this time, also if one replica hangs: the rest
@@ -51,7 +51,8 @@ impl LedgerMarks {
             let lineage = plan_lineage(
                 &head,
                 &summaries,
-                self.count_earlier_revocations(&marks),
+                &self.list_earlier_lineages(&marks),
+                hash_revoked_devices(&*self.ledger).await?,
                 lost_revocations,
             )?;
             if !is_other_ledger_idle {
@@ -145,26 +146,36 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
     }
 }
 
-/// Returns the lineage that begins a generation above those of `head` and `summaries`. An earlier
-/// epoch acknowledged `earlier_count` revoke commands.
+/// Returns the lineage that begins a generation above those of `head` and `summaries`. The marks of earlier
+/// epochs hold `earlier_lineages`, and `list_digest` covers the devices that the ledger lists as revoked.
 fn plan_lineage(
     head: &Head,
     summaries: &[LedgerSummary],
-    earlier_count: u64,
+    earlier_lineages: &[Lineage],
+    list_digest: Option<Digest>,
     lost_revocations: LostRevocations,
 ) -> Result<Lineage> {
     let own = head.get_lineage();
     let lineages = || summaries.iter().map(|marked| marked.lineage);
     let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
-    let held_count = own.revocation_count;
-    let marked_count = lineages().fold(held_count.max(earlier_count), |max, next| {
-        max.max(next.revocation_count)
-    });
-    if marked_count > held_count && lost_revocations == LostRevocations::Refuse {
-        return Err(AggregatorError::RevocationsLost(marked_count - held_count));
+    let lineages = || lineages().chain(earlier_lineages.iter().copied());
+    let is_digest_marked = lineages().any(|marked| marked.uncounted_digest == own.uncounted_digest);
+    let held = Lineage {
+        uncounted_digest: own
+            .uncounted_digest
+            .filter(|_| is_digest_marked)
+            .or(list_digest),
+        ..own
+    };
+    let lost_count = lineages().fold(0, |max, marked| held.count_lost_commands(&marked).max(max));
+    if lost_count > 0 && lost_revocations == LostRevocations::Refuse {
+        return Err(AggregatorError::RevocationsLost(lost_count));
     }
     Ok(Lineage {
         generation: generation.saturating_add(1),
-        revocation_count: marked_count,
+        revocation_count: lineages().fold(own.revocation_count, |max, next| {
+            max.max(next.revocation_count)
+        }),
+        ..held
     })
 }

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Head, build_halt};
+use crate::ledger::{Head, Lineage, build_halt};
 
 /// Swaps in a row that may lose to other writers before an attempt fails.
 const MAX_SWAP_COUNT: usize = 8;
@@ -286,23 +286,26 @@ impl LedgerMarks {
                 all_lost.halt = all_lost.halt.or(lost.halt);
             }
         }
-        match (self.count_earlier_revocations(marks)).checked_sub(summary.lineage.revocation_count)
+        let earlier_lineages = self.list_earlier_lineages(marks);
+        match (earlier_lineages
+            .iter()
+            .map(|marked| summary.lineage.count_lost_commands(marked)))
+        .max()
         {
             Some(lost_count @ 1..) => Err(LedgerMismatch::LostRevocations(lost_count)),
             _ => Ok(all_lost),
         }
     }
 
-    /// Returns the most revoke commands in an authentic mark of an earlier epoch. Nothing else in such a
+    /// Returns the lineage of each authentic mark of an earlier epoch. Nothing else in such a
     /// mark outlasts its epoch.
-    pub(super) fn count_earlier_revocations(&self, marks: &HeldMarks) -> u64 {
+    pub(super) fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
             .filter(|held| held.statement.task_digest != self.trust.task.digest())
             .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
             .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
-            .fold(0, |count, marked| {
-                count.max(marked.lineage.revocation_count)
-            })
+            .map(|marked| marked.lineage)
+            .collect()
     }
 
     /// Any quorum has two replicas that hold an acknowledged mark, and a faulty replica is alone. So

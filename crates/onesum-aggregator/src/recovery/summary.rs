@@ -7,7 +7,7 @@ use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
 use onesum_storage::LedgerId;
 
 use crate::error::LedgerMismatch;
-use crate::ledger::{Head, Lineage};
+use crate::ledger::{Head, Lineage, LineageV1};
 
 /// Only the keys that were in use during an unfinished round matter.
 pub(super) const MAX_EARLIER_KEY_COUNT: usize = 4;
@@ -39,7 +39,7 @@ impl Document for LedgerSummary {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct LedgerSummaryV1(
     LedgerId,
-    Lineage,
+    LineageV1,
     RoundNumber,
     BTreeMap<RoundNumber, ModelDigest>,
 );
@@ -53,7 +53,7 @@ impl From<LedgerSummaryV1> for LedgerSummary {
     fn from(LedgerSummaryV1(ledger_id, lineage, pending_round, models): LedgerSummaryV1) -> Self {
         Self {
             ledger_id,
-            lineage,
+            lineage: lineage.into(),
             pending_round,
             models,
             halt: None,
@@ -128,8 +128,8 @@ impl LedgerSummary {
         {
             return Err(LedgerMismatch::OtherLedger);
         }
-        if marked.lineage.revocation_count > self.lineage.revocation_count {
-            let lost_count = marked.lineage.revocation_count - self.lineage.revocation_count;
+        let lost_count = self.lineage.count_lost_commands(&marked.lineage);
+        if lost_count > 0 {
             return Err(LedgerMismatch::LostRevocations(lost_count));
         }
         for (&round, &model) in marked.models.range(first_round..) {
@@ -181,7 +181,10 @@ mod tests {
                 cluster_id: 0,
                 key_prefix: "k".repeat(257),
             },
-            lineage: Lineage::default(),
+            lineage: Lineage {
+                uncounted_digest: Some(Digest::default()),
+                ..Lineage::default()
+            },
             pending_round: RoundNumber::FIRST,
             models: (rounds.map(|round| (RoundNumber(round), ModelDigest::NONE))).collect(),
             halt: Some(Witness {

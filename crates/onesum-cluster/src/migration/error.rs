@@ -14,7 +14,7 @@ pub enum MigrationError {
     )]
     LedgerInUse,
     #[error(
-        "the ledger is empty or behind the replicas, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
+        "the ledger is empty, or behind the replicas or the stores, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
     )]
     StaleLedger,
     #[error(
@@ -41,4 +41,16 @@ pub enum MigrationError {
         "nothing was changed: the ledger does not show whether the trainer assigns models; pass --models or --no-models"
     )]
     UnknownModels,
+    #[error(
+        "nothing was changed: the trainer has assigned models up to round {0}, and those rounds would refuse every update without one. Migrate with --models, stop assigning, and pass --no-models once round {0} has closed; `onesum close` skips a round"
+    )]
+    AssignedModels(RoundNumber),
+    #[error(
+        "nothing was changed: only the stores show whether a version 1 ledger has lost receipts, and they cannot be read ({0}); on separate hosts, run `onesum store --config store-N/config.toml` for each, and let this machine reach them"
+    )]
+    StoresUnavailable(String),
+    #[error(
+        "nothing was changed: the stores do not confirm that round {0} is open without receipts, so the ledger was restored or the stores were lost. Start the old release, have it close and finish its open round, and run this command again. If it cannot, pass --abandon-unfinished-rounds, and any receipts of round {0} get no result"
+    )]
+    UnconfirmedRound(RoundNumber),
 }

@@ -37,19 +37,13 @@ impl Deployment {
         &self,
         admin: &Admin,
     ) -> Result<Option<LedgerSnapshot>, ClusterError> {
-        let snapshot = admin
-            .read_snapshot(&self.trust.task)
-            .await
-            .map_err(Box::new)?;
+        let snapshot = admin.read_snapshot(&self.trust).await.map_err(Box::new)?;
         // A firewall, or a changed `listen`, hides an aggregator's port.
         if let Some(earlier) = &snapshot
             && (earlier.is_version_1 || self.spec.topology.has_separate_hosts())
         {
             sleep(CLOCK_OBSERVATION_TIME).await;
-            let later = admin
-                .read_snapshot(&self.trust.task)
-                .await
-                .map_err(Box::new)?;
+            let later = admin.read_snapshot(&self.trust).await.map_err(Box::new)?;
             if later.is_none_or(|later| later.has_clock_changed(earlier)) {
                 return Err(MigrationError::LedgerInUse.into());
             }

@@ -1,14 +1,17 @@
-//! `onesum migrate`: upgrades a stopped deployment of release 0.1.0 or 0.2.0.
+//! `onesum migrate`: upgrades a stopped deployment of an earlier release.
 //!
-//! The ledger says what is left to do. While it names the version 1 task, every call computes
-//! `first_round` again and rewrites the files, so a crash or a postponement leaves nothing stale.
-//! The transaction that moves it to version 2 comes last, and the old release refuses it from then
-//! on. A deployment of 0.2.0 keeps its ledger, and its trust file is replaced last.
+//! It replaces the nodes' files, then the deployment file's version, and last the ledger's. Each
+//! version shows a later call that the writes before it are done. Until the last, no aggregator of
+//! this release starts; after it, none of an earlier one.
+//!
+//! While the ledger names the version 1 task, every call computes `first_round` again and rewrites the
+//! files, so a crash or a postponement leaves nothing stale.
 //!
 //! No stores and no sealed states are written: each replica converts its own.
 
 mod error;
 mod ledger_check;
+mod store_check;
 
 use std::path::{Path, PathBuf};
 
@@ -20,6 +23,7 @@ use crate::files::{self, Mode};
 use crate::task_keys::TaskKeys;
 use crate::{ClusterError, Deployment, layout};
 pub use error::MigrationError;
+use store_check::find_unconfirmed_round;
 
 /// The choices of a migration.
 #[derive(Clone, Debug, Default)]
@@ -41,9 +45,13 @@ pub struct MigrationReport {
     pub trust: Trust,
     /// The release whose files were replaced.
     pub old_release: Release,
-    /// The trust files and enclave binaries, in the order of writing. It is empty if the
-    /// deployment was up to date.
+    /// The trust files and enclave binaries, in the order of writing. It is empty if they
+    /// were up to date.
     pub written_paths: Vec<PathBuf>,
+    /// Whether an earlier release had written the ledger last.
+    pub had_old_ledger: bool,
+    /// Whether the deployment has never run, or has lost its ledger.
+    pub has_empty_ledger: bool,
 }
 
 /// The release that last wrote a deployment.
@@ -53,6 +61,8 @@ pub enum Release {
     V0_1,
     /// 0.2.0, whose trust file lacks `has_models`.
     V0_2,
+    /// 0.3.0, whose deployment file has version 1.
+    V0_3,
     /// This one.
     Current,
 }
@@ -84,17 +94,27 @@ impl Deployment {
         let connection = self.connect_ledger(program).await?;
         let snapshot = self.read_idle_ledger(&connection.admin).await?;
         let snapshot = snapshot.as_ref();
-        let unfinished_rounds = self.find_unfinished_rounds(snapshot);
+        let old_release = self.detect_release(snapshot);
+        let mut unfinished_rounds = self.find_unfinished_rounds(snapshot);
+        if old_release == Release::V0_1 {
+            let progress = self.read_stored_progress(program, &connection.tls).await?;
+            unfinished_rounds = unfinished_rounds.or(find_unconfirmed_round(snapshot, progress)?);
+        }
         let has_gap = match unfinished_rounds {
             Some(error) if !options.abandons_unfinished_rounds => return Err(error.into()),
             error => error.is_some(),
         };
 
-        let old_release = self.detect_release(snapshot);
         let has_models = (options.has_models.or(self.trust.has_models))
             .or((old_release == Release::V0_1).then_some(false))
             .or_else(|| snapshot?.infer_has_models())
             .ok_or(MigrationError::UnknownModels)?;
+        if !has_models
+            && self.trust.has_models != Some(false)
+            && let Some(round) = snapshot.and_then(LedgerSnapshot::find_last_assigned_round)
+        {
+            return Err(MigrationError::AssignedModels(round).into());
+        }
         let old_trust = self.trust.clone();
         let mut written_paths = match old_release {
             Release::V0_1 => {
@@ -107,12 +127,14 @@ impl Deployment {
                 ));
             }
             Release::V0_2 => self.upgrade_from_0_2(&binary)?,
+            Release::V0_3 => self.replace_enclave_binary(&binary)?,
             Release::Current => Vec::new(),
         };
         self.trust.has_models = Some(has_models);
         if !written_paths.is_empty() || self.trust != old_trust {
             written_paths.extend(self.write_trust_files()?);
         }
+        self.update_deployment_file()?;
         let task = self.update_ledger(&connection.admin, snapshot, has_gap);
         Ok(MigrationReport {
             trust: Trust {
@@ -121,6 +143,8 @@ impl Deployment {
             },
             old_release,
             written_paths,
+            has_empty_ledger: snapshot.is_none(),
+            had_old_ledger: snapshot.is_some_and(|snapshot| !snapshot.is_migrated),
         })
     }
 
@@ -130,6 +154,8 @@ impl Deployment {
             Release::V0_1
         } else if self.trust.has_models.is_none() {
             Release::V0_2
+        } else if self.needs_migration() {
+            Release::V0_3
         } else {
             Release::Current
         }
@@ -184,16 +210,30 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// The old measurement stays, because the open round's announcement names it.
-    fn upgrade_from_0_2(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
+    /// The old measurement stays, so that the trust file equals the one from `onesum upgrade-enclave`.
+    fn replace_enclave_binary(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
         self.add_measurement(binary);
-        let paths = self.install_enclave_binary(binary)?;
+        self.install_enclave_binary(binary)
+    }
+
+    fn upgrade_from_0_2(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
+        let paths = self.replace_enclave_binary(binary)?;
         // The trust files' writer keeps this one up to date once it exists.
         self.write_release_0_2_trust_file()?;
         Ok(paths)
     }
 
-    /// Commits a migration from version 1, and returns the task that takes the next upload.
+    fn update_deployment_file(&mut self) -> Result<(), ClusterError> {
+        if self.spec.version == layout::FormatVersion::CURRENT {
+            return Ok(());
+        }
+        self.spec.version = layout::FormatVersion::CURRENT;
+        let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
+        let text = files::format_toml(&path, &self.spec)?;
+        files::replace_files(&[path], text.as_bytes(), Mode::Public)
+    }
+
+    /// Commits the migration, and returns the task that takes the next upload.
     async fn update_ledger(
         &self,
         admin: &Admin,
@@ -201,7 +241,7 @@ impl Deployment {
         has_gap: bool,
     ) -> Result<Task, ClusterError> {
         let mut migrated_admin = None;
-        if let Some(snapshot) = snapshot.filter(|snapshot| snapshot.is_version_1) {
+        if let Some(snapshot) = snapshot.filter(|snapshot| !snapshot.is_migrated) {
             let round_duration = self.choose_round_duration(None)?;
             let migration = admin.migrate_ledger(snapshot, &self.trust, round_duration);
             let admin = migration.await.map_err(Box::new)?;

@@ -6,7 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use onesum_client::read_trust_file;
 use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
+use onesum_protocol::Version;
 
 use super::tensor_arguments::{describe_unusable, read_schema};
 use crate::output::{format_up_command, print_line};
@@ -118,6 +120,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         base.schema_digest.is_none() || arguments.schema.is_some(),
         "the earlier task has a schema, of which it stores only the digest; pass --schema"
     );
+    if let Some(directory) = &arguments.from {
+        // Release 0.1.0 had no models, and the trust file of 0.2.0 does not say whether a task has any.
+        let trust = read_trust_file(directory.join(layout::TRUST_FILE))?;
+        ensure!(
+            trust.task.version() == Version::V1
+                || arguments.models.get_choice().or(base.has_models).is_some(),
+            "the earlier task's trust file does not say whether the trainer assigns models; pass --models or --no-models"
+        );
+    }
     let mut options = InitOptions {
         dimension: arguments.dimension.unwrap_or(base.dimension),
         value_bits: arguments.value_bits.unwrap_or(base.value_bits),

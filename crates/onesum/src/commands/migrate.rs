@@ -1,4 +1,4 @@
-//! `onesum migrate`: upgrades a stopped deployment of release 0.1.0 or 0.2.0.
+//! `onesum migrate`: upgrades a stopped deployment of an earlier release.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -58,7 +58,9 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         Some(true) => "The task has models: each round waits until the trainer assigns one.",
         _ => "The task has no models, and refuses a trainer's assignment; --models changes that.",
     })?;
-    if task.parameters().schema_digest.is_some() && report.old_release != Release::Current {
+    if task.parameters().schema_digest.is_some()
+        && matches!(report.old_release, Release::V0_1 | Release::V0_2)
+    {
         print_line(
             "The task keeps its version 1 schema, with which one device can rescale the mean, and no migration can change that.\n\
              Set \"version\": 2 and a clip_norm in a copy of the schema, create a task with\n\
@@ -78,6 +80,15 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
              Devices of release 0.2.0 need {}, unless they have the trust file from `onesum upgrade-enclave`.",
             show_path(layout::RELEASE_0_2_TRUST_FILE)
         ),
+        Release::V0_3 if report.has_empty_ledger => format!(
+            "The ledger is empty. Start every node, and run `onesum restore` if it was lost, or `onesum recover` if the task has never run. Give {trust_path} to every device."
+        ),
+        Release::V0_3 => format!(
+            "Start every node; the open round goes on. Devices need {trust_path}, unless they have the trust file from `onesum upgrade-enclave`."
+        ),
+        Release::Current if report.written_paths.is_empty() && report.had_old_ledger => {
+            "The ledger is migrated. For separate hosts, copy any file under hosts/ to its host. Start every node.".to_owned()
+        }
         Release::Current if report.written_paths.is_empty() => format!(
             "{} is up to date. For separate hosts, copy any file under hosts/ to its host.",
             directory.display()

@@ -3,6 +3,7 @@
 
 mod release_0_1;
 mod release_0_2;
+mod release_0_3;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +15,7 @@ use onesum_cluster::Cluster;
 use onesum_protocol::Digest;
 use onesum_testing::extract_fixture;
 
-use crate::harness::{ETCD_MEMBERS, Service, restore_etcd_snapshot};
+use crate::harness::{ENCLAVES, ETCD_MEMBERS, Service, restore_etcd_snapshot};
 use crate::support::{ChildGuard, Workspace, get_program, list_files};
 
 type Sum = [i64; 4];
@@ -67,10 +68,22 @@ fn relocate_ports(directory: &Path, base_port: u16) {
     }
 }
 
-async fn start_service(workspace: Workspace) -> Service {
+fn open_service(workspace: Workspace) -> Service {
     let cluster = Cluster::open(&workspace.resolve("task"), Path::new(get_program())).unwrap();
-    let mut service = Service::new(workspace, cluster);
+    Service::new(workspace, cluster)
+}
+
+async fn start_service(workspace: Workspace) -> Service {
+    let mut service = open_service(workspace);
     service.start_nodes().await;
+    service
+}
+
+async fn start_replicas(workspace: Workspace) -> Service {
+    let mut service = open_service(workspace);
+    for name in ENCLAVES {
+        service.start_node(name).await;
+    }
     service
 }
 
@@ -98,6 +111,15 @@ fn separate_ceremony(workspace: &Workspace) {
 fn start_etcd_members(workspace: &Workspace) -> [ChildGuard; 3] {
     ETCD_MEMBERS.map(|name| {
         let mut command = workspace.build_command(&format!("etcd --config task/{name}/etcd.yaml"));
+        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+    })
+}
+
+/// Like [`start_etcd_members`], for the stores.
+fn start_stores(workspace: &Workspace) -> [ChildGuard; 3] {
+    std::array::from_fn(|index| {
+        let arguments = format!("store --config task/store-{index}/config.toml");
+        let mut command = workspace.build_command(&arguments);
         ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
     })
 }
@@ -133,20 +155,24 @@ fn expect_refusal(workspace: &Workspace, options: &str, code: i32, message: &str
 }
 
 /// Downloads and audits `round` into `result-ROUND`, with device 0's stored receipt.
-async fn assert_result(service: &Service, round: u64, expected: Sum) {
+async fn assert_result(service: &Service, round: u64, expected: impl AsRef<[i64]>) {
     service.wait_for_outcome(round).await;
     let bundle = format!("result-{round}");
     service.run_client_command(&format!(
         "result {round} --wait --output {bundle} --receipt receipts/{round}-0.receipt"
     ));
-    assert_eq!(read_sum(&service.workspace, &bundle), expected);
+    let (path, expected) = (service.workspace.resolve(bundle), expected.as_ref());
+    assert_eq!(
+        npy::read_sum(&path.join("sum.npy"), expected.len()).unwrap(),
+        expected
+    );
 }
 
 /// `options` name the open round's model, if it has one.
 fn assert_revocation(service: &Service, options: &str) {
     let expected = service.workspace.read_text("revoked-id.txt");
     assert_eq!(service.run_operator_command("revoke --list"), expected);
-    let command = format_submit_command(service, "revoked", "3-0");
+    let command = format_submit_command(service, "revoked", "2-0");
     (service.workspace).expect_failure(
         &format!("{command} {options}"),
         1,

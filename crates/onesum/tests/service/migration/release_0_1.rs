@@ -8,7 +8,7 @@ use onesum_client::read_key_file;
 use onesum_protocol::{AbortReason, Digest, RoundNumber, Trust};
 
 use super::*;
-use crate::harness::{FLOOR, empty_directory};
+use crate::harness::{FLOOR, empty_directory, run_etcdctl};
 use crate::support::get_mode;
 
 /// Rounds 1 and 2 are published, and round 3 is open without receipts.
@@ -133,11 +133,11 @@ async fn version_1_backup_restores_results_and_revocations() {
 async fn separate_host_runs_with_the_files_that_migrate_names() {
     let workspace = extract_deployment(&FINISHED_CLUSTER, "task");
     separate_ceremony(&workspace);
-    let members = start_etcd_members(&workspace);
+    let nodes = (start_etcd_members(&workspace), start_stores(&workspace));
     let output = workspace.expect_success("migrate ceremony");
     let repeated_output = workspace.expect_success("migrate ceremony");
     assert!(repeated_output.contains("up to date"), "{repeated_output}");
-    drop(members);
+    drop(nodes);
     copy_host_files(&workspace, &output);
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
@@ -261,6 +261,55 @@ fn norm_bound_is_refused_for_a_task_with_a_schema() {
 fn ledger_that_is_behind_the_replicas_is_refused() {
     let workspace = extract_deployment(&["v1/first-round"], "task-restored");
     expect_refusal(&workspace, "", 1, "behind the replicas");
+}
+
+/// No replica knows of an open round's receipts; only the stores' watermarks show them.
+#[test]
+fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
+    let workspace = extract_deployment(&["v1/first-round"], "task");
+    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
+    let deletion = "DELETE FROM records WHERE key LIKE 'rounds/1/log/%'";
+    assert!(ledger.unwrap().execute(deletion, []).unwrap() > 0);
+    expect_refusal(&workspace, "", 1, "do not confirm that round 1");
+    let output = workspace.expect_success("migrate task --abandon-unfinished-rounds");
+    assert!(
+        output.contains("rounds from 1 count as aborted"),
+        "{output}"
+    );
+
+    let workspace = extract_deployment(&["v1/first-round"], "task");
+    empty_directory(&workspace.resolve("task/storage/ledger"));
+    expect_refusal(&workspace, "", 1, "the last version 1 round is unknown");
+}
+
+#[test]
+fn emptied_stores_do_not_confirm_a_ledger() {
+    let workspace = extract_deployment(&FINISHED_LOCAL, "task");
+    for index in 0..3 {
+        empty_directory(&workspace.resolve(format!("task/storage/blobs-{index}")));
+    }
+    expect_refusal(&workspace, "", 1, "do not confirm that round 3");
+}
+
+/// The replicas' states are on other hosts.
+#[test]
+fn ledger_from_before_a_published_round_is_refused_on_separate_hosts() {
+    let workspace = extract_deployment(&["v1/cluster"], "task");
+    let snapshot = fs::read(workspace.resolve("task/saved.db")).unwrap();
+    let workspace = extract_deployment(&FINISHED_CLUSTER, "task");
+    let directory = workspace.resolve("task");
+    workspace.write_file("task/saved.db", snapshot);
+    for name in ETCD_MEMBERS {
+        fs::remove_dir_all(directory.join(name).join("data")).unwrap();
+    }
+    restore_etcd_snapshot(&directory);
+    separate_ceremony(&workspace);
+    let _nodes = (start_etcd_members(&workspace), start_stores(&workspace));
+    onesum_testing::wait_until("the receipts of round 2 are deleted", || {
+        run_etcdctl(&directory, "etcd-0", "del --prefix onesum/rounds/2/log/").is_ok()
+    });
+    workspace.expect_failure("migrate ceremony", 1, "the last version 1 round is unknown");
+    assert!(!workspace.resolve("ceremony/hosts").exists());
 }
 
 async fn check_migrated_deployment(archives: &[&str], round_1_sum: Sum) {

@@ -7,6 +7,7 @@ use onesum_cluster::PortReservation;
 use onesum_protocol::Trust;
 
 use super::*;
+use crate::harness::{AGGREGATORS, CONFIG_ARGUMENT, empty_directory};
 use crate::support::get_mode;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -84,6 +85,38 @@ async fn deployment_that_was_migrated_before_keeps_both_versions() {
     service.run_client_command("audit --from 1 --to 4");
 }
 
+/// That release counted no revoke commands, in the ledger or in a backup.
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_needs_the_revocations_from_before_the_migration() {
+    for is_backup_complete in [true, false] {
+        let workspace = extract_deployment(&["v2/local"], "task");
+        let ledger_directory = workspace.resolve("task/storage/ledger");
+        if !is_backup_complete {
+            let ledger = rusqlite::Connection::open(ledger_directory.join("ledger.sqlite"));
+            let key = format!("revoked/{}", "ab".repeat(16));
+            (ledger
+                .unwrap()
+                .execute("INSERT INTO records VALUES (?, 1, x'')", [key]))
+            .unwrap();
+        }
+        workspace.expect_success("migrate task");
+        let mut service = start_service(workspace).await;
+        service.kill_nodes(&AGGREGATORS);
+        empty_directory(&ledger_directory);
+
+        service.expect_operator_failure("restore", "--accept-lost-revocations");
+        if is_backup_complete {
+            service.run_operator_command("restore backup");
+        } else {
+            service.expect_operator_failure("restore backup", "--accept-lost-revocations");
+            service.run_operator_command("restore backup --accept-lost-revocations");
+        }
+        service.start_nodes().await;
+        let expected = service.workspace.read_text("revoked-id.txt");
+        assert_eq!(service.run_operator_command("revoke --list"), expected);
+    }
+}
+
 #[test]
 fn version_1_round_that_the_old_migration_left_open_is_refused() {
     let workspace = extract_deployment(&["v2/migrated"], "task-unstarted");
@@ -99,6 +132,31 @@ fn has_models_is_inferred_or_required_and_can_be_changed() {
     }
     let workspace = extract_deployment(&["v2/local"], "task-unused");
     expect_refusal(&workspace, "", 1, "pass --models or --no-models");
+}
+
+#[test]
+fn models_cannot_be_turned_off_while_an_unclosed_round_has_one() {
+    let workspace = extract_deployment(&["v2/local"], "task");
+    expect_refusal(&workspace, "--no-models", 1, "up to round 3");
+    workspace.expect_success("migrate task");
+    for round in [2, 3] {
+        expect_refusal(&workspace, "--no-models", 1, "up to round 3");
+        workspace.expect_success(&format!("close {round} {CONFIG_ARGUMENT}"));
+    }
+    workspace.expect_success("migrate task --no-models");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let service = start_service(workspace).await;
+        assert_result(&service, 2, ROUND_2_SUM).await;
+        service.fill_round(4, 1).await;
+    });
+}
+
+#[test]
+fn successor_of_an_unmigrated_task_must_state_whether_it_has_models() {
+    let workspace = extract_deployment(&["v2/local"], "task");
+    workspace.expect_failure("init next --from task", 1, "pass --models or --no-models");
+    workspace.expect_success("init next --from task --models");
+    assert!((workspace.read_text("next/trust.toml")).contains("has_models = true"));
 }
 
 #[test]
@@ -204,7 +262,7 @@ async fn check_migrated_deployment(workspace: Workspace, round_1_sum: Sum) {
     };
     workspace.expect_success(&format_submit("unused", "3-0", 2));
     service.run_operator_command("close 2");
-    let expected = std::array::from_fn(|index| ROUND_2_SUM[index] + UNUSED_UPDATE[index]);
+    let expected: Sum = std::array::from_fn(|index| ROUND_2_SUM[index] + UNUSED_UPDATE[index]);
     assert_result(&service, 2, expected).await;
 
     workspace.expect_failure(&format_submit("0", "2-0", 3), 1, "already saved in round 2");

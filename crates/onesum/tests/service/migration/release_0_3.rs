@@ -1,0 +1,205 @@
+//! Deployments of both builds of release 0.3.0.
+
+use onesum_protocol::RoundNumber;
+
+use super::*;
+use crate::harness::{CONFIG_ARGUMENT, empty_directory};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_round_of_the_first_build_goes_on_and_is_published() {
+    let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
+    stage_enclave_binary(&workspace, "task");
+    workspace.expect_success("migrate task");
+    check_migrated_deployment(workspace, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_round_after_a_recovery_goes_on_and_is_published() {
+    let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
+    stage_enclave_binary(&workspace, "task");
+    let output = workspace.expect_success("migrate task");
+    assert!(!output.contains("aborted"), "{output}");
+    check_migrated_deployment(workspace, 1_000_001).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_round_on_a_separate_host_goes_on_and_is_published() {
+    let workspace = extract_deployment(&["v3/dcf348c-cluster"], "task");
+    separate_ceremony(&workspace);
+    stage_enclave_binary(&workspace, "ceremony");
+    let members = start_etcd_members(&workspace);
+    let output = workspace.expect_success("migrate ceremony");
+    drop(members);
+    copy_host_files(&workspace, &output);
+    check_migrated_deployment(workspace, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_of_each_build_restores_results_and_revocations() {
+    for fixture in ["v3/73a71b8-local", "v3/dcf348c-recovered"] {
+        let workspace = extract_deployment(&[fixture], "task");
+        workspace.expect_success("migrate task");
+        empty_directory(&workspace.resolve("task/storage"));
+        let mut service = start_replicas(workspace).await;
+        service.run_operator_command("restore backup");
+        service.start_nodes().await;
+        assert_result(&service, 1, read_expected_sum(&service.workspace, 0)).await;
+        assert_eq!(
+            service.run_operator_command("revoke --list"),
+            service.workspace.read_text("revoked-id.txt")
+        );
+    }
+}
+
+/// Its files equal those of a task that has lost every disk, so it must not begin with round 1.
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_without_data_continues_after_a_recovery() {
+    let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
+    empty_directory(&workspace.resolve("task/storage"));
+    for name in ENCLAVES {
+        empty_directory(&workspace.resolve(format!("task/{name}/data")));
+    }
+    let output = workspace.expect_success("migrate task --no-models");
+    assert!(output.contains("onesum recover"), "{output}");
+    workspace.expect_success("recover task");
+    start_service(workspace)
+        .await
+        .fill_round(1_000_001, 1)
+        .await;
+}
+
+/// So an operator who installs this release on one host can still go back.
+#[test]
+fn programs_refuse_an_unmigrated_deployment_before_they_write() {
+    let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
+    workspace.expect_success("upgrade-enclave task");
+    let read_state = || {
+        let (mut digests, scratch_directory) = (
+            hash_files(&workspace),
+            workspace.resolve("task/aggregator-0/data"),
+        );
+        digests.retain(|path, _| !path.starts_with(&scratch_directory));
+        (digests, read_ledger_records(&workspace))
+    };
+    let expected = read_state();
+    for command in [
+        &format!("close 1000001 {CONFIG_ARGUMENT}"),
+        &format!("revoke --undo --file revoked-id.txt {CONFIG_ARGUMENT}"),
+        &format!("restore backup {CONFIG_ARGUMENT}"),
+        &format!("backup backup {CONFIG_ARGUMENT}"),
+        &format!("repair {CONFIG_ARGUMENT}"),
+        &format!("aggregator {CONFIG_ARGUMENT}"),
+        "enclave --config task/enclave-0/config.toml",
+        "upgrade-enclave task --activate",
+        "add-aggregator task",
+        "recover task --force",
+    ] {
+        workspace.expect_failure(command, 1, "onesum migrate");
+        let actual = read_state();
+        assert_eq!(
+            Vec::from_iter(actual.0.keys()),
+            Vec::from_iter(expected.0.keys())
+        );
+        assert!(actual == expected, "{command} wrote");
+    }
+    workspace.expect_failure("up task", 1, "onesum migrate");
+}
+
+/// Every program of release 0.3.0 decodes the schedule record or the deployment file first, and
+/// refuses a format version above 2 and 1.
+#[test]
+fn migration_raises_the_format_versions_and_is_then_a_no_op() {
+    let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
+    let read_versions = || {
+        let spec = workspace.read_text("task/authority/deployment.toml");
+        let spec: toml::Table = spec.parse().unwrap();
+        let schedule = &read_ledger_records(&workspace)["head/schedule"];
+        (schedule[4], spec["version"].as_integer().unwrap())
+    };
+    assert_eq!(read_versions(), (2, 1));
+    let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
+    let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
+    workspace.expect_success("migrate task");
+    assert_eq!(read_versions(), (3, 2));
+
+    // As after a crash before the last write, or after the restore of an old snapshot.
+    let migrated = hash_files(&workspace);
+    empty_directory(&workspace.resolve("task/storage/ledger"));
+    for (contents, path) in old_ledger {
+        fs::write(path, contents).unwrap();
+    }
+    for expected in ["Start every node", "up to date"] {
+        let output = workspace.expect_success("migrate task");
+        assert!(output.contains(expected), "{output}");
+        assert_eq!(read_versions(), (3, 2));
+        assert_eq!(hash_files(&workspace), migrated);
+    }
+}
+
+/// Runs the first step of an upgrade, and keeps the trust file that devices then get.
+fn stage_enclave_binary(workspace: &Workspace, directory: &str) {
+    let output = workspace.expect_success(&format!("upgrade-enclave {directory}"));
+    assert!(output.contains("onesum migrate"), "{output}");
+    let text = workspace.read_text(&format!("{directory}/trust.toml"));
+    workspace.write_file("device-trust.toml", text);
+}
+
+fn read_ledger_records(workspace: &Workspace) -> BTreeMap<String, Vec<u8>> {
+    let path = workspace.resolve("task/storage/ledger/ledger.sqlite");
+    let connection = rusqlite::Connection::open(path).unwrap();
+    let mut query = connection
+        .prepare("SELECT key, value FROM records")
+        .unwrap();
+    let rows = query.query_map([], |row| Ok((row.get(0)?, row.get(1)?)));
+    rows.unwrap().map(Result::unwrap).collect()
+}
+
+/// Returns the sum of one round's 1,000 regular updates and of `updates/3-0.npy`.
+fn read_expected_sum(workspace: &Workspace, round_index: usize) -> Vec<i64> {
+    let sums: [Vec<i64>; 2] = serde_json::from_str(&workspace.read_text("sums.json")).unwrap();
+    let sum = &sums[round_index];
+    let update = npy::read_sum(&workspace.resolve("updates/3-0.npy"), sum.len()).unwrap();
+    (sum.iter().zip(update).map(|(left, right)| left + right)).collect()
+}
+
+/// `open_round` has 1,000 receipts.
+async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
+    assert_eq!(
+        workspace.read_text("task/trust.toml"),
+        workspace.read_text("device-trust.toml")
+    );
+    let mut service = open_service(workspace);
+    service.cluster.start_all().unwrap();
+    // The replicas know that an extracted ledger is a copy.
+    onesum_testing::wait_until("the ledger is adopted", || {
+        let mut command = (service.workspace).build_command(&format!("restore {CONFIG_ARGUMENT}"));
+        command.output().unwrap().status.success()
+    });
+    service.start_nodes().await;
+    let workspace = &service.workspace;
+    workspace.expect_success(
+        "verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",
+    );
+    assert_result(&service, 1, read_expected_sum(workspace, 0)).await;
+    assert_revocation(&service, "--model models/2");
+    let new_measurement = workspace.read_trust().measurements[1];
+    service.wait_for_attestation(new_measurement).await;
+    let command = format_submit_command(&service, "unused", "3-0");
+    workspace.expect_success(&format!("{command} --model models/2"));
+    service.run_operator_command(&format!("close {open_round}"));
+    assert_result(&service, open_round, read_expected_sum(workspace, 1)).await;
+
+    let next_round = RoundNumber(open_round).next();
+    service.run_client_command(&format!(
+        "set-model models/1 --round {next_round} --trainer-key task/authority/trainer.key"
+    ));
+    service.run_client_command(&format!(
+        "submit mean.safetensors --schema schema.json --model models/1 --round {next_round} --device devices/0.json --receipt next.receipt"
+    ));
+    service.run_client_command(&format!("audit --from 1 --to {open_round}"));
+    let output = service.run_operator_command("backup backup");
+    assert!(
+        output.contains(&format!("last round: {open_round}\n")),
+        "{output}"
+    );
+}
