@@ -13,3 +13,6 @@ model between two rounds must not restart that wait.
 **Test.** "an idle task raises no alert after early uploads and a skipped round" in deploy/alerts.test.yml failed before the fix.
 
 **Cost.** During a real collapse, the page resolves while a round awaits its model, and fires again when it has one.
+
+**Left as it is.** A round that `onesum close` skips in the first five idle minutes raises the ticket `OnesumRoundAborted` until those have passed. That
+round was aborted, and the metrics cannot tell it from one that no device reached.

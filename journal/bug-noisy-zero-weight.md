@@ -11,8 +11,10 @@ client has it.
 
 Five deviations alone would leave a stored task with much noise without any mean. So the threshold is at most half of the largest total, where a
 division at most doubles the usual noise, and no schema has to be refused. `decode` without a member count used the largest possible one, which would
-have put the threshold above a full round of 1,000. It now assumes the noise of `min_member_count` members, so its threshold is too low for a much
-larger round; every caller that has a result passes the count.
+have put the threshold above a full round of 1,000. A first
+version assumed `min_member_count` members instead. A reading of that change showed that one in six weightless rounds of 28,000 members would still
+decode. It now estimates the count from the part of the tensors' norm that the weight cannot explain. That errs low, so it discards no real mean, but
+helps little for a tiny model. Every caller that has a result passes the count.
 
 The same test suspected that clamping the estimate to `member_count * max_weight` biases a mean upwards by 1.6%. That stays: the true total is within
 the clamp, so clamping never moves the estimate away from it.

@@ -43,8 +43,8 @@ impl Schema {
         Ok(())
     }
 
-    /// Like [`Self::decode_round`], for a sum whose member count is unknown. It assumes the noise
-    /// of `min_member_count` members.
+    /// Like [`Self::decode_round`], for a sum whose member count is unknown. With noise, it
+    /// estimates that count from the tensors.
     pub fn decode(&self, sum: &[i64]) -> Result<WeightedMean, DecodeError> {
         self.compute_mean(sum, None)
     }
@@ -74,8 +74,8 @@ impl Schema {
         }
         let max_weight = f64::from(self.parameters().max_weight);
         let min_total = self.get_noise_plan().map_or(0.0, |plan| {
-            plan.compute_weight_threshold(member_count.unwrap_or(plan.min_member_count))
-                * max_weight
+            let estimate = || plan.estimate_member_count(self.compute_excess_norm(sum));
+            plan.compute_weight_threshold(member_count.unwrap_or_else(estimate)) * max_weight
         });
         let member_count = member_count.unwrap_or(MAX_CLIENTS);
         let max_total = f64::from(member_count) * max_weight;
@@ -129,13 +129,27 @@ impl Schema {
         else {
             return 0.0;
         };
+        let noise_plan = budget.noise_plan.as_ref();
+        let noise_norm = noise_plan.map_or(0.0, |plan| plan.bound_tensor_noise(member_count));
+        (self.compute_float_norm(sum) - noise_norm) / budget.unit_radius
+    }
+
+    /// Returns the part of the floats' norm that the weight in `sum` cannot explain.
+    fn compute_excess_norm(&self, sum: &[i64]) -> f64 {
+        let unit_radius = self
+            .budget
+            .as_ref()
+            .map_or(0.0, |budget| budget.unit_radius);
+        let weight = self.weight_encoding.decode_total(sum);
+        (self.compute_float_norm(sum) - weight * unit_radius).max(0.0)
+    }
+
+    fn compute_float_norm(&self, sum: &[i64]) -> f64 {
         let is_float = |segment: &&Segment| matches!(segment.encoding, Encoding::Float { .. });
         let sums =
             (self.segments.iter().filter(is_float)).flat_map(|segment| &sum[segment.range.clone()]);
         let squared_norm: f64 = sums.map(|&sum| sum as f64 * sum as f64).sum();
-        let noise_plan = budget.noise_plan.as_ref();
-        let noise_norm = noise_plan.map_or(0.0, |plan| plan.bound_tensor_noise(member_count));
-        (squared_norm.sqrt() - noise_norm) / budget.unit_radius
+        squared_norm.sqrt()
     }
 }
 

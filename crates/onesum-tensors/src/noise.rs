@@ -106,6 +106,12 @@ impl NoisePlan {
         sigma * (self.float_count.sqrt() + TAIL)
     }
 
+    /// Returns the member count whose noise in the tensors has about the norm `noise_norm`.
+    pub(crate) fn estimate_member_count(&self, noise_norm: f64) -> u32 {
+        let count = (noise_norm / compute_sigma(self.tensor_log_sigma)).powi(2) / self.float_count;
+        (count as u32).max(self.min_member_count)
+    }
+
     /// Returns the least total weight of `member_count` members that gives a mean, as a multiple of
     /// `max_weight`. A division by less could amplify the noise of a round that has no weight at all.
     /// Half of the largest total at most doubles that noise, so it always suffices.

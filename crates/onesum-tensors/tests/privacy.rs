@@ -299,3 +299,13 @@ fn a_full_weight_gives_a_mean_under_any_noise() {
     let mean = schema.decode_round(&sum, MEMBER_COUNT).unwrap();
     assert_eq!(mean.total_weight, u64::from(MEMBER_COUNT * MAX_WEIGHT));
 }
+
+#[test]
+fn without_a_member_count_the_tensors_show_how_much_noise_the_weight_has() {
+    let schema = build_schema(20_000, 5.0);
+    let mut sum = add_updates(|_| encode_update(&schema, &[0.0; 20_000], 0.0, MAX_WEIGHT).unwrap());
+    assert!(schema.decode(&sum).unwrap().total_weight > 0);
+    // The noise of 144,000 members, of which the weight is about two standard deviations.
+    sum[1..].iter_mut().for_each(|value| *value *= 12);
+    assert_eq!(schema.decode(&sum).unwrap().total_weight, 0);
+}
