@@ -50,6 +50,10 @@ pub enum ClusterError {
     )]
     RestoreRequired(String),
     #[error(
+        "etcd has no ledger under the key prefix {0:?}. If the aggregators use another, set it as key_prefix under [aggregator] in authority/deployment.toml; if the ledger was lost, run `onesum restore` first"
+    )]
+    LedgerMissing(String),
+    #[error(
         "a recovery needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
     )]
     TooFewOwnerKeys(usize),

@@ -115,6 +115,16 @@ impl Deployment {
     ) -> Result<(), ClusterError> {
         let (admin, topology) = (&connection.admin, &self.spec.topology);
         let urls = if topology.has_separate_hosts() {
+            if admin
+                .read_round_duration()
+                .await
+                .map_err(Box::new)?
+                .is_none()
+            {
+                return Err(ClusterError::LedgerMissing(
+                    self.spec.aggregator.resolve_key_prefix(),
+                ));
+            }
             let urls = (topology.select_nodes(Role::Enclave))
                 .map(|replica| Ok(self.spec.describe_node(replica)?.url))
                 .collect::<Result<Vec<_>, ClusterError>>()?;

@@ -229,7 +229,8 @@ impl Reconciler {
                 let archived = self
                     .archive
                     .find_certificate(certificate.statement.round())
-                    .await?;
+                    .await?
+                    .filter(|archived| archived.statement == certificate.statement);
                 head.record_outcome(transaction, archived.as_ref().unwrap_or(certificate))
             }
             _ => head.require_same_outcome(transaction),

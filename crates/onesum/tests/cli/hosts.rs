@@ -198,3 +198,27 @@ fn no_device_is_enrolled_until_the_original_platform_secrets_are_deleted() {
     }
     workspace.expect_success(command);
 }
+
+#[test]
+fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
+    let workspace = create_hosts();
+    let edit_file = |path: &str, old_text: &str, new_text: &str| {
+        let text = fs::read_to_string(workspace.resolve(path)).unwrap();
+        assert!(text.contains(old_text), "{text}");
+        workspace.write_file(path, text.replace(old_text, new_text));
+    };
+    for (index, host) in HOST_NAMES[..3].iter().enumerate() {
+        let path = format!("task/hosts/{host}/aggregator-{index}/config.toml");
+        edit_file(&path, "\"onesum/\"", "\"other/\"");
+    }
+    let mut supervisors =
+        HOST_NAMES.map(|name| workspace.start_supervisor(&format!("task/hosts/{name}")));
+    for supervisor in &mut supervisors {
+        supervisor.wait_until_ready();
+    }
+
+    workspace.expect_failure("recover task --force", 1, "key_prefix");
+    let setting = "[aggregator]\nkey_prefix = \"other/\"\n";
+    edit_file("task/authority/deployment.toml", "[aggregator]\n", setting);
+    assert!((workspace.expect_success("recover task --force")).contains("Epoch 1"));
+}
