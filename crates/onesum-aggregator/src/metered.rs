@@ -134,6 +134,10 @@ impl Backend for Metered<dyn Backend> {
         self.inner.get_path()
     }
 
+    fn is_bucket(&self) -> bool {
+        self.inner.is_bucket()
+    }
+
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         self.meter.measure_call(self.inner.put(name, content)).await
     }

@@ -28,11 +28,22 @@ pub(super) struct Inspection {
     expected: StoreBinding,
     location: String,
     identity: StoredIdentity,
+    is_bucket: bool,
 }
 
 impl Inspection {
     pub fn check_match(&self) -> Result<(), StoreMismatch> {
-        (self.expected).check_store(&self.stored, &self.location, self.identity.value())
+        (self.expected).check_store(&self.stored, &self.location, self.identity.value())?;
+        // A new etcd cluster on an isolated network can have the live one's id, and reach its bucket.
+        let is_other_epoch =
+            |one: &StoreBinding| one.owner.epoch_digest != self.expected.owner.epoch_digest;
+        if self.is_bucket
+            && self.identity.value().is_none()
+            && self.stored.iter().any(is_other_epoch)
+        {
+            return Err(StoreMismatch::OtherLedger);
+        }
+        Ok(())
     }
 
     /// A store of another ledger still holds this task's certificates, so it can be read.
@@ -110,6 +121,7 @@ impl StoreBinder {
             expected,
             location,
             identity,
+            is_bucket: store.is_bucket(),
         })
     }
 

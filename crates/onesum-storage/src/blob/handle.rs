@@ -38,6 +38,11 @@ impl StoreHandle {
         self.member.backend.get_path()
     }
 
+    /// See [`Backend::is_bucket`](super::Backend::is_bucket).
+    pub fn is_bucket(&self) -> bool {
+        self.member.backend.is_bucket()
+    }
+
     /// The access of all other callers, or `None` while they wait for it.
     pub fn access(&self) -> Option<StoreAccess> {
         self.member.access.borrow().clone()

@@ -9,7 +9,9 @@ use onesum_storage::BackendConfig;
 
 use crate::backup::abort_empty_round;
 use crate::copies::{FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch};
-use crate::harness::{AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory};
+use crate::harness::{
+    AGGREGATORS, ENCLAVES, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
+};
 use crate::ledger_copies::{replace_etcd_ledger, save_etcd_ledger, wait_until_unready};
 use crate::s3::start_minio;
 use crate::support::{Workspace, get_program};
@@ -163,4 +165,25 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
     service.workspace.write_file(spec_path, first_spec);
     service.workspace.expect_success("add-aggregator task");
     (service.workspace).expect_failure("add-store task", 1, "to another store");
+}
+
+/// An etcd cluster with the same token and peer URLs has the same id, as in a drill on an isolated network.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucket() {
+    let mut service = Service::create(build_options(Backend::Cluster));
+    let (_minio, bucket) = start_minio(&service.workspace);
+    for name in AGGREGATORS {
+        service.edit_aggregator_config(name, |config| {
+            config.stores = vec![BackendConfig::S3(bucket.clone())]
+        });
+    }
+    (service.cluster).set_environment_variable("NO_PROXY", "127.0.0.1");
+    service.start_nodes().await;
+    stop_nodes(&mut service);
+    for name in ETCD_MEMBERS.iter().chain(&ENCLAVES) {
+        empty_directory(&service.cluster.get_data_directory(name));
+    }
+    service.workspace.expect_success("recover task --force");
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "--take-over-stores").await;
 }

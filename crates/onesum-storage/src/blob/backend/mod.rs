@@ -32,6 +32,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Returns whether this is a bucket, which is reachable from outside the deployment's network.
+    fn is_bucket(&self) -> bool {
+        false
+    }
+
     /// Atomically creates or replaces the copy of `name`. It is durable on return.
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError>;
 

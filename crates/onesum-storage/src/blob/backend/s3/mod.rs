@@ -109,6 +109,10 @@ impl Backend for S3Backend {
         self.name.clone()
     }
 
+    fn is_bucket(&self) -> bool {
+        true
+    }
+
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         let result = self
             .bucket
