@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 
+import numpy as np
 from support import REPOSITORY_DIRECTORY
 
 
@@ -24,3 +25,44 @@ def test_the_next_word_model_learns_privately_under_attack_and_through_a_restart
     assert first["refused"] == second["refused"] == 56
     assert second["loss"] < first["loss"]
     assert (tmp_path / "loss.png").read_bytes().startswith(b"\x89PNG")
+
+
+def train_unquantized(round_count, vocabulary_size, width):
+    """Repeats the plain variant's draws without onesum, and yields each round's loss."""
+    from corpus import load_corpus
+    from device import Behavior
+    from fleet import draw_behaviors, draw_examples
+    from model import ServerOptimizer, compute_loss, create_model, train_on_device
+    from train import CLIP_NORM, DEVICE_COUNT
+    from trainer import SETTINGS
+
+    def compute_change(examples):
+        change, _ = train_on_device(
+            optimizer.model, examples, json.loads(SETTINGS)["learning_rate"]
+        )
+        change = {name: tensor.clip(-CLIP_NORM, CLIP_NORM) for name, tensor in change.items()}
+        norm = np.linalg.norm([np.linalg.norm(tensor) for tensor in change.values()])
+        return {name: tensor * min(1, CLIP_NORM / norm) for name, tensor in change.items()}
+
+    corpus, random = load_corpus(vocabulary_size, DEVICE_COUNT), np.random.default_rng(0)
+    optimizer = ServerOptimizer(create_model(vocabulary_size, width, random))
+    for _ in range(round_count):
+        example_sets = [draw_examples(passage, random) for passage in corpus.device_passages]
+        jobs = zip(example_sets, draw_behaviors(DEVICE_COUNT, 0, random), strict=True)
+        changes = [
+            compute_change(examples) for examples, kind in jobs if kind is Behavior.COMPLETES
+        ]
+        optimizer.apply_change(
+            {name: np.mean([change[name] for change in changes], 0) for name in optimizer.model}
+        )
+        yield compute_loss(optimizer.model, corpus.held_out_passages)
+
+
+def test_the_next_word_model_learns_like_the_unquantized_baseline(tmp_path, monkeypatch):
+    script = REPOSITORY_DIRECTORY / "examples/next-word/train.py"
+    options = ["--variants=plain", "--rounds=2", "--lead=1", "--vocabulary-size=200", "--width=8"]
+    output = subprocess.check_output([sys.executable, script, *options, "--cores=4"], cwd=tmp_path)
+    losses = [json.loads(line)["loss"] for line in output.splitlines()]
+    assert losses[1] < losses[0] - 0.01
+    monkeypatch.syspath_prepend(script.parent)
+    np.testing.assert_allclose(losses, list(train_unquantized(2, 200, 8)), rtol=0, atol=1e-3)

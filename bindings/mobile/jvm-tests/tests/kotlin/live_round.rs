@@ -150,13 +150,22 @@ fn killed_phones_join_a_published_round() {
     }
 
     let [killed, _, unaware, android] = &members;
-    for url_part in ["/check-in", "/outcome", "/updates/"] {
-        let is_at_cache = android
-            .list_requests("GET", url_part)
-            .first()
-            .is_some_and(|(url, _)| url.starts_with(download_url.as_str()));
-        assert_eq!(is_at_cache, url_part != "/updates/", "{url_part}");
+    let is_at_cache = |(url, _): &(&str, &str)| url.starts_with(download_url.as_str());
+    for (method, url_part, expected) in [
+        ("GET", "/check-in", true),
+        ("GET", "/models/", true),
+        ("GET", "/outcome", true),
+        ("GET", "/current", false),
+        ("PUT", "/updates/", false),
+    ] {
+        let requests = android.list_requests(method, url_part);
+        assert_eq!(
+            requests.first().map(is_at_cache),
+            Some(expected),
+            "{url_part}"
+        );
     }
+    assert!(!(android.list_requests("GET", "/updates/").iter()).any(is_at_cache));
     for (method, url_part) in [("PUT", "/updates/"), ("GET", "/models/"), ("GET", "/sum")] {
         let is_resumed = |(_, position): &(&str, &str)| *position != "-";
         assert!(
@@ -183,7 +192,10 @@ fn kill_during_preparation(phone: &mut Phone) {
         if !phone.list_requests("GET", "/updates/").is_empty() {
             break;
         }
-        while jvm.read_line().is_some_and(|line| line != "preparing") {}
+        while phone
+            .read_line(&mut jvm)
+            .is_some_and(|line| line != "preparing")
+        {}
         thread::sleep(Duration::from_millis(delay_ms));
     }
     phone.run_until("saved");

@@ -69,7 +69,7 @@ impl Phone {
     }
 
     /// Also answers a request for a credential.
-    fn read_line(&mut self, jvm: &mut Jvm) -> Option<String> {
+    pub fn read_line(&mut self, jvm: &mut Jvm) -> Option<String> {
         let line = jvm.read_line()?;
         if let Some(key) = line.strip_prefix("enrol ") {
             let path = self
