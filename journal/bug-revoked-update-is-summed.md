@@ -7,8 +7,8 @@ retry at another node got `revoked`, which clients report as not saved. The firs
 
 **Cause.** Only the start of a request checked revocations.
 
-**Fix.** A node checks each batch against the list, and the append requires the version of `head/revocations` that it checked. After a
-conflict it checks again. So no device joins a round while the ledger lists it. Before it answers `revoked`, a node reads the ledger,
+**Fix.** A node checks each batch against the list, and the append requires that the [fence](bug-bulk-revoke-stops-intake.md), which each command writes last, is unchanged. After a
+conflict it checks again. Before it answers `revoked`, a node reads the ledger,
 since an attempt may have been committed just before the revocation. That device gets its receipt.
 
 A verdict in the round's log was the first plan, because it would also outlast `revoke --undo`. It was dropped: after an undo the same upload is accepted in the same
@@ -18,5 +18,4 @@ One condition per device was not possible, since a transaction has at most 128.
 **Tests.** `a_delayed_batch_does_not_add_a_device_that_was_told_revoked` gets a receipt without the fix.
 `a_batch_is_appended_although_another_device_was_revoked_meanwhile` covers the retry.
 
-**Cost.** Commits can wait for the whole of a `revoke` command, which writes 63 devices per transaction. A list of a million takes about 16,000 transactions;
-that pause was not measured. A `revoked` reply shares a read of the ledger and of three replicas with other requests. No format changes.
+**Cost.** Each command makes the appends in flight repeat once. A `revoked` reply shares a read of the ledger and of three replicas with other requests. The ledger has one new key.

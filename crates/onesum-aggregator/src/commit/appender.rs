@@ -37,7 +37,7 @@ impl Appender<'_> {
     ///
     /// A failed transaction may still apply, but only at the key that it named. So the same
     /// transaction is repeated until the log holds the batch, the round has closed, or the
-    /// revocations have changed. After such a change the entries are checked again.
+    /// fence of revocations has changed. After that, the entries are checked again.
     pub async fn append_batch<F: Future<Output = Result<()>>>(
         &self,
         log: &RoundLog,
@@ -50,7 +50,8 @@ impl Appender<'_> {
         let batch_index = log.count_batches(self.process);
         let transaction = log.build_append(head.require_open_round_and_model(), batch);
         loop {
-            let version = self.view.wait_for(|_| true).await.revocations_version;
+            let head = self.view.wait_for(|_| true).await;
+            let (version, fence) = (head.revocations_version, head.revocation_fence);
             match (self
                 .revocations
                 .find_revoked_devices(list_device_ids(batch), version))
@@ -65,7 +66,7 @@ impl Appender<'_> {
             }
             loop {
                 let attempt = repair_checkpoint()
-                    .and_then(|()| self.try_append(log, batch_index, transaction.clone(), version));
+                    .and_then(|()| self.try_append(log, batch_index, transaction.clone(), fence));
                 match attempt.await {
                     Ok(Some(result)) => return Ok(result),
                     Ok(None) => break,
@@ -81,15 +82,15 @@ impl Appender<'_> {
         self.failures.back_off(step, error).await
     }
 
-    /// Returns `None` if the batch is absent and the ledger no longer has `revocations_version`.
+    /// Returns `None` if the batch is absent and the ledger no longer has `revocation_fence`.
     async fn try_append(
         &self,
         log: &RoundLog,
         batch_index: u32,
         transaction: Transaction,
-        revocations_version: Option<Version>,
+        revocation_fence: Option<Version>,
     ) -> Result<Option<AppendResult>> {
-        let transaction = Revocations::require_version(transaction, revocations_version);
+        let transaction = Revocations::require_fence(transaction, revocation_fence);
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
         let status = self.ledger.commit(transaction).await?;
         let get_batch_status = || log.get_batch_status(self.process, batch_index);
@@ -103,7 +104,7 @@ impl Appender<'_> {
             BatchStatus::Absent if head.open_round() > log.round() => {
                 Ok(Some(AppendResult::Closed))
             }
-            BatchStatus::Absent if head.revocations_version != revocations_version => Ok(None),
+            BatchStatus::Absent if head.revocation_fence != revocation_fence => Ok(None),
             BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
         }
     }

@@ -349,6 +349,7 @@ impl Submissions {
             if !is_revoked().await? {
                 return Ok(None);
             }
+            self.revocations.enforce_changes(&self.view).await?;
             // The view may lack a batch that precedes the revocation, or a later reinstatement.
             (self
                 .receipts

@@ -3,17 +3,20 @@
 //! The list can have a million ids, so it has a task of its own, and a change rereads only its
 //! shard: the ids with the same first byte.
 //!
-//! Invariant: no batch adds a device to a round while the ledger lists it. Each batch requires the
-//! version of the list that its entries were checked against.
+//! A revocation is enforced from the next write of the *fence*. Each batch requires the version that the
+//! fence had when its entries were checked. The list's own version would not do: a long command changes
+//! it faster than a batch can be checked and appended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use onesum_protocol::{DeviceId, Digest};
 use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
+use tokio::time::timeout;
 
 use super::keys;
 use super::records::Lineage;
@@ -23,6 +26,10 @@ use crate::retry::FailureLog;
 
 /// A command can change all 256 shards, and a batch can have 2,048 devices.
 const CONCURRENT_READ_COUNT: usize = 32;
+
+/// How long a refusal waits for a running command's fence before it writes one. Each fence makes all
+/// nodes repeat an append.
+const FENCE_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Revocations {
     ledger: Arc<dyn Ledger>,
@@ -79,12 +86,22 @@ impl Revocations {
             .await
     }
 
-    /// Extends `transaction` to fail unless the list has `version`.
-    pub fn require_version(transaction: Transaction, version: Option<Version>) -> Transaction {
+    /// Extends `transaction` to fail unless the fence has `version`.
+    pub fn require_fence(transaction: Transaction, version: Option<Version>) -> Transaction {
         match version {
-            Some(version) => transaction.require_version(keys::REVOCATIONS, version),
-            None => transaction.require_absent(keys::REVOCATIONS),
+            Some(version) => transaction.require_version(keys::REVOCATION_FENCE, version),
+            None => transaction.require_absent(keys::REVOCATION_FENCE),
         }
+    }
+
+    /// Returns once a fence follows every revocation that was written before this call.
+    pub async fn enforce_changes(&self, view: &LedgerView) -> Result<()> {
+        let version = view.refresh().await?.revocations_version;
+        let fence = view.wait_for(|head| head.revocation_fence >= version);
+        if timeout(FENCE_DELAY, fence).await.is_err() {
+            write_fence(&*self.ledger).await?;
+        }
+        Ok(())
     }
 
     /// Updates the copy after each change that `view` shows, until a fatal error.
@@ -194,5 +211,11 @@ pub(crate) async fn write_revocations(
         };
         let _unconditional = ledger.commit(transaction).await?;
     }
+    write_fence(ledger).await
+}
+
+async fn write_fence(ledger: &dyn Ledger) -> Result<()> {
+    let fence = Transaction::new().put(keys::REVOCATION_FENCE, Bytes::new());
+    let _unconditional = ledger.commit(fence).await?;
     Ok(())
 }

@@ -3,6 +3,7 @@
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_storage::testing::{Call, CallKind, Fault};
+use onesum_storage::{Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use crate::ledger::keys;
@@ -62,6 +63,53 @@ async fn a_batch_is_appended_although_another_device_was_revoked_meanwhile() {
     (admin.revoke_devices(&[phones[1].device.id()]).await).unwrap();
     append.release().await;
     cluster.assert_receipt(&phones[0], &upload.await.unwrap().unwrap());
+}
+
+/// Commits one transaction of a `revoke` command that has not ended.
+async fn write_partial_revocation(cluster: &Cluster, phone: &Phone) {
+    let keys = [
+        keys::build_revocation_key(phone.device.id()),
+        keys::build_revocation_shard_key(phone.device.id()),
+        keys::REVOCATIONS.into(),
+    ];
+    let put = |transaction: Transaction, key| transaction.put(key, Vec::new());
+    let transaction = keys.into_iter().fold(Transaction::new(), put);
+    let _unconditional = cluster.ledger.commit(transaction).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_revoke_command_fails_no_batch_of_other_devices() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let append = (node.faults).inject_once(Fault::BlockBefore, is_append);
+    let upload = node.spawn_upload(&phones[0]);
+    append.wait_until_triggered().await;
+    write_partial_revocation(&cluster, &phones[1]).await;
+    append.release().await;
+    cluster.assert_receipt(&phones[0], &upload.await.unwrap().unwrap());
+    assert_eq!(
+        node.faults
+            .take_calls()
+            .into_iter()
+            .filter(is_append)
+            .count(),
+        1
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_is_final_also_if_the_command_was_interrupted() {
+    let cluster = Cluster::new(2);
+    let (first, second) = (cluster.start_node().await, cluster.start_node().await);
+    let (phone, _) = prepare_upload_pair(&cluster, &first).await;
+    let append = (first.faults).inject_once(Fault::BlockBefore, is_append);
+    let upload = first.spawn_upload(&phone);
+    append.wait_until_triggered().await;
+    write_partial_revocation(&cluster, &phone).await;
+    wait_until_revoked(&second, &phone).await;
+    append.release().await;
+    assert_eq!(get_code(upload.await.unwrap()), Some(ErrorCode::Revoked));
 }
 
 #[tokio::test(flavor = "multi_thread")]
