@@ -7,5 +7,6 @@
 **Fix.** The delay is at most half of the round's remaining time.
 
 **Test.** `a_refused_device_is_told_to_retry_before_the_deadline` got 30 s with 25 s left before the fix.
+On real processes with paused replicas and 14 s rounds, the longest of 5,000 delays fell from 21 s to 5 s. The load test was not repeated.
 
 **Cost.** A device that is refused throughout a round's last minute retries about five more times.
