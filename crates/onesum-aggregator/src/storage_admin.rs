@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber, Task};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber, SigningKey, Task, Trust};
 use onesum_storage::{
     BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, RepairReport,
     StoreChanges, StoreId,
@@ -10,7 +10,7 @@ use onesum_storage::{
 
 use crate::admin::Admin;
 use crate::blobs::{RESULTS, list_archive_directories, locate_checkpoint, parse_round};
-use crate::config::AggregatorConfig;
+use crate::config::{AggregatorConfig, Dependencies};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, RoundLog};
 use crate::ledger_admin::LedgerAdmin;
@@ -46,7 +46,26 @@ impl StorageAdmin {
     pub async fn connect(config: &AggregatorConfig) -> Result<Self> {
         let mut trust = config.load_trust()?;
         let dependencies = config.open_dependencies(&mut trust).await?;
-        Ok(Self {
+        let receipt_key = config.load_receipt_key(&trust)?;
+        let round_duration = Duration::from_secs(config.round_seconds.into());
+        Ok(Self::new(
+            dependencies,
+            trust,
+            receipt_key,
+            round_duration,
+            config.retained_rounds,
+        ))
+    }
+
+    /// Uses parts that the caller opened. `trust` and `dependencies` must be in the ledger's epoch.
+    pub fn new(
+        dependencies: Dependencies,
+        trust: Trust,
+        receipt_key: SigningKey,
+        round_duration: Duration,
+        retained_rounds: u64,
+    ) -> Self {
+        Self {
             binder: StoreBinder {
                 task: trust.task.clone(),
                 ledger: dependencies.ledger.clone(),
@@ -57,13 +76,13 @@ impl StorageAdmin {
                 dependencies.ledger,
                 dependencies.quorum,
                 trust.clone(),
-                config.load_receipt_key(&trust)?,
+                receipt_key,
             ),
-            round_duration: Duration::from_secs(config.round_seconds.into()),
+            round_duration,
             blobs: dependencies.blobs,
             task: trust.task,
-            retained_rounds: config.retained_rounds,
-        })
+            retained_rounds,
+        }
     }
 
     /// Fails if the ledger is empty, or has left the epoch in which this command connected.

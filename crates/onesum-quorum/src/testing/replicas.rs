@@ -142,6 +142,11 @@ impl TestReplica {
         self.restart();
     }
 
+    /// Keeps later starts from generating the ratchet of `task`, as a launcher does once it has had one.
+    pub fn exclude_epoch(&self, task: &Task) {
+        (self.platform.disk.lock().evidence.excluded_epochs).push(task.digest());
+    }
+
     /// Restarts the replica with the operator's statement that its old process has ended.
     pub fn declare_predecessor_stopped(&self) {
         self.platform.disk.lock().evidence.is_predecessor_stopped = true;

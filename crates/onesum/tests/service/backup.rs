@@ -224,7 +224,8 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     let authority = service.workspace.resolve("task/authority");
     fs::remove_file(authority.join("epochs.bin")).unwrap();
 
-    service.workspace.expect_success("recover task");
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
+    service.workspace.expect_success("recover task --force");
     wait_for_halt(&mut service).await;
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 2).await;
