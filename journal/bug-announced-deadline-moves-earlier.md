@@ -14,9 +14,11 @@ after its predecessor was committed, which bounds its age. A node cuts its lower
 Answering `unavailable` while the estimate is stopped would have covered the first case only.
 
 **Tests.** `the_announced_time_runs_on_while_a_node_cannot_read_the_ledger` fails without the fix. `no_round_closes_before_a_deadline_that_any_node_announced` checks 200 seeded
-schedules of outages on three nodes, with no tolerance.
+schedules of outages and restarts on three nodes, with no tolerance.
 
-**Cost.** The announced time is about 0.1 s short, and after an outage up to about a second for the rest of the round.
+**Cost.** The announced time is about 0.1 s short, and after an outage or a start up to about a second for the rest of the round.
 
-**What remains.** The bound begins at the first record that a node sees of a round, whose age it does not know. After a start or behind a late watch it can be about
-half a second too low, which is within the clients' margin of 1 s.
+**A first attempt** took the first record after a start as current. A model-run load test then saw a restarted node announce a deadline 0.72 s after the close. That record now
+counts as 2 s old until two later ones have been seen.
+
+**What remains.** From reading, a node whose watch delivers a round's opening late can announce up to half a second too much. That is within the clients' margin of 1 s, and was not reproduced.

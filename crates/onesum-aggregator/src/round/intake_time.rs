@@ -17,6 +17,10 @@ use crate::ledger::Clock;
 /// A longer gap between two observations was a pause or an outage, and is not intake time.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 
+/// The age that a starting node assumes of its first record. Any node that counts time replaces an
+/// older one, since its lease has expired.
+const MAX_FIRST_RECORD_AGE: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct IntakeTime {
     round: Option<RoundNumber>,
@@ -71,11 +75,16 @@ impl IntakeTime {
 
     /// Lets the bound run with the monotonic clock. Only the ledger can show that less time has counted.
     fn update_upper_bound(&mut self, now: Instant, tick_count: u64, is_same_round: bool) {
-        let bound = self.upper_bound.get_or_insert(UpperBound {
-            elapsed: self.recorded,
-            observed_at: now,
-            tick_count,
-            committed_after: now,
+        let bound = self.upper_bound.get_or_insert_with(|| {
+            // A node that counted time would have replaced a new clock at once.
+            let max_age = MAX_FIRST_RECORD_AGE * u32::from(tick_count > 0);
+            let written_after = now.checked_sub(max_age).unwrap_or(now);
+            UpperBound {
+                elapsed: self.recorded,
+                observed_at: written_after,
+                tick_count,
+                committed_after: written_after,
+            }
         });
         let previous_time = std::mem::replace(&mut bound.observed_at, now);
         if !is_same_round {

@@ -192,6 +192,9 @@ fn no_round_closes_before_a_deadline_that_any_node_announced() {
                     (simulation.machines.get_mut(&index).unwrap()).handle_ledger_failure();
                     continue;
                 }
+                if seed % 4 < 2 && rng.random_bool(0.003) {
+                    simulation.restart(index..index + 1);
+                }
                 simulation.poll(index, 1_000);
                 if rng.random_bool(0.05) {
                     let max_poll_count = if seed % 2 == 0 { 10 } else { 60 };
