@@ -11,6 +11,7 @@ use onesum_enclave::message::{
     Value, Watermark,
 };
 use onesum_enclave::{Provision, SealedUpdate, Secret, StartReport, StoredState};
+use onesum_protocol::testing::fingerprint_layout;
 use onesum_protocol::{AbortReason, Digest, Document, RoundChallenge, Signed};
 use onesum_quorum::testing::build_query;
 use rand::rngs::StdRng;
@@ -236,4 +237,23 @@ fn mutate_bytes(corpus: &[Vec<u8>], rng: &mut StdRng) -> Vec<u8> {
         }
     }
     bytes
+}
+
+#[test]
+fn no_format_changes_without_its_version() {
+    let actual = vec![
+        fingerprint_layout::<Call>(),
+        fingerprint_layout::<Reply>(),
+        fingerprint_layout::<HostFrame>(),
+        fingerprint_layout::<EnclaveFrame>(),
+    ];
+    assert_eq!(
+        actual,
+        [
+            "enclave call 4: 5d1d7595",
+            "enclave reply 4: 3ccf422a",
+            "host frame 2: da484b8c",
+            "enclave frame 2: 79ece281"
+        ]
+    );
 }

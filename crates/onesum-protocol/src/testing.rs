@@ -1,5 +1,7 @@
 //! A complete deployment's keys in one value, so that tests can play every role without servers.
 
+mod layout;
+
 use std::num::NonZeroUsize;
 
 use curve25519_dalek::constants::X25519_BASEPOINT;
@@ -13,6 +15,7 @@ use onesum_crypto::{
 };
 use rand::prelude::*;
 
+pub use self::layout::fingerprint_layout;
 use crate::encapsulation::{build_upload_id, encapsulate_seed};
 use crate::submission::{allocate_submission, write_submission};
 use crate::{

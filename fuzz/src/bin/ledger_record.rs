@@ -9,11 +9,14 @@ mod migration;
 #[allow(dead_code)]
 mod records;
 
-use migration::{BatchV1, ClockV1, ClockV2, NodeRecordV1, Refusals, ScheduleV1};
+use migration::{
+    BatchV1, ClockV1, ClockV2, LineageV1, NodeRecordV1, Refusals, ScheduleV1, ScheduleV2,
+};
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
 use records::{
-    Batch, Clock, CoveredPrefix, LeaseRecord, NodeRecord, RangeRecord, RoundModel, Schedule,
+    Batch, Clock, CoveredPrefix, LeaseRecord, Lineage, NodeRecord, RangeRecord, RoundModel,
+    Schedule,
 };
 
 struct Format {
@@ -21,7 +24,7 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 14] = [
+const FORMATS: [Format; 17] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
@@ -29,6 +32,8 @@ const FORMATS: [Format; 14] = [
     describe_format::<ClockV2, Clock>(),
     describe_format::<CoveredPrefix, CoveredPrefix>(),
     describe_format::<LeaseRecord, LeaseRecord>(),
+    describe_format::<Lineage, Lineage>(),
+    describe_format::<LineageV1, Lineage>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),
     describe_format::<RangeRecord, RangeRecord>(),
@@ -36,6 +41,7 @@ const FORMATS: [Format; 14] = [
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),
     describe_format::<ScheduleV1, Schedule>(),
+    describe_format::<ScheduleV2, Schedule>(),
 ];
 
 onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);

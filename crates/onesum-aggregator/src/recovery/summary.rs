@@ -159,7 +159,7 @@ fn truncate_witness(witness: &Witness) -> Witness {
 
 #[cfg(test)]
 mod tests {
-    use onesum_protocol::testing::Fixture;
+    use onesum_protocol::testing::{Fixture, fingerprint_layout};
     use onesum_protocol::{Digest, MemberList};
     use onesum_quorum::MAX_LEDGER_MARK_BYTES;
 
@@ -195,6 +195,12 @@ mod tests {
             earlier_keys: vec![fixture.receipt_key.public_key(); MAX_EARLIER_KEY_COUNT],
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
+    }
+
+    #[test]
+    fn no_format_changes_without_its_version() {
+        let actual = fingerprint_layout::<LedgerSummary>();
+        assert_eq!(actual, "ledger summary 2: 30a68b50");
     }
 
     #[test]

@@ -146,7 +146,7 @@ pub enum UnsealError {
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum MigrationError {
     #[error(
-        "first_round is {first_round}, but the sealed state has reached round {next_round} in protocol version 1; run `onesum migrate` again, and use the trust file that it writes"
+        "first_round is {first_round}, but the sealed state has reached round {next_round} in protocol version 1, so a stale ledger was migrated; restore that ledger and trust.v1.toml, let release 0.1.0 finish a round, and run `onesum migrate` again"
     )]
     FirstRoundTooEarly {
         first_round: RoundNumber,

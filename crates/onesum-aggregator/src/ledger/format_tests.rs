@@ -1,0 +1,47 @@
+//! Pins the layout of each stored format to its version.
+
+use onesum_protocol::testing::fingerprint_layout;
+
+use super::records::*;
+use super::stores::StoreRecord;
+use super::{Retention, StoreIdentity, UnconfirmedStart};
+use crate::backup::BackupManifest;
+
+#[test]
+fn no_format_changes_without_its_version() {
+    let actual = vec![
+        fingerprint_layout::<Schedule>(),
+        fingerprint_layout::<Clock>(),
+        fingerprint_layout::<NodeRecord>(),
+        fingerprint_layout::<RangeRecord>(),
+        fingerprint_layout::<Batch>(),
+        fingerprint_layout::<CoveredPrefix>(),
+        fingerprint_layout::<RoundModel>(),
+        fingerprint_layout::<Lineage>(),
+        fingerprint_layout::<LeaseRecord>(),
+        fingerprint_layout::<StoreRecord>(),
+        fingerprint_layout::<Retention>(),
+        fingerprint_layout::<StoreIdentity>(),
+        fingerprint_layout::<UnconfirmedStart>(),
+        fingerprint_layout::<BackupManifest>(),
+    ];
+    assert_eq!(
+        actual,
+        [
+            "schedule record 3: 93bf53ff",
+            "clock record 3: e83ca165",
+            "node record 2: f38a8f71",
+            "range record 1: 4865b822",
+            "batch record 2: 1f47c98a",
+            "coverage record 1: d9f08d18",
+            "model record 1: 18f8d967",
+            "lineage record 2: b5b5e61d",
+            "lease record 1: 40a2f3a8",
+            "store record 1: edd04330",
+            "retention record 1: f2f57882",
+            "store identity 1: d3241412",
+            "unconfirmed start record 1: cc21668f",
+            "backup manifest 3: 8efc871a"
+        ]
+    );
+}
