@@ -135,7 +135,17 @@ impl BackupManifest {
 
 #[cfg(test)]
 mod tests {
+    use onesum_protocol::testing::fingerprint_layout;
+
     use super::*;
+
+    #[test]
+    fn no_format_changes_without_its_version() {
+        assert_eq!(
+            fingerprint_layout::<BackupManifest>(),
+            "backup manifest 3: 8efc871a"
+        );
+    }
 
     #[test]
     fn every_changed_or_truncated_file_is_rejected() {

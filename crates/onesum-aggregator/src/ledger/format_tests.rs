@@ -3,9 +3,10 @@
 use onesum_protocol::testing::fingerprint_layout;
 
 use super::records::*;
+use super::replica_records::UnconfirmedStart;
+use super::retention::Retention;
+use super::store_identities::StoreIdentity;
 use super::stores::StoreRecord;
-use super::{Retention, StoreIdentity, UnconfirmedStart};
-use crate::backup::BackupManifest;
 
 #[test]
 fn no_format_changes_without_its_version() {
@@ -23,7 +24,6 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<Retention>(),
         fingerprint_layout::<StoreIdentity>(),
         fingerprint_layout::<UnconfirmedStart>(),
-        fingerprint_layout::<BackupManifest>(),
     ];
     assert_eq!(
         actual,
@@ -41,7 +41,6 @@ fn no_format_changes_without_its_version() {
             "retention record 1: f2f57882",
             "store identity 1: d3241412",
             "unconfirmed start record 1: cc21668f",
-            "backup manifest 3: 8efc871a"
         ]
     );
 }
