@@ -192,6 +192,17 @@ tests:
         eval_time: 80m
         exp_samples: []
 
+  - name: a task that resumes raises no alert before its first uploads
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x58 58000x6 60000+1000x14 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x60 1x3 0x15 }
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[80m]))
+        eval_time: 80m
+        exp_samples: []
+
   - name: an export of the ratchet pages, but a count that falls does not
     interval: 1m
     input_series:

@@ -131,15 +131,14 @@ groups:
           summary: "The ledger is slow for {{ $labels.instance }} but not for another aggregator. Check that node's CPU and link."
 
       # Over two rounds, and per second of intake, so that a wait for a model does not lower it.
+      # It is undefined unless the window has over 180 s of intake, and so every phase of a default round.
       - record: onesum:receipts_per_second:rate6m
         expr: |
           sum(rate(onesum_committed_updates_total{job="onesum"}[6m]))
-            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.25)
+            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.55)
 
       - alert: OnesumReceiptRateLow
-        expr: |
-          onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
-            unless min(onesum_awaiting_model{job="onesum"}) == 1
+        expr: onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])
         labels: { severity: page }
         annotations:
           summary: Receipts are at under a quarter of the last hour's rate. If no other alert names a cause, check the load balancer and the devices' model.

@@ -7,12 +7,13 @@
 **Cause.** The rate's six-minute window still held the rest of that round's intake time after its receipts had left it. No rule but the one for
 aborts asked whether the task was idle, so a skipped round also raised `OnesumMemberCountFalling`.
 
-**Fix.** The first alert is off while every node awaits a model. The second is off after four idle minutes: it waits five, and the short wait for a
+**Fix.** Turning the first alert off while a model is awaited [only postponed it](bug-resumed-task-pages.md). The rate now needs a whole round of intake in its window.
+The second is off after four idle minutes: it waits five, and the short wait for a
 model between two rounds must not restart that wait.
 
 **Test.** "an idle task raises no alert after early uploads and a skipped round" in deploy/alerts.test.yml failed before the fix.
 
-**Cost.** During a real collapse, the page resolves while a round awaits its model, and fires again when it has one.
+**Cost.** A task whose trainer always takes over 160 s has no rate, and pages only once its rounds abort.
 
 **Left as it is.** A round that `onesum close` skips in the first five idle minutes raises the ticket `OnesumRoundAborted` until those have passed. That
 round was aborted, and the metrics cannot tell it from one that no device reached.

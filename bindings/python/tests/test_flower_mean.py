@@ -127,3 +127,13 @@ def test_a_legacy_metric_may_have_the_name_of_the_weight(device):
     encoder = UpdateEncoder(schema, device, "11" * 32, {}, "num-examples")
     assert schema.decode_sum(encoder.encode_reply(reply).values.astype(np.int64)).total_weight == 7
     assert not any("num_examples" in record for record in reply.content.values())
+
+
+def test_a_model_whose_order_cannot_be_known_is_refused_before_training():
+    schema = onesum.Schema(MODEL, clip=4, max_weight=1, noise_multiplier=0)
+    schema = MagicMock(to_json=schema.to_json, dimension=schema.dimension, clip_norm=None)
+    renamed = {name.replace("query", "first"): tensor for name, tensor in MODEL.items()}
+    message = Message(RecordDict({"arrays": build_array_record(renamed)}), 1, "train")
+    client = MagicMock(**{"fetch_schedule.side_effect": AssertionError("a round began")})
+    with pytest.raises(ValueError, match=r"\['first'\].*\['query'\]"):
+        _strategy.Averager(client, schema, None).run_round(MagicMock(Grid), [message], {})

@@ -15,7 +15,7 @@ from flwr.serverapp import Grid
 from onesum import Client, ModelConflictError, RoundClosedError, Schema, VerificationError
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import describe_train_message, hash_train_message
-from onesum.flower._tensors import Tensors, add_baseline, read_baseline
+from onesum.flower._tensors import Tensors, add_baseline, check_tensor_order, read_baseline
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +56,7 @@ class Averager:
         """
         model_digest = hash_common_model(messages, run_config)
         baseline = read_baseline(messages[0].content, self._schema)
+        check_tensor_order(messages[0].content, self._schema)
         start_delay = self._compute_start_delay()
         self._choose_round()
         while not start_delay and not self._assign_model(model_digest):

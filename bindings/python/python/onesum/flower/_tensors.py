@@ -30,6 +30,18 @@ def order_tensors(tensors: Tensors, names: Sequence[str]) -> Tensors:
     return {name: tensors[name] for name in order if name in tensors} | tensors
 
 
+def check_tensor_order(content: RecordDict, schema: Schema) -> None:
+    """Raises unless `order_tensors` can give a mean the order of a train message's model."""
+    sent_names = {name for record in content.array_records.values() for name in record}
+    names = {spec["name"] for spec in json.loads(schema.to_json())["tensors"]}
+    is_list = names == set(map(str, range(len(names))))
+    if not (is_list or names <= sent_names or sent_names <= names):
+        raise ValueError(
+            f"the train message has the tensors {sorted(sent_names - names)} where the schema has "
+            f"{sorted(names - sent_names)}, so their order is unknown; use the same names in both"
+        )
+
+
 def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
     """Returns the tensors of a train message from which an update holds only the change.
 
