@@ -12,6 +12,6 @@ and since each batch requires the schedule's revision, an old aggregator that wa
 
 A new record would not have stopped the old releases, which ignore unknown keys. Negotiating formats would allow a rolling upgrade, but the replicas' calls changed too.
 
-**Tests.** `programs_refuse_an_unmigrated_deployment_before_they_write` and `migration_raises_the_format_versions_and_is_then_a_no_op`.
+**Tests.** `programs_refuse_an_unmigrated_deployment_before_they_write` and `migration_raises_the_format_versions_and_is_then_a_no_op` failed before the fix.
 
 **Cost.** A stop for the upgrade. A ledger snapshot from before it needs `migrate` again.

@@ -13,6 +13,7 @@ and each replica keeps the binary that devices have pinned. No test used data of
 
 A launcher that speaks the old frames was rejected: the old enclave lacks this release's fixes.
 
-**Tests.** `migration/release_0_3.rs` upgrades deployments that both builds wrote. Its three `open_round_` tests failed before the fix.
+**Tests.** `migration/release_0_3.rs` upgrades deployments that both builds wrote. Before the fix, `migrate` left the old binary in place, and they failed.
+The programs of all four released commits were also upgraded, some on one host and some on separate hosts, and round 2 then had its exact sum.
 
 **Cost.** A stop, and a new trust file on every device, which can be distributed beforehand.
