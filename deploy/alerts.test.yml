@@ -184,7 +184,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
-      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x57 57000x23 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x57 60000x22 }
       - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x60 1x20 }
       - { series: 'onesum_last_outcome_members{job="onesum", instance="a"}', values: 3000x61 0x19 }
     promql_expr_test:
@@ -196,7 +196,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
-      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x58 58000x6 60000+1000x14 }
+      - { series: 'onesum_committed_updates_total{job="onesum", instance="a"}', values: 0+1000x57 60000x7 63000+1000x14 }
       - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 0x60 1x3 0x15 }
     promql_expr_test:
       - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[80m]))

@@ -135,7 +135,7 @@ groups:
       - record: onesum:receipts_per_second:rate6m
         expr: |
           sum(rate(onesum_committed_updates_total{job="onesum"}[6m]))
-            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.55)
+            / (1 - avg(avg_over_time(onesum_awaiting_model{job="onesum"}[6m])) > 0.6)
 
       - alert: OnesumReceiptRateLow
         expr: onesum:receipts_per_second:rate6m < 0.25 * avg_over_time(onesum:receipts_per_second:rate6m[1h])

@@ -13,7 +13,7 @@ model between two rounds must not restart that wait.
 
 **Test.** "an idle task raises no alert after early uploads and a skipped round" in deploy/alerts.test.yml failed before the fix.
 
-**Cost.** A task whose trainer always takes over 160 s has no rate, and pages only once its rounds abort.
+**Cost.** A task whose trainer always takes over 144 s has no rate, and pages only once its rounds abort.
 
 **Left as it is.** A round that `onesum close` skips in the first five idle minutes raises the ticket `OnesumRoundAborted` until those have passed. That
 round was aborted, and the metrics cannot tell it from one that no device reached.

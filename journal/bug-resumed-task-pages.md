@@ -9,3 +9,6 @@
 **Test.** "a task that resumes raises no alert before its first uploads" in deploy/alerts.test.yml failed before the fix.
 
 **Cost.** See the earlier fix.
+
+**A wrong test.** Both new cases first ended a steady stream of receipts early, so their last round had few members or none. That is a collapse, and
+the new rule paged for it. They now give the last round all its receipts at its start, and still fail with the old rule.
