@@ -67,6 +67,7 @@ fn two_replacements_beside_their_old_processes_are_tolerated_only_with_fencing()
 fn two_replacements_and_a_wipe_are_tolerated() {
     let faults = [Replace(0), Replace(1), Wipe(2)];
     assert_correct(Scenario {
+        are_faults_first: true,
         checks_liveness: false,
         ..build_reduced_scenario(SAME_BALLOT, &faults)
     });

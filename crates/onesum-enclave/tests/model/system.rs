@@ -66,6 +66,8 @@ pub struct Scenario {
     /// share just the faulty replicas, and has no lock of the last ballot held. An admitted
     /// generation registers its first restart at once, at two peers that admitted it.
     pub is_reduced: bool,
+    /// Whether no vote is requested before the last fault.
+    pub are_faults_first: bool,
     pub checks_liveness: bool,
     pub replicas: Mutex<Replicas>,
 }
@@ -138,6 +140,9 @@ impl Model for Scenario {
                 Role::Candidate(_) => actions.extend(
                     (0..state.processes.len()).map(|peer| Action::Register(position, peer)),
                 ),
+                Role::Voter
+                    if self.are_faults_first
+                        && usize::from(state.fault_count) < self.faults.len() => {}
                 Role::Voter => {
                     let mut messages = self.list_messages(state);
                     if self.is_reduced {
