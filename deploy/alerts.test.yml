@@ -217,3 +217,18 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="OnesumRatchetExported", severity="page", replica="0"}', value: 1 }
+
+  - name: a long wait after a reboot pages, unless the task is idle
+    interval: 1m
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x40 }
+      - { series: 'onesum_awaiting_confirmation{job="onesum", instance="a"}', values: 1x40 }
+      - { series: 'onesum_awaiting_model{job="onesum", instance="a"}', values: 1x20 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 32m
+        exp_samples:
+          - { labels: '{alertname="OnesumAwaitingConfirmation"}', value: 1 }

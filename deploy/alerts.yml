@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: A closed round has no outcome. Intake stops after eight such rounds.
 
+      - alert: OnesumAwaitingConfirmation
+        expr: max(onesum_awaiting_confirmation{job="onesum"}) == 1 unless min(onesum_awaiting_model{job="onesum"}) == 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: Too few devices have uploaded since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`.
+
       - alert: OnesumEnclaveQuorumLost
         expr: max(sum by (instance) (onesum_replica_up{job="onesum"})) < 3
         for: 1m

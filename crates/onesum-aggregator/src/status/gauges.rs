@@ -34,6 +34,11 @@ pub(super) fn collect_gauges(
         status.unready_reason.is_none().into(),
     );
     add(
+        "onesum_awaiting_confirmation",
+        "Whether results wait for uploads or an operator, after a reboot of the replicas' hosts.",
+        status.delay_reason.is_some().into(),
+    );
+    add(
         "onesum_leader",
         "Whether this node holds the lease.",
         head.is_some_and(|head| head.is_led_by(process)).into(),

@@ -64,6 +64,11 @@ async fn rebooted_deployment_decides_once_an_operator_confirms() {
     service.start_nodes().await;
     let reason = service.fetch_status().await.delay_reason.unwrap();
     assert!(reason.contains("onesum confirm"), "{reason}");
+    let metrics = service.fetch_text("/metrics").await;
+    assert!(
+        metrics.contains("\nonesum_awaiting_confirmation 1\n"),
+        "{metrics}"
+    );
     service.run_operator_command("confirm");
     service.publish_round(&cohort).await;
 }
