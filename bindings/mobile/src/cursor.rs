@@ -96,6 +96,9 @@ pub(crate) struct Cursor {
     /// Whether the current URL has given its epochs since the last failure.
     #[serde(default)]
     pub(crate) has_fetched_epochs: bool,
+    /// The witnessed round whose outcome the current URL has confirmed since the last failure.
+    #[serde(default)]
+    pub(crate) confirmed_round: Option<RoundNumber>,
     /// The latest rollback since the last success. It explains any later failure too: a witness halts
     /// a reverted service.
     #[serde(default)]
@@ -138,6 +141,7 @@ impl Cursor {
             is_resumed_download: false,
             extra_request: None,
             has_fetched_epochs: false,
+            confirmed_round: None,
             rollback: None,
             witnessed_url_indexes: Vec::new(),
             absence_url_indexes: Vec::new(),
@@ -287,6 +291,7 @@ impl Cursor {
             ))));
         }
         self.has_fetched_epochs = false;
+        self.confirmed_round = None;
         self.is_at_prefix_holder &= !self
             .failure_count
             .is_multiple_of(FAILURES_PER_PREFIX_HOLDER);

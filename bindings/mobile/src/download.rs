@@ -107,16 +107,25 @@ impl Participant {
             return self.request_missing_file(cursor, round, needs_members);
         };
         let Exchange { retry_after, reply } = Exchange::read(reply, self.get_size_limit(file))?;
+        if let (Expectation::Outcome(later_round), Ok((200, _))) = (&expectation, &reply)
+            && let Some(step) = self.plan_witness_check(&mut cursor, *later_round)?
+        {
+            return Ok(step);
+        }
         let checked = match reply {
             Ok((status, body)) => self.check_file(&expectation, status, &body)?.map(|()| body),
             Err(error) => Err(error),
         };
-        let checked = checked.map_err(|error| match error {
-            RequestError::RoundInGap(gap) if file == ResultFile::PreviousOutcome => {
-                gap.to_lost_outcome()
+        let checked = match checked {
+            Err(RequestError::RoundInGap(gap))
+                if file == ResultFile::PreviousOutcome
+                    || (self.witnesses)
+                        .has_witnessed_outcome(&self.load_trust()?.task, gap.round)? =>
+            {
+                Err(gap.to_lost_outcome())
             }
-            error => error,
-        });
+            checked => checked,
+        };
         if let Err(error) = &checked
             && let Some(step) = self.plan_extra_request(&mut cursor, error)?
         {

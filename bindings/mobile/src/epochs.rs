@@ -3,10 +3,13 @@
 //! Either takes one extra request to the same URL: for its epoch chain, or with the device's witness.
 //! The interrupted transfer then goes on.
 
+use std::ops::ControlFlow;
+
 use onesum_client::{
-    RequestError, WitnessStore, load_latest_trust, record_progress, verify_epochs_reply,
+    RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
+    verify_epochs_reply, verify_outcome_reply,
 };
-use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH};
+use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH, build_outcome_path};
 use onesum_protocol::{Document, RoundNumber, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +27,8 @@ const EVIDENCE_FILE: &str = "witness";
 pub(crate) enum ExtraRequest {
     Epochs,
     Witness,
+    /// The outcome of the witnessed round, before a later one replaces it in the witness.
+    WitnessedOutcome(RoundNumber),
     /// The open round, before the upload to `round` is resent from `offset`.
     OpenRound {
         round: RoundNumber,
@@ -70,6 +75,22 @@ impl Participant {
         Ok(Some(Step::Send { request }))
     }
 
+    /// Returns the request that must precede adding an outcome of `later_round` to the witness.
+    pub(crate) fn plan_witness_check(
+        &self,
+        cursor: &mut Cursor,
+        later_round: RoundNumber,
+    ) -> Result<Option<Step>> {
+        let task = self.load_trust()?.task;
+        let round = find_unlinked_round(&self.witnesses.load_witness(&task)?, &task, later_round);
+        let Some(round) = round.filter(|round| cursor.confirmed_round != Some(*round)) else {
+            return Ok(None);
+        };
+        cursor.extra_request = Some(ExtraRequest::WitnessedOutcome(round));
+        let request = self.build_request(cursor, &build_outcome_path(round));
+        Ok(Some(Step::Send { request }))
+    }
+
     pub(crate) fn advance_extra_request(
         &self,
         mut cursor: Cursor,
@@ -78,10 +99,28 @@ impl Participant {
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let result = match request {
-            ExtraRequest::OpenRound { round, offset } => match self.verify_round_reply(reply)? {
-                Ok(_) => return self.resend_pending_upload(cursor, round, offset),
-                Err(error) => Err(error),
-            },
+            ExtraRequest::OpenRound { round, offset } => {
+                match self.verify_round_reply(&mut cursor, reply)? {
+                    Ok(ControlFlow::Continue(_)) => {
+                        return self.resend_pending_upload(cursor, round, offset);
+                    }
+                    Ok(ControlFlow::Break(step)) => return Ok(step),
+                    Err(error) => Err(error),
+                }
+            }
+            ExtraRequest::WitnessedOutcome(round) => {
+                let task = self.load_trust()?.task;
+                let witness = self.witnesses.load_witness(&task)?;
+                match reply.and_then(|(status, body)| {
+                    verify_outcome_reply(&task, &witness, round, status, &body)
+                }) {
+                    Err(error) if error.code() != Some(ErrorCode::OutcomeLost) => Err(error),
+                    _ => {
+                        cursor.confirmed_round = Some(round);
+                        Ok(())
+                    }
+                }
+            }
             ExtraRequest::Witness => {
                 if reply.is_ok_and(|(status, _)| status == 204) {
                     cursor.record_witness_delivery(self.limits);

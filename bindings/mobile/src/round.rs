@@ -1,5 +1,6 @@
 //! Finds the round that takes uploads.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,8 +71,9 @@ impl Participant {
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
-        let error = match self.verify_round_reply(reply)? {
-            Ok(round) => {
+        let error = match self.verify_round_reply(&mut cursor, reply)? {
+            Ok(ControlFlow::Break(step)) => return Ok(step),
+            Ok(ControlFlow::Continue(round)) => {
                 return Ok(Step::RoundFound {
                     round: Arc::new(round),
                 });
@@ -85,20 +87,29 @@ impl Participant {
         Ok(self.request_round(&cursor))
     }
 
-    /// Verifies an announcement, and adds it to the witness. The outer error is the device's, and the
-    /// inner one the server's.
+    /// Verifies an announcement, and adds it to the witness, or breaks with a request that must come first.
+    /// The outer error is the device's, and the inner one the server's.
     pub(crate) fn verify_round_reply(
         &self,
+        cursor: &mut Cursor,
         reply: Result<(u16, Vec<u8>), RequestError>,
-    ) -> Result<Result<OpenRound, RequestError>> {
+    ) -> Result<Result<ControlFlow<Step, OpenRound>, RequestError>> {
         let trust = self.load_trust()?;
         let round = reply.and_then(|(status, body)| {
             onesum_client::OpenRound::verify_reply(&trust, status, &body)
         });
+        if let Some(last_round) = round
+            .as_ref()
+            .ok()
+            .and_then(|round| round.last_outcome_round())
+            && let Some(step) = self.plan_witness_check(cursor, last_round)?
+        {
+            return Ok(Ok(ControlFlow::Break(step)));
+        }
         match round.map(|round| {
             round
                 .record_progress(&self.witnesses)
-                .map(|()| OpenRound(round))
+                .map(|()| ControlFlow::Continue(OpenRound(round)))
         }) {
             Ok(Err(ClientError::Rollback(error))) => Ok(Err(error.into())),
             Ok(recorded) => Ok(Ok(recorded?)),

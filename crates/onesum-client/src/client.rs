@@ -188,7 +188,7 @@ impl Client {
     }
 
     /// Passes `result` on. If it is a gap, the device first stores the epoch that proves it, and the
-    /// gap is extended over the epochs after it that have no certificate.
+    /// gap is extended over the epochs after it that have no certificate. A witnessed round is no gap.
     pub(crate) async fn record_gap<T>(
         &self,
         result: Result<T, ClientError>,
@@ -197,6 +197,12 @@ impl Client {
             return result;
         };
         self.record_progress(None).await?;
+        if let Some(device) = self.device.clone() {
+            let trust = self.get_latest_trust();
+            if run_blocking(move || device.has_witnessed_outcome(&trust.task, gap.round)).await? {
+                return Err(gap.to_lost_outcome().into());
+            }
+        }
         Err(ClientError::RoundInGap(
             Box::pin(self.extend_gap(gap)).await?,
         ))

@@ -22,7 +22,7 @@ use crate::result::{
 };
 use crate::{
     Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
-    check_round_status, verify_outcome_reply,
+    check_round_status, find_unlinked_round, verify_outcome_reply,
 };
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
@@ -110,11 +110,34 @@ impl Client {
             let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
             let polling = self.fetch_cacheable(self.with_witness(witness.clone()), poll);
             let outcome = self.record_gap(polling.await).await?;
+            self.check_witnessed_outcome(&witness, round).await?;
             match self.record_progress(Some(&outcome)).await {
                 // Another process has advanced the witness since it was loaded.
                 Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}
                 result => return result.map(|()| outcome),
             }
+        }
+    }
+
+    /// Checks that the service has the witnessed outcome, before one of `later_round` replaces it.
+    pub(crate) async fn check_witnessed_outcome(
+        &self,
+        witness: &Witness,
+        later_round: RoundNumber,
+    ) -> Result<(), ClientError> {
+        let Some(round) = find_unlinked_round(witness, &self.get_latest_trust().task, later_round)
+        else {
+            return Ok(());
+        };
+        // A cache could hold the outcome of the history that the service has lost.
+        let aggregators = self.with_witness(witness.clone());
+        match self
+            .poll_outcome(aggregators, witness, round, Wait::NonBlocking)
+            .await
+        {
+            // Nothing can be compared then, and a refusal would exclude the device for good.
+            Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => Ok(()),
+            result => result.map(drop),
         }
     }
 

@@ -59,7 +59,7 @@ pub use result::{
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
 pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
 pub use urls::{check_urls, join_url};
-pub use witness::{RollbackError, load_latest_trust, record_progress};
+pub use witness::{RollbackError, find_unlinked_round, load_latest_trust, record_progress};
 
 #[cfg(feature = "network")]
 mod check_in;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
-    Announcement, Certificate, Descriptor, ModelDigest, Outcome, PublicKey, Round, Task, Trust,
-    VerificationError, Witness,
+    Announcement, Certificate, Descriptor, ModelDigest, Outcome, PublicKey, Round, RoundNumber,
+    Task, Trust, VerificationError, Witness,
 };
 
 use crate::reply::{check_status, parse_json};
@@ -142,6 +142,11 @@ impl OpenRound {
     pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
         self.certificates.admit_round(known, &self.round)?;
         check_last_outcome(known, self.certificates.last_outcome.as_ref())
+    }
+
+    /// The round of the aggregator's latest outcome.
+    pub fn last_outcome_round(&self) -> Option<RoundNumber> {
+        (self.certificates.last_outcome.as_ref()).map(|last| last.statement.round())
     }
 
     /// Whether the round is paused until the trainer assigns its model.

@@ -205,6 +205,9 @@ impl Client {
             let Some(device) = self.device.clone() else {
                 return Ok(open);
             };
+            if let Some(round) = open.last_outcome_round() {
+                self.check_witnessed_outcome(&witness, round).await?;
+            }
             match run_blocking(move || open.record_progress(&*device).map(|()| open)).await {
                 // Another process has advanced the witness since it was loaded.
                 Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}

@@ -92,6 +92,17 @@ pub(crate) fn proves_outcome(known: &Witness, task: &Task, round: RoundNumber) -
     })
 }
 
+/// Returns the round of the witnessed outcome, if an outcome of `later_round` would replace that one
+/// without naming it. The caller must first check the service's outcome of the returned round.
+pub fn find_unlinked_round(
+    known: &Witness,
+    task: &Task,
+    later_round: RoundNumber,
+) -> Option<RoundNumber> {
+    let held = &known.outcome.as_ref()?.statement.descriptor;
+    (held.task_digest == task.digest() && held.round.next() < later_round).then_some(held.round)
+}
+
 /// Checks that an aggregator whose latest outcome is `last_outcome` is not behind `known`.
 ///
 /// Only a reply that has just arrived must pass, since the witness may advance afterwards.

@@ -371,3 +371,38 @@ fn a_round_that_is_known_to_have_a_certificate_is_never_a_gap() {
         );
     }
 }
+
+#[test]
+fn a_fork_that_is_two_outcomes_ahead_gets_the_witness() {
+    let app = App::create();
+    let build_service = |first: onesum_protocol::Outcome| {
+        let mut outcomes = vec![first];
+        for number in [2, 3] {
+            let round = app.fixture.derive_round(RoundNumber(number));
+            let previous_digest = outcomes.last().unwrap().digest();
+            outcomes.push((app.fixture).build_aborted_outcome(
+                &round,
+                previous_digest,
+                &MemberList::default(),
+            ));
+        }
+        Service::new(&app.fixture, RoundNumber(4), &outcomes)
+    };
+    let first = build_first_outcome(&app.fixture);
+    Service::new(&app.fixture, ROUND, &[first])
+        .find_round(&app)
+        .unwrap();
+
+    let mut forked = first;
+    forked.list_digest.0[0] ^= 1;
+    let participant = app.launch();
+    for step in [
+        participant.find_round(),
+        participant.download_result(3, false).unwrap(),
+    ] {
+        let mut fork = build_service(forked);
+        assert_error!(fork.run_transfer(&app, step), Rollback);
+        assert_eq!(fork.witnesses.len(), app.config.urls.len());
+    }
+    build_service(first).find_round(&app).unwrap();
+}

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Credential, Device, PublicKey, SigningKey, Task, Witness};
+use onesum_protocol::{Credential, Device, PublicKey, RoundNumber, SigningKey, Task, Witness};
 use onesum_tensors::Guarantee;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -25,7 +25,7 @@ use crate::{ClientError, FileError, lock_file};
 
 const VERSION: u32 = 4;
 
-/// Version 4 changed only the attempts, so a device of release 0.3 can use a newly enrolled file.
+/// Version 4 changed only the attempts and added `ended_epochs`, so a device of release 0.3 can use a newly enrolled file.
 const VERSION_WITHOUT_ATTEMPTS: u32 = 3;
 
 /// About 500,000 attempts: one in every 180 s round for almost three years.
@@ -198,6 +198,13 @@ impl DeviceFile {
 }
 
 impl WitnessStore for DeviceFile {
+    fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(self
+            .read_contents()?
+            .witnesses
+            .has_witnessed_outcome(task, round))
+    }
+
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
         Ok(self.read_contents()?.witnesses.get_witness(task))
     }
@@ -237,6 +244,12 @@ impl DeviceStore for DeviceFile {
 pub struct WitnessFile(pub PathBuf);
 
 impl WitnessStore for WitnessFile {
+    fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(Contents::read(&self.0)?
+            .witnesses
+            .has_witnessed_outcome(task, round))
+    }
+
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
         Ok(Contents::read(&self.0)?.witnesses.get_witness(task))
     }
@@ -388,7 +401,7 @@ impl Contents {
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
         self.version = match self.history.attempts() {
-            [] => VERSION_WITHOUT_ATTEMPTS,
+            [] if !self.witnesses.has_ended_epochs() => VERSION_WITHOUT_ATTEMPTS,
             _ => VERSION,
         };
         self.binding = Some(binding);

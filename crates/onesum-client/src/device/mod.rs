@@ -10,7 +10,7 @@ mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, Task, Witness};
+use onesum_protocol::{Device, RoundNumber, Task, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
@@ -19,6 +19,7 @@ pub use generation::TrainingToken;
 pub use history::{Attempt, History};
 pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
 
+use crate::witness::proves_outcome;
 use crate::{ClientError, FileError};
 
 /// Where a device's [`Witnesses`] live. Calls may block.
@@ -28,6 +29,11 @@ pub trait WitnessStore: Send + Sync + 'static {
 
     /// Applies [`Witnesses::update_witness`] atomically. The change is durable when this returns `Ok`.
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError>;
+
+    /// See [`Witnesses::has_witnessed_outcome`]. The default knows only the present witness.
+    fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(proves_outcome(&self.load_witness(task)?, task, round))
+    }
 }
 
 /// Where a device's state lives. Calls may block.
@@ -75,6 +81,10 @@ impl MemoryDevice {
 }
 
 impl WitnessStore for MemoryDevice {
+    fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
+        Ok(self.witnesses.lock().has_witnessed_outcome(task, round))
+    }
+
     fn load_witness(&self, task: &Task) -> Result<Witness, ClientError> {
         Ok(self.witnesses.lock().get_witness(task))
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{ClientError, ClientOptions, Wait};
+use onesum_client::{ClientError, ClientOptions, DeviceStore, Wait};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep};
@@ -127,6 +127,18 @@ async fn a_witnessed_round_is_never_reported_as_a_gap() {
         assert_eq!(expect_refusal(result), ErrorCode::OutcomeLost);
         expect_gap(fetch_result(&recovered, PUBLISHED_ROUND.next()).await);
     }
+    let client = recovered.build_client(1).with_device(device.clone());
+    let lookup = client.fetch_receipt(PUBLISHED_ROUND, device.device().id());
+    assert_eq!(expect_refusal(lookup.await), ErrorCode::OutcomeLost);
+
+    // An outcome of the new epoch replaces the witnessed one.
+    recovered.abort_round();
+    (client
+        .fetch_outcome(RoundNumber(FIRST_ROUND), Wait::NonBlocking)
+        .await)
+        .unwrap();
+    let result = fetch_result(&recovered, PUBLISHED_ROUND).await;
+    assert_eq!(expect_refusal(result), ErrorCode::OutcomeLost);
 }
 
 #[tokio::test(start_paused = true)]

@@ -319,3 +319,24 @@ async fn an_upload_is_not_resumed_at_a_service_that_was_reverted_meanwhile() {
     assert_eq!(reverted.count_members(), 0);
     assert_eq!(reverted.state.lock().witnesses.len(), NODE_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_two_outcomes_ahead_gets_the_witness_and_no_upload() {
+    let (mock, copy) = (Mock::new(1), Mock::new(1));
+    let device = witness_first_outcome(&mock).await;
+    copy.state.lock().ratchet_id = 1;
+    for _ in 0..3 {
+        mock.abort_round();
+        copy.abort_round();
+    }
+    expect_rollback(submit_value(&copy, &device, 1).await);
+    assert_eq!(copy.state.lock().witnesses.len(), NODE_COUNT);
+    let client = copy.build_client(1).with_device(device.clone());
+    expect_rollback(
+        client
+            .fetch_outcome(RoundNumber(3), Wait::NonBlocking)
+            .await,
+    );
+    assert!(device.load_history().unwrap().attempts().is_empty());
+    submit_value(&mock, &device, 1).await.unwrap();
+}
