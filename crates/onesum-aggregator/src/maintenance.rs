@@ -41,6 +41,7 @@ const CONCURRENT_CALL_COUNT: usize = 4;
 pub(crate) struct Maintenance {
     pub lease: Lease,
     pub task: Task,
+    pub node_name: String,
     pub retained_rounds: u64,
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
@@ -196,7 +197,7 @@ impl Maintenance {
         self.checkpoints
             .delete_where(CHECKPOINTS, is_finished)
             .await?;
-        self.delete_expired_results(Arc::clone(&head)).await?;
+        self.delete_expired_results().await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         self.repair_directory(RESULTS).await?;
@@ -223,14 +224,20 @@ impl Maintenance {
         Ok(())
     }
 
-    async fn delete_expired_results(&self, mut head: Arc<Head>) -> Result<()> {
+    async fn delete_expired_results(&self) -> Result<()> {
+        // A restored ledger can hold an earlier, smaller setting until this node has replaced it.
+        let has_own_setting =
+            |head: &Head| (head.retention).has_setting(&self.node_name, self.retained_rounds);
+        let mut head = self.view.wait_for(has_own_setting).await;
         while !head.is_retention_recorded() {
             let transaction = head.put_retention(Transaction::new(), &head.retention);
             match self.ledger.commit(transaction).await {
                 Ok(CommitStatus::Applied(_)) => break,
-                Ok(CommitStatus::Conflict) => head = self.view.refresh().await?,
-                // The disk may be full, and only the deletion frees it. The boundary still follows
-                // from the record, since a change of a setting first records the boundary.
+                Ok(CommitStatus::Conflict) => {
+                    self.view.refresh().await?;
+                    head = self.view.wait_for(has_own_setting).await;
+                }
+                // The disk may be full, and only the deletion frees it.
                 Err(error) => {
                     self.failures.back_off("maintain", error.into()).await?;
                     break;

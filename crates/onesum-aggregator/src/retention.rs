@@ -1,6 +1,6 @@
 //! Keeps this node's `retained_rounds` in the ledger's retention record.
 
-use onesum_storage::{CommitStatus, Ledger};
+use onesum_storage::{CommitStatus, Ledger, Transaction};
 
 use crate::config::Settings;
 use crate::error::Result;
@@ -18,19 +18,24 @@ impl RetentionWriter<'_> {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
         loop {
-            let pending_round = self.view.wait_for(|_| true).await.pending_round();
+            let head = self.view.wait_for(|_| true).await;
             (self
                 .failures
                 .retry_step("retention", || self.renew_setting()))
             .await?;
-            self.view.wait_for_outcome(pending_round).await;
+            self.view
+                .wait_for(|later| {
+                    later.pending_round() != head.pending_round()
+                        || later.retention != head.retention
+                })
+                .await;
         }
     }
 
     async fn renew_setting(&self) -> Result<()> {
         let (settings, mut head) = (self.settings, self.view.wait_for(|_| true).await);
         loop {
-            let mut retention = head.retention.clone();
+            let mut retention = head.get_recorded_retention();
             let (task, pending_round) = (&settings.trust.task, head.pending_round());
             if !retention.renew_setting(
                 &settings.name,
@@ -40,8 +45,7 @@ impl RetentionWriter<'_> {
             ) {
                 return Ok(());
             }
-            // A raised setting must not replace the boundary of a later outcome.
-            let transaction = head.put_retention(head.require_pending_round(), &retention);
+            let transaction = head.put_retention(Transaction::new(), &retention);
             if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
                 return Ok(());
             }

@@ -90,6 +90,12 @@ impl StorageAdmin {
         (Head::read(&*self.admin.ledger, &self.task).await?).ok_or(AggregatorError::EmptyLedger)
     }
 
+    /// Returns the path or URL of store `id`, unless that is removed or unknown.
+    pub fn find_store_name(&self, id: StoreId) -> Option<String> {
+        let mut stores = self.blobs.stores().list_handles().into_iter();
+        Some(stores.find(|store| store.id() == id)?.name().to_owned())
+    }
+
     /// Counts the stores of the archive, and all stores.
     pub fn count_stores(&self) -> (usize, usize) {
         let (ids, archive_length) = self.blobs.stores().list_ids();

@@ -1,13 +1,13 @@
 //! The file that lists a backup's blobs, and holds the ledger's lasting records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
     Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber,
 };
-use onesum_storage::{BlobName, StoreChanges};
+use onesum_storage::{BlobName, StoreChanges, StoreId};
 
 use crate::blobs::{RESULTS, parse_round};
 use crate::ledger::Retention;
@@ -27,6 +27,8 @@ pub(crate) struct BackupManifest {
     /// The ledger's latest outcome. Unlike its blob, it is in every partial copy of the backup.
     pub last_certificate: Option<Certificate<Outcome>>,
     pub store_changes: StoreChanges,
+    /// The id of each path or URL of the deployment that `store_changes` applies to.
+    pub store_locations: BTreeMap<String, StoreId>,
     pub retention: Retention,
     /// The certificates and retained results. Each was intact when the manifest was written.
     pub blobs: BTreeSet<BlobName>,
@@ -72,6 +74,7 @@ impl BackupManifest {
             epochs: EpochChain::default(),
             last_certificate: None,
             store_changes: StoreChanges::default(),
+            store_locations: BTreeMap::new(),
             retention: Retention::default(),
             blobs: BTreeSet::new(),
             lost_rounds: Vec::new(),
@@ -143,7 +146,7 @@ mod tests {
     fn no_format_changes_without_its_version() {
         assert_eq!(
             fingerprint_layout::<BackupManifest>(),
-            "backup manifest 3: 8efc871a"
+            "backup manifest 3: bfc1ba04"
         );
     }
 

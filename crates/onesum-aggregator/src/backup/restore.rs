@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use onesum_protocol::Witness;
-use onesum_storage::{CommitStatus, open_ledger};
+use onesum_storage::{CommitStatus, StoreChanges, open_ledger};
 
 use super::contents::{BackupReport, Contents, copy_blobs};
 use super::directory::BackupDirectory;
@@ -23,6 +23,8 @@ pub struct RestoreReport {
     pub backup: Option<BackupReport>,
     /// Whether the ledger became the task's.
     pub is_ledger_adopted: bool,
+    /// Whether the backup's added and removed stores were left out, since `stores` is another list.
+    pub has_unused_store_changes: bool,
 }
 
 impl StorageAdmin {
@@ -49,6 +51,7 @@ impl StorageAdmin {
     ) -> Result<RestoreReport> {
         self.binder.check_store_tasks().await?;
         let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
+        let mut has_unused_store_changes = false;
         if let Some(directory) = directory {
             let backup = BackupDirectory::open(directory)?;
             manifest = backup.read_manifest(&self.task)?;
@@ -61,6 +64,7 @@ impl StorageAdmin {
             {
                 manifest.retention = Retention::default();
             }
+            has_unused_store_changes = self.select_store_changes(&mut manifest);
             let retention = self.restore_settings(&manifest).await?;
             self.record_witnesses(&backup, &manifest).await?;
             self.apply_configured_retention(&mut manifest);
@@ -91,6 +95,7 @@ impl StorageAdmin {
         Ok(RestoreReport {
             backup: report,
             is_ledger_adopted,
+            has_unused_store_changes,
         })
     }
 
@@ -119,13 +124,25 @@ impl StorageAdmin {
         history.record_stored_certificate().await
     }
 
+    /// Gives the stores their ids from `manifest`. Drops its changes if they are relative to another
+    /// list than `stores`, as in a drill or after an edit, and returns whether there were any.
+    fn select_store_changes(&self, manifest: &mut BackupManifest) -> bool {
+        let stores = self.blobs.stores();
+        for (location, &id) in &manifest.store_locations {
+            stores.assign_id(location, id);
+        }
+        !stores.has_configured_order(&manifest.store_locations)
+            && std::mem::take(&mut manifest.store_changes) != StoreChanges::default()
+    }
+
     /// Merges the store changes and the retention of `manifest` into the ledger, and returns the
     /// merged retention.
     async fn restore_settings(&self, manifest: &BackupManifest) -> Result<Retention> {
         (self.ledger_admin.initialize_ledger(self.round_duration)).await?;
         loop {
             let head = self.read_head().await?;
-            let (mut changes, mut retention) = (head.get_store_changes(), head.retention.clone());
+            let (mut changes, mut retention) =
+                (head.get_store_changes(), head.get_recorded_retention());
             changes.merge(&manifest.store_changes);
             retention.merge(&manifest.retention);
             self.blobs.stores().apply_changes(&changes)?;

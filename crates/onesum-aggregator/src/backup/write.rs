@@ -3,13 +3,16 @@
 use std::path::Path;
 
 use onesum_protocol::{Document, Task};
+use onesum_storage::StoreId;
 
 use super::contents::{BackupReport, copy_blobs, group_rounds};
 use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
 use crate::error::Result;
-use crate::ledger::{Head, Retention, read_reinstated_devices, read_revoked_devices};
+use crate::ledger::{
+    Head, Retention, read_reinstated_devices, read_revoked_devices, read_store_locations,
+};
 use crate::storage_admin::StorageAdmin;
 
 /// Which sums and member lists [`StorageAdmin::write_backup`] leaves in a backup.
@@ -112,7 +115,19 @@ impl StorageAdmin {
             let reason = format!("it has {records} that the ledger lost; restore it first");
             return Err(backup.describe_error(reason));
         }
-        manifest.store_changes.merge(&previous.store_changes);
+        let stores = self.blobs.stores();
+        if stores.has_configured_order(&previous.store_locations) {
+            manifest.store_changes.merge(&previous.store_changes);
+            manifest.store_locations = previous.store_locations;
+        }
+        // A store that an earlier release removed has no record, and is known only by its index.
+        (manifest.store_locations).extend(
+            stores
+                .list_configured_names()
+                .into_iter()
+                .zip((0..).map(StoreId)),
+        );
+        (manifest.store_locations).extend(read_store_locations(&*self.admin.ledger).await?);
         manifest.retention.merge(&previous.retention);
         self.apply_configured_retention(&mut manifest);
         let certificates = (previous.last_certificate.into_iter()).chain(manifest.last_certificate);

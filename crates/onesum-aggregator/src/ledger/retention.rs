@@ -62,6 +62,11 @@ impl Retention {
         self
     }
 
+    pub fn has_setting(&self, node_name: &str, retained_rounds: u64) -> bool {
+        (self.settings.get(node_name))
+            .is_some_and(|setting| setting.retained_rounds == retained_rounds)
+    }
+
     /// Sets or renews the `retained_rounds` of node `node_name`. Returns `false` if neither is due.
     pub fn renew_setting(
         &mut self,
@@ -84,12 +89,14 @@ impl Retention {
         is_due
     }
 
-    /// Takes the later boundary, and each node's later setting.
+    /// Takes the later boundary, and each node's larger setting.
     pub fn merge(&mut self, other: &Self) {
         self.first_retained_round = self.first_retained_round.max(other.first_retained_round);
         for (node_name, &setting) in &other.settings {
             let own = self.settings.entry(node_name.clone()).or_insert(setting);
-            if own.renewed_round < setting.renewed_round {
+            if (own.retained_rounds, own.renewed_round)
+                < (setting.retained_rounds, setting.renewed_round)
+            {
                 *own = setting;
             }
         }

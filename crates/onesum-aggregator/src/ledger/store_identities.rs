@@ -1,6 +1,6 @@
 //! The records of which store has each id.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::Document;
@@ -62,12 +62,20 @@ impl StoredIdentity {
 
 /// Gives each recorded location its id in `stores`, so that the order of a node's list does not matter.
 pub(crate) async fn assign_recorded_ids(ledger: &dyn Ledger, stores: &StoreSet) -> Result<()> {
-    for record in ledger.scan(keys::STORE_IDENTITY_PREFIX, "").await? {
-        if let Ok(id) = record.key[keys::STORE_IDENTITY_PREFIX.len()..].parse() {
-            for location in Versioned::<StoreIdentity>::decode(&record)?.value.locations {
-                stores.assign_id(&location, id);
-            }
-        }
+    for (location, id) in read_store_locations(ledger).await? {
+        stores.assign_id(&location, id);
     }
     Ok(())
+}
+
+/// Reads the id of each recorded path or URL.
+pub(crate) async fn read_store_locations(ledger: &dyn Ledger) -> Result<BTreeMap<String, StoreId>> {
+    let mut ids = BTreeMap::new();
+    for record in ledger.scan(keys::STORE_IDENTITY_PREFIX, "").await? {
+        if let Ok(id) = record.key[keys::STORE_IDENTITY_PREFIX.len()..].parse::<StoreId>() {
+            let locations = Versioned::<StoreIdentity>::decode(&record)?.value.locations;
+            ids.extend(locations.into_iter().map(|location| (location, id)));
+        }
+    }
+    Ok(ids)
 }

@@ -128,7 +128,10 @@ impl StoreBinder {
     /// Gives `store` the id in its binding, from the next [`StoreSet::apply_changes`] on. Returns
     /// whether that call is needed.
     pub(super) fn adopt_bound_id(&self, store: &StoreHandle, inspection: &Inspection) -> bool {
-        (inspection.find_bound_id())
+        // A binding with another id at a recorded location is that of a copied disk.
+        let is_recorded = (inspection.identity.value())
+            .is_some_and(|identity| identity.locations.contains(&inspection.location));
+        (inspection.find_bound_id().filter(|_| !is_recorded))
             .is_some_and(|id| self.stores.assign_id(store.name(), id) && id != store.id())
     }
 

@@ -59,6 +59,19 @@ impl StoreBinder {
                         {
                             return Err(describe_mismatch(&store, mismatch));
                         }
+                        Err(mismatch)
+                            if !self
+                                .stores
+                                .list_configured_names()
+                                .iter()
+                                .any(|name| name == store.name()) =>
+                        {
+                            return Err(AggregatorError::Config(format!(
+                                "{} at {} was added by `onesum add-store`, and is taken over only if `stores` lists it: {mismatch}",
+                                store.id(),
+                                store.name()
+                            )));
+                        }
                         Err(_) => inspection.replace_recorded_store(),
                     }
                     self.bind_store(&store, &inspection).await.map(|()| true)

@@ -226,7 +226,9 @@ impl StoreSet {
         let mut candidates: Vec<_> = (self.0.configured.iter().zip(0..=u16::MAX))
             .map(|(backend, index)| (known_ids.get(&backend.get_name()), index, backend))
             .collect();
-        candidates.sort_by_key(|(known_id, ..)| known_id.is_none());
+        candidates.sort_by_key(|&(known_id, index, _)| {
+            (known_id.is_none(), known_id != Some(&StoreId(index)))
+        });
         let mut backends = BTreeMap::new();
         for (known_id, index, backend) in candidates {
             let unused_ids = ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId))
@@ -243,6 +245,24 @@ impl StoreSet {
     /// the next [`Self::apply_changes`] on. Returns `false` if `name` already had that assignment.
     pub fn assign_id(&self, name: &str, id: StoreId) -> bool {
         self.0.assigned_ids.lock().insert(name.to_owned(), id) != Some(id)
+    }
+
+    /// Lists the path or URL of each configured store, including those that are removed.
+    pub fn list_configured_names(&self) -> Vec<String> {
+        (self.0.configured.iter().map(|backend| backend.get_name())).collect()
+    }
+
+    /// Returns whether each configured URL has its index as its id in `ids`. A directory's path differs
+    /// between nodes, so it matches any directory.
+    pub fn has_configured_order(&self, ids: &BTreeMap<String, StoreId>) -> bool {
+        (self.0.configured.iter().zip((0..=u16::MAX).map(StoreId))).all(|(backend, id)| {
+            match backend.get_path() {
+                Some(_) => ids
+                    .iter()
+                    .any(|(name, &other)| other == id && name.starts_with('/')),
+                None => ids.get(&backend.get_name()) == Some(&id),
+            }
+        })
     }
 
     /// Makes the calls to each current and later store wait for [`StoreHandle::set_access`].

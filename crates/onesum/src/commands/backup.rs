@@ -73,6 +73,11 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
             .restore_storage(directory.as_deref(), lost_revocations, foreign_stores)
             .await
     })?;
+    if report.has_unused_store_changes {
+        print_line(
+            "stores: this config lists others than the backup, whose added and removed stores are ignored",
+        )?;
+    }
     print_line(match report.is_ledger_adopted {
         true => "ledger: adopted; aggregators on any other ledger stop",
         false => "ledger: already the task's",

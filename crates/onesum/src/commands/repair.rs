@@ -62,9 +62,9 @@ pub fn run_removal(
     let config = aggregator.load_config()?;
     let display = ProgressDisplay::start();
     display.show_step(format!("moving the blobs of {id}"));
-    let report = runtime::block_on(async {
+    let (name, report) = runtime::block_on(async {
         let admin = StorageAdmin::connect(&config).await?;
-        Ok(admin.remove_store(id).await?)
+        Ok((admin.find_store_name(id), admin.remove_store(id).await?))
     })?;
     display.finish();
 
@@ -74,7 +74,10 @@ pub fn run_removal(
             "another store lacks a blob, so {id} is still read; keep its disk, and run this command again"
         );
     }
-    print_line(format_args!("{id} is removed, and can be stopped"))?;
+    let location = name.map(|name| format!(" ({name})")).unwrap_or_default();
+    print_line(format_args!(
+        "{id} is removed, and can be stopped{location}"
+    ))?;
     Ok(ExitCode::SUCCESS)
 }
 
