@@ -58,5 +58,5 @@ spec:
       spec:
         accessModes: [ReadWriteOncePod]
         resources:
-          # The retained rounds of the default task take about 14 GB with their models.
+          # The retained rounds of the default task take up to 17 GB with their models.
           requests: {storage: 50Gi}

@@ -1,4 +1,4 @@
-"""C11, H2 (known fault): `overloaded` costs a Kotlin device at most ten bodies, and changes its Onesum-Route.
+"""`overloaded` costs a Kotlin device at most ten bodies, and changes its Onesum-Route.
 
 A proxy refuses the first 12 uploads with `overloaded`, before the body if the request has Expect. The control refuses none.
 """

@@ -1,4 +1,4 @@
-"""C5 (known fault): `hasTimeForUpload` is false for a round whose deadline has passed.
+"""`hasTimeForUpload` is false for a round whose deadline has passed.
 
 Rounds last 8 s, and the app asks 20 s after it found the round. The control asks at once.
 """

@@ -1,4 +1,4 @@
-"""C25 (known fault): a Kotlin upload to an aggregator that stops reading ends with `Unavailable`.
+"""A Kotlin upload to an aggregator that stops reading ends with `Unavailable`.
 
 The only aggregator gets SIGSTOP before the upload, and maxFailureCount is 1. The control does not pause it.
 """
