@@ -240,10 +240,8 @@ impl SeedPlan {
                 .draw_list(BURSTS_PER_SEED, Planner::draw_burst)
                 .concat(),
         );
-        // The fault model allows one such replica. It would change the capacity of the replicas.
-        if profile != Profile::Overload {
-            faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
-        }
+        // The fault model allows one such replica.
+        faults.extend(planner.draw_list(0..2, Planner::draw_validation_fault));
         let mut assignments = planner.draw_list(0..5, |planner| {
             (planner.draw_trigger(0.3), planner.choose(&[0, 0, 1, 1, 2]))
         });

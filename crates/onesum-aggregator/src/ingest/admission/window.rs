@@ -76,7 +76,8 @@ impl Window {
         let is_stalled = (self.pending.first_key_value())
             .is_some_and(|(_, oldest)| self.target.is_late(oldest.completed_at.elapsed()));
         match is_stalled {
-            true => self.count_recent_verdicts(),
+            // New uploads compete with the late ones for the CPU, so a whole window would double their wait.
+            true => self.count_recent_verdicts() / 2,
             false => self.capacity,
         }
         .max(MIN_WINDOW_SIZE)
