@@ -3,10 +3,10 @@
 //! The cursor is the request's id, so it survives the process without a write to disk. Nothing that
 //! correctness needs is in it: losing it costs one lookup.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onesum_client::{ClientError, RequestError};
+use onesum_client::{AbsenceClaim, ClientError, RequestError};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Digest, ModelDigest, RoundNumber};
 use serde::{Deserialize, Serialize};
@@ -106,9 +106,12 @@ pub(crate) struct Cursor {
     /// The URLs that have confirmed the witness.
     #[serde(default)]
     witnessed_url_indexes: Vec<u32>,
-    /// The URL of each absence claim since the last success.
+    /// The URL and the kind of each absence claim since the last success.
     #[serde(default)]
-    absence_url_indexes: Vec<u32>,
+    absence_claims: Vec<(u32, AbsenceClaim)>,
+    /// The URLs that were left although they answered.
+    #[serde(default)]
+    skipped_url_count: u32,
     /// Whether no earlier request of the upload exists, so none can still be accepted.
     #[serde(default)]
     pub(crate) is_first_request: bool,
@@ -144,7 +147,8 @@ impl Cursor {
             confirmed_round: None,
             rollback: None,
             witnessed_url_indexes: Vec::new(),
-            absence_url_indexes: Vec::new(),
+            absence_claims: Vec::new(),
+            skipped_url_count: 0,
             is_first_request: false,
             delay: Duration::ZERO,
         }
@@ -214,9 +218,9 @@ impl Cursor {
         retry_after: Option<Duration>,
         limits: RetryLimits,
     ) -> Result<()> {
-        let is_unconfirmed = match error.is_absence_claim() {
-            true => !self.confirm_absence(limits),
-            false => {
+        let is_unconfirmed = match error.to_absence_claim() {
+            Some(claim) => !self.confirm_absence(claim, limits),
+            None => {
                 let is_refusal = !error.is_retryable()
                     && !matches!(error.code(), None | Some(ErrorCode::NotFound));
                 is_refusal && self.leave_caches(limits)
@@ -247,21 +251,33 @@ impl Cursor {
 
     /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.
     /// Otherwise the next request goes to another aggregator.
-    pub(crate) fn confirm_absence(&mut self, limits: RetryLimits) -> bool {
+    pub(crate) fn confirm_absence(&mut self, claim: AbsenceClaim, limits: RetryLimits) -> bool {
         if self.leave_caches(limits) {
             return false;
         }
         let (url_index, url_count) = (self.url_index % limits.url_count, limits.url_count as usize);
-        self.absence_url_indexes.push(url_index);
+        self.absence_claims.push((url_index, claim));
         (self.is_at_prefix_holder, self.invalid_reply_count) = (false, 0);
         self.rotate_url(limits);
-        let indexes = &self.absence_url_indexes;
-        let claimant_count = indexes.iter().collect::<BTreeSet<_>>().len();
-        let claim_count = indexes.iter().filter(|&&index| index == url_index).count();
+        let latest_claims: BTreeMap<_, _> = self.absence_claims.iter().copied().collect();
+        let leading = AbsenceClaim::find_most_frequent(latest_claims.values().copied());
+        let Some((claimant_count, _)) = leading.filter(|&(_, kind)| kind == claim) else {
+            return false;
+        };
+        let claim_count = (self.absence_claims.iter())
+            .filter(|(index, _)| *index == url_index)
+            .count();
         // The URLs take turns, so all were asked between two claims of one.
-        claimant_count >= url_count
+        latest_claims.len() >= url_count
             || (2 * claimant_count > url_count && claim_count > 1)
             || claim_count >= MAX_ABSENCE_CLAIM_COUNT
+    }
+
+    /// Moves to the next URL, and returns whether it has yet to be skipped.
+    pub(crate) fn skip_url(&mut self, limits: RetryLimits) -> bool {
+        self.rotate_url(limits);
+        self.skipped_url_count = self.skipped_url_count.saturating_add(1);
+        self.skipped_url_count < limits.url_count
     }
 
     /// Sends the rest of the transfer to the aggregators. Returns whether it was at a cache.

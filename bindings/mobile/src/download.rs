@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use onesum_client::{
-    ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
+    AbsenceClaim, ClientError, Gap, RequestError, WitnessStore, check_status, compute_list_size,
     find_previous_round, record_progress, requires_inclusion_proof, verify_outcome,
     verify_outcome_reply, verify_proof,
 };
@@ -137,7 +137,7 @@ impl Participant {
                 cursor.record_success();
             }
             Err(RequestError::RoundInGap(_)) => {
-                if cursor.confirm_absence(self.limits) {
+                if cursor.confirm_absence(AbsenceClaim::Gap, self.limits) {
                     self.store.write(round, GAP_KIND, &[])?;
                     return Ok(Step::Downloaded { round: round.0 });
                 }

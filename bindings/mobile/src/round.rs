@@ -72,6 +72,11 @@ impl Participant {
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let error = match self.verify_round_reply(&mut cursor, reply)? {
+            Ok(ControlFlow::Continue(round))
+                if round.0.has_untrusted_receipt_key() && cursor.skip_url(self.limits) =>
+            {
+                return Ok(self.request_round(&cursor));
+            }
             Ok(ControlFlow::Break(step)) => return Ok(step),
             Ok(ControlFlow::Continue(round)) => {
                 return Ok(Step::RoundFound {

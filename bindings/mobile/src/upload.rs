@@ -247,9 +247,9 @@ impl Participant {
         let step = match reply {
             Ok((status, body)) => {
                 let trust = self.load_trust()?;
-                if check_round_status(&trust.task, ticket.round, status, &body)
-                    .is_err_and(|error| error.is_absence_claim())
-                    && !cursor.confirm_absence(self.limits)
+                if let Err(error) = check_round_status(&trust.task, ticket.round, status, &body)
+                    && let Some(claim) = error.to_absence_claim()
+                    && !cursor.confirm_absence(claim, self.limits)
                 {
                     return Ok(self.request_lookup(cursor, ticket));
                 }

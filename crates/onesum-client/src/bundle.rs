@@ -174,6 +174,9 @@ impl Bundle {
     /// Writes the bundle to `directory`, in place of an older one. After a crash or an error, the
     /// older or the new bundle is there.
     pub fn write(&self, directory: &Path, task: &Task) -> Result<(), ClientError> {
+        // A path such as `missing/../other` resolves only once its parents exist.
+        fs::create_dir_all(get_parent_directory(directory))
+            .map_err(|cause| FileError::new("write", directory, cause))?;
         Self::check_destination(directory)?;
         let result = self
             .files
@@ -225,7 +228,6 @@ fn replace_directory<'a>(
     // A rename needs the real directory, not a link to it or a path that ends in `.`.
     let directory = fs::canonicalize(directory).unwrap_or_else(|_| directory.into());
     let parent = get_parent_directory(&directory);
-    fs::create_dir_all(parent)?;
     let scratch = tempfile::tempdir_in(parent)?;
     let staged = scratch.path().join("new");
     fs::create_dir(&staged)?;

@@ -239,6 +239,28 @@ pub enum RequestError {
     UnprovenGap(RoundNumber),
 }
 
+/// Why an aggregator says that a round or its files do not exist. A later variant excuses less, and so
+/// wins a tie.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub enum AbsenceClaim {
+    /// A recovery gave the round up.
+    Gap,
+    /// The files have passed their retention.
+    Expired,
+    /// The stores lost them.
+    Lost,
+}
+
+impl AbsenceClaim {
+    /// Returns the most frequent of `claims`, one from each aggregator, after its count.
+    pub fn find_most_frequent(claims: impl Iterator<Item = Self> + Clone) -> Option<(usize, Self)> {
+        let count_claims = |kind| claims.clone().filter(|&claim| claim == kind).count();
+        claims.clone().map(|kind| (count_claims(kind), kind)).max()
+    }
+}
+
 impl RequestError {
     /// Whether the same request to the same URL may succeed later.
     pub fn is_retryable(&self) -> bool {
@@ -275,11 +297,17 @@ impl RequestError {
     /// Whether the reply says that a round's certificate or files do not exist. That is unsigned, and
     /// any aggregator that serves them disproves it, so ask the others before believing it.
     pub fn is_absence_claim(&self) -> bool {
-        matches!(self, Self::RoundInGap(_))
-            || matches!(
-                self.code(),
-                Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
-            )
+        self.to_absence_claim().is_some()
+    }
+
+    /// Returns the kind of an [absence claim](Self::is_absence_claim).
+    pub fn to_absence_claim(&self) -> Option<AbsenceClaim> {
+        match (self, self.code()) {
+            (Self::RoundInGap(_), _) => Some(AbsenceClaim::Gap),
+            (_, Some(ErrorCode::ResultExpired)) => Some(AbsenceClaim::Expired),
+            (_, Some(ErrorCode::OutcomeLost)) => Some(AbsenceClaim::Lost),
+            _ => None,
+        }
     }
 
     /// Whether this is a fact about the round or the device, not about one URL.

@@ -71,9 +71,20 @@ impl Client {
         if let Some(receipt) = receipt {
             self.check_receipt(round, receipt).await?;
         }
-        let bundle = self
-            .download_bundle(&self.fetch_outcome(round, wait).await?)
-            .await?;
+        self.audit_outcome(&self.fetch_outcome(round, wait).await?, receipt)
+            .await
+    }
+
+    /// Like [`Self::audit_round`], for an outcome that the caller has fetched.
+    pub async fn audit_outcome(
+        &self,
+        outcome: &VerifiedOutcome,
+        receipt: Option<&Receipt>,
+    ) -> Result<(RoundResult, Bundle), ClientError> {
+        let (round, bundle) = (
+            outcome.outcome().round(),
+            self.download_bundle(outcome).await?,
+        );
         Ok((
             self.verify_files(bundle.files.clone(), round, receipt)
                 .await?,
@@ -321,8 +332,13 @@ impl Client {
         let Some(round) = find_previous_round(outcome) else {
             return Ok(None);
         };
-        // The outcome exists, so "pending" can only come from an aggregator that lags.
-        match self.fetch_outcome(round, Wait::UntilFinal).await {
+        let mut result = self.fetch_outcome(round, Wait::NonBlocking).await;
+        // The outcome exists, so "pending" comes from a cache, or from an aggregator that lags.
+        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending)) {
+            let client = self.bypass_caches().unwrap_or_else(|| self.clone());
+            result = client.fetch_outcome(round, Wait::UntilFinal).await;
+        }
+        match result {
             Err(ClientError::RoundInGap(gap)) => Err(gap.to_lost_outcome().into()),
             result => result.map(Some),
         }

@@ -149,6 +149,11 @@ impl OpenRound {
         (self.certificates.last_outcome.as_ref()).map(|last| last.statement.round())
     }
 
+    /// Whether this aggregator's receipts would not verify. Another aggregator's may.
+    pub fn has_untrusted_receipt_key(&self) -> bool {
+        self.untrusted_receipt_key.is_some()
+    }
+
     /// Whether the round is paused until the trainer assigns its model.
     pub fn is_awaiting_model(&self) -> bool {
         self.has_models && self.announced_model == ModelDigest::NONE

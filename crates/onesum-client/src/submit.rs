@@ -91,7 +91,12 @@ impl Client {
                 )
                 .await;
             if let Err(
-                ClientError::RoundPassed { .. } | ClientError::UpdateReused { receipt: None, .. },
+                ClientError::RoundPassed { .. }
+                | ClientError::WrongModel { .. }
+                | ClientError::ModelPending(_)
+                | ClientError::UntrustedReceiptKey(_)
+                | ClientError::Submission(SubmissionError::NotSelected(_))
+                | ClientError::UpdateReused { receipt: None, .. },
             ) = result
             {
                 // Another process may have saved the update since the history was loaded.
@@ -201,7 +206,13 @@ impl Client {
                 Ok(open)
             };
             let aggregators = self.with_witness(witness.clone());
-            let open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
+            let mut open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
+            for _ in 1..aggregators.urls().len() {
+                if open.has_untrusted_receipt_key() {
+                    aggregators.rotate_urls();
+                    open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
+                }
+            }
             let Some(device) = self.device.clone() else {
                 return Ok(open);
             };

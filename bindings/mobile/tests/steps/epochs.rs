@@ -406,3 +406,19 @@ fn a_fork_that_is_two_outcomes_ahead_gets_the_witness() {
     }
     build_service(first).find_round(&app).unwrap();
 }
+
+#[test]
+fn claims_of_a_loss_confirm_no_claim_of_a_gap() {
+    for gap_index in 0..3 {
+        let app = App::create();
+        let mut service = recover_with_certificates_in_gap(&app.fixture);
+        service.refusals = (app.config.urls.iter())
+            .map(|url| ([url.clone(), "/outcome".into()], ErrorCode::OutcomeLost))
+            .collect();
+        service.refusals[gap_index].1 = ErrorCode::RoundInGap;
+        // Each transfer starts at a random URL.
+        for _ in 0..10 {
+            assert!(download_abort_reason(&app, &mut service).is_err());
+        }
+    }
+}

@@ -315,3 +315,22 @@ fn padded_body_of_release_0_2_is_resent_without_its_padding() {
     let upload = expect_request(app.reply(&lookup, build_problem(ErrorCode::NoReceipt)));
     assert!(fs::read(upload.body_path.unwrap()).unwrap() == body);
 }
+
+#[test]
+fn an_untrusted_receipt_key_is_accepted_as_the_answer_only_from_the_last_url() {
+    let app = App::create();
+    let body = crate::announce_model(&app.fixture, ROUND, Default::default());
+    let mut current: onesum_protocol::api::CurrentRound = serde_json::from_slice(&body).unwrap();
+    current.receipt_key = Some(onesum_protocol::SigningKey::generate().public_key());
+    let mut step = Ok(app.launch().find_round());
+    let mut urls = std::collections::BTreeSet::new();
+    while let Ok(Step::Send { request }) = &step {
+        assert!(urls.insert(request.url.clone()));
+        step = app.reply(
+            request,
+            crate::build_reply(200, serde_json::to_vec(&current).unwrap()),
+        );
+    }
+    assert_eq!(urls.len(), app.config.urls.len());
+    assert!(matches!(step, Ok(Step::RoundFound { .. })));
+}

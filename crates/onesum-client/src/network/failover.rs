@@ -13,7 +13,7 @@ use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::Aggregators;
-use crate::{ClientError, Progress, RequestError, RollbackError, UrlFailure};
+use crate::{AbsenceClaim, ClientError, Progress, RequestError, RollbackError, UrlFailure};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
@@ -104,7 +104,8 @@ impl<'a> Failover<'a> {
         let is_overdue = (self.failing_since)
             .is_some_and(|since| ready_at.max(Instant::now()) - since >= self.retry_timeout);
         let has_tried_all = self.urls.iter().all(|state| state.last_error.is_some());
-        let is_absent = 2 * self.list_absence_claims().count() > self.urls.len();
+        let is_absent =
+            (self.find_leading_claim()).is_some_and(|(count, _)| 2 * count > self.urls.len());
         (!(is_overdue || is_absent) || !has_tried_all).then_some((url_index, ready_at))
     }
 
@@ -187,7 +188,16 @@ impl<'a> Failover<'a> {
         (state.is_excluded, state.last_error) = (true, Some(claim));
     }
 
-    fn list_absence_claims(&self) -> impl Iterator<Item = &RequestError> {
+    /// Returns a claim of the kind that most URLs have made, after their count.
+    fn find_leading_claim(&self) -> Option<(usize, &RequestError)> {
+        let kinds = (self.list_absence_claims()).filter_map(RequestError::to_absence_claim);
+        let (count, kind) = AbsenceClaim::find_most_frequent(kinds)?;
+        let claim =
+            (self.list_absence_claims()).find(|claim| claim.to_absence_claim() == Some(kind));
+        Some((count, claim?))
+    }
+
+    fn list_absence_claims(&self) -> impl Iterator<Item = &RequestError> + Clone {
         (self
             .urls
             .iter()
@@ -235,7 +245,7 @@ impl<'a> Failover<'a> {
     }
 
     pub(super) fn summarize_failures(&self) -> ClientError {
-        if let Some(claim) = self.list_absence_claims().next() {
+        if let Some((_, claim)) = self.find_leading_claim() {
             return claim.clone().into();
         }
         if let Some(rollback) = &self.rollback {

@@ -276,3 +276,19 @@ fn a_mutated_file_is_refused_or_gives_the_same_result() {
         fs::write(&path, original).unwrap();
     }
 }
+
+#[test]
+fn a_path_through_a_missing_directory_replaces_no_other_files() {
+    let (scenario, round) = (Scenario::new(), get_published_round());
+    fs::write(scenario.get_path("notes.txt"), "keep").unwrap();
+    let bundle = Bundle {
+        round: round.outcome.round(),
+        files: round.to_files(&scenario.fixture),
+    };
+    let directory = scenario.parent.path().join("missing/../results/bundle");
+    assert!(matches!(
+        bundle.write(&directory, &scenario.fixture.trust.task),
+        Err(ClientError::Bundle(BundleError::Occupied(_)))
+    ));
+    assert_eq!(fs::read(scenario.get_path("notes.txt")).unwrap(), b"keep");
+}

@@ -340,3 +340,45 @@ async fn the_refusals_of_a_whole_cohort_fit_the_reply_limit() {
     let refusals = mock.build_client(2).fetch_refusals(ROUND).await.unwrap();
     assert_eq!(refusals.len(), 500_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn absence_claims_confirm_only_those_of_their_own_kind() {
+    for pattern in ["node0 /sum", "node1 /sum"] {
+        for node_count in [2, NODE_COUNT] {
+            let mock = Mock::new(PUBLISHED_DIMENSION);
+            mock.publish_results();
+            mock.inject_always(pattern, Fault::Reject(ErrorCode::ResultExpired, None));
+            mock.inject_always("/sum", Fault::Reject(ErrorCode::OutcomeLost, None));
+            let client = mock.build_client(node_count);
+            let result = client.fetch_result(RoundNumber(2), None, Wait::NonBlocking);
+            assert_eq!(
+                result.await.unwrap_err().code(),
+                Some(ErrorCode::OutcomeLost)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_cannot_call_the_predecessor_of_a_finished_round_pending() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    mock.inject_always(
+        "node9 /1/outcome",
+        Fault::Reject(ErrorCode::OutcomePending, None),
+    );
+    let client = mock.build_cached_client();
+    let result = client.fetch_result(RoundNumber(2), None, Wait::NonBlocking);
+    let result = tokio::time::timeout(Duration::from_secs(60), result).await;
+    assert!(result.unwrap().unwrap().sum.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_s_chain_ends_only_if_every_aggregator_says_pending() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    let pending = Fault::Reject(ErrorCode::OutcomePending, None);
+    mock.inject_times("/outcome", NODE_COUNT - 1, pending);
+    let mut follower = (mock.build_client(NODE_COUNT)).follow_outcomes(RoundNumber::FIRST);
+    (follower.fetch_next_outcome(Wait::NonBlocking).await).unwrap();
+}

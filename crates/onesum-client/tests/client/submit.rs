@@ -1,11 +1,12 @@
 //! The choice of a round, and the rule that an update belongs to one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use onesum_client::{ClientError, DeviceStore, MemoryDevice, SubmitOptions};
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{CurrentRound, ErrorCode};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Device, Digest, Receipt, RoundNumber, SigningKey, SubmissionError};
 use tokio::time::{Instant, sleep, timeout};
@@ -415,4 +416,42 @@ async fn an_untrusted_receipt_key_leaves_the_update_unused() {
     assert_eq!(mock.count_members(), 0);
     assert!(device.load_history().unwrap().attempts().is_empty());
     assert!(error.to_string().contains("current trust file"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_aggregator_with_a_trusted_receipt_key_suffices() {
+    let mock = Mock::new(1);
+    let mut current: CurrentRound = serde_json::from_slice(&mock.describe_open_round()).unwrap();
+    current.receipt_key = Some(SigningKey::generate().public_key());
+    let reply = Fault::Answer(200, serde_json::to_vec(&current).unwrap());
+    mock.inject_times("/current", NODE_COUNT - 1, reply);
+    let (client, options) = (mock.build_client(NODE_COUNT), SubmitOptions::default());
+    (client.submit(mock.build_device(), [1], &options).await).unwrap();
+    let requests = mock.list_requests("/current").into_iter();
+    let lines: BTreeSet<_> = requests.map(|request| request.line).collect();
+    assert_eq!(lines.len(), NODE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overlapping_submission_gets_the_receipt_although_the_next_round_has_another_model() {
+    let (mock, options) = (Mock::new(1), SubmitOptions::default());
+    let (client, device) = (mock.build_client(1), mock.build_device());
+    mock.inject_once("/current", Fault::Hang);
+    let submit_update = || client.submit(device.clone(), [1], &options);
+    let (slow_result, ()) = tokio::join!(submit_update(), async {
+        sleep(Duration::from_secs(1)).await;
+        submit_update().await.unwrap();
+        mock.abort_round();
+        (mock.state.lock().models).insert(RoundNumber(2), crate::mock::PUBLISHED_MODEL);
+    });
+    assert!(
+        matches!(
+            slow_result,
+            Err(ClientError::UpdateReused {
+                receipt: Some(_),
+                ..
+            })
+        ),
+        "{slow_result:?}"
+    );
 }

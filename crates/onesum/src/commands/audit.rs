@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 }
             };
             let round = outcome.outcome().round();
-            let audit = skip_expired(client.audit_round(round, None, Wait::UntilFinal).await);
+            let audit = skip_expired(client.audit_outcome(&outcome, None).await);
             let summary = match audit.with_context(|| format!("round {round}"))? {
                 Some((result, _)) => {
                     audited_round = Some(round);
