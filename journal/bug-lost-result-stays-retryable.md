@@ -14,4 +14,4 @@ lookup answered `unavailable`.
 **Cost.** None.
 
 **Failed attempt.** The first fix passed a test of the list's download, but receipt lookups still said "retry". They pass through two caches, and
-only one wrapper of the error was removed. The original script showed that.
+only one wrapper of the error was removed. Repeating the original case showed that.
