@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber,
+    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
 };
 use onesum_storage::{BlobName, StoreChanges, StoreId};
 
 use crate::blobs::{RESULTS, parse_round};
-use crate::ledger::Retention;
+use crate::ledger::{Retention, SavedRevocations};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BackupManifest {
@@ -111,6 +111,17 @@ impl BackupManifest {
             is_earlier_version: true,
             ..Self::new(task_digest)
         })
+    }
+
+    /// Returns the revocations, for a ledger in the epoch of `task`.
+    pub fn to_revocations(&self, task: &Task) -> SavedRevocations<'_> {
+        SavedRevocations {
+            revoked_devices: &self.revoked_devices,
+            reinstated_devices: &self.reinstated_devices,
+            revocation_count: self.revocation_count,
+            is_of_earlier_epoch: self.pending_round < task.parameters().first_round
+                && task.epoch().is_some(),
+        }
     }
 
     /// Whether `name` is a result that has passed `retained_rounds`.

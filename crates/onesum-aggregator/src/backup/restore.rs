@@ -10,7 +10,7 @@ use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Retention, SavedRevocations};
+use crate::ledger::Retention;
 use crate::recovery::{LostRevocations, build_witness};
 use crate::results::read_latest_certificate;
 use crate::storage_admin::StorageAdmin;
@@ -78,11 +78,7 @@ impl StorageAdmin {
             report = Some(contents.build_report(&task, &manifest));
         }
         let adoption = self.ledger_admin.restore_ledger(
-            SavedRevocations {
-                revoked_devices: &manifest.revoked_devices,
-                reinstated_devices: &manifest.reinstated_devices,
-                revocation_count: manifest.revocation_count,
-            },
+            manifest.to_revocations(&self.task),
             self.round_duration,
             lost_revocations,
         );

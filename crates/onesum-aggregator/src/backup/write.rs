@@ -109,8 +109,13 @@ impl StorageAdmin {
         manifest.reinstated_devices = read_reinstated_devices(&*self.admin.ledger).await?;
         (manifest.reinstated_devices)
             .retain(|id| manifest.revoked_devices.binary_search(id).is_err());
-        let regression = (manifest.find_regression(&previous))
-            .or(has_lost_revocations(&head, &manifest, &previous).then_some("revocations"));
+        let lacks_revocations = has_lost_revocations(&head, &manifest, &previous)
+            || (previous
+                .to_revocations(task)
+                .has_unrestored_commands(&*self.admin.ledger))
+            .await?;
+        let regression =
+            (manifest.find_regression(&previous)).or(lacks_revocations.then_some("revocations"));
         if let Some(records) = regression {
             let reason = format!("it has {records} that the ledger lost; restore it first");
             return Err(backup.describe_error(reason));

@@ -6,6 +6,7 @@ use onesum_storage::{Ledger, Transaction};
 use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
 use super::records::{Clock, Lineage};
+use super::reinstatements::put_restored_count;
 use super::versioned::{Versioned, read_epoch_chain};
 use crate::error::Result;
 
@@ -38,6 +39,8 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
         unchanged = require_unchanged(unchanged, keys::LINEAGE, &head.lineage)
             .put(keys::LINEAGE, lineage.to_bytes());
     }
+    let revocation_count = head.map_or(0, |head| head.get_lineage().revocation_count);
+    unchanged = put_restored_count(unchanged, revocation_count);
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,

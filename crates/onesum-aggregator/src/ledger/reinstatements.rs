@@ -19,10 +19,22 @@ pub(crate) struct SavedRevocations<'a> {
     pub reinstated_devices: &'a [DeviceId],
     /// How many revoke commands they include.
     pub revocation_count: u64,
+    /// Whether they are from before the ledger's epoch. A recovery can lose commands, so the ledger's
+    /// count since then is of other commands than theirs.
+    pub is_of_earlier_epoch: bool,
 }
 
-/// The highest [`SavedRevocations::revocation_count`] that a restore has applied. The lineage counts
-/// those commands only once the ledger is adopted.
+impl SavedRevocations<'_> {
+    /// Whether they include commands that `ledger` lacked at its recovery, and has not had restored.
+    pub async fn has_unrestored_commands(&self, ledger: &dyn Ledger) -> Result<bool> {
+        Ok(self.is_of_earlier_epoch
+            && (read_restored_count(ledger).await?)
+                .is_some_and(|count| count < self.revocation_count))
+    }
+}
+
+/// The ledger's count of commands when its epoch began, or the highest
+/// [`SavedRevocations::revocation_count`] that a restore has applied since.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct RestoredCount(u64);
 
@@ -65,29 +77,56 @@ pub(crate) async fn read_reinstated_devices(ledger: &dyn Ledger) -> Result<Vec<D
     Ok(device_ids.collect())
 }
 
+/// Extends `transaction`, which begins an epoch, to record that the ledger has `count` commands.
+pub(super) fn put_restored_count(transaction: Transaction, count: u64) -> Transaction {
+    transaction.put(keys::RESTORED_REVOCATIONS, RestoredCount(count).to_bytes())
+}
+
+async fn read_restored_count(ledger: &dyn Ledger) -> Result<Option<u64>> {
+    let record = ledger.get(keys::RESTORED_REVOCATIONS).await?;
+    let count = record.as_ref().map(Versioned::<RestoredCount>::decode);
+    Ok(count.transpose()?.map(|count| count.value.0))
+}
+
+/// Reads the devices that were revoked or reinstated since the ledger's epoch began.
+async fn read_changed_devices(ledger: &dyn Ledger) -> Result<BTreeSet<DeviceId>> {
+    let epoch_version = ledger.get(keys::EPOCHS).await?.map(|record| record.version);
+    let mut device_ids = BTreeSet::new();
+    for prefix in [keys::REVOKED_PREFIX, keys::REINSTATED_PREFIX] {
+        let records = ledger.scan(prefix, "").await?;
+        let changed = (records.iter()).filter(|record| Some(record.version) > epoch_version);
+        device_ids.extend(
+            changed.filter_map(|record| record.key.strip_prefix(prefix)?.parse::<DeviceId>().ok()),
+        );
+    }
+    Ok(device_ids)
+}
+
 /// Adds `saved` to a ledger whose lineage counts `ledger_count` commands. Where one has revoked a
-/// device and the other has reinstated it, the one with more commands applies.
+/// device and the other has reinstated it, the later epoch applies, and within an epoch the one with
+/// more commands.
 pub(crate) async fn merge_revocations(
     ledger: &dyn Ledger,
     ledger_count: u64,
     saved: SavedRevocations<'_>,
 ) -> Result<()> {
-    let restored_count = match ledger.get(keys::RESTORED_REVOCATIONS).await? {
-        Some(record) => Versioned::<RestoredCount>::decode(&record)?.value.0,
-        None => 0,
+    let restored_count = read_restored_count(ledger).await?.unwrap_or(0);
+    let (known_count, changed_devices) = match saved.is_of_earlier_epoch {
+        true => (restored_count, read_changed_devices(ledger).await?),
+        false => (restored_count.max(ledger_count), BTreeSet::new()),
     };
-    if saved.revocation_count <= ledger_count.max(restored_count) {
+    let [mut revoked, reinstated] = [saved.revoked_devices, saved.reinstated_devices].map(|ids| {
+        Vec::from_iter((ids.iter().copied()).filter(|id| !changed_devices.contains(id)))
+    });
+    if saved.revocation_count <= known_count {
         let reinstated = read_reinstated_devices(ledger).await?;
-        let mut revoked = saved.revoked_devices.to_vec();
         revoked.retain(|device_id| reinstated.binary_search(device_id).is_err());
         return write_revocations(ledger, &revoked, true).await;
     }
-    write_revocations(ledger, saved.revoked_devices, true).await?;
-    record_reinstatements(ledger, saved.reinstated_devices).await?;
-    write_revocations(ledger, saved.reinstated_devices, false).await?;
-    let count = RestoredCount(saved.revocation_count).to_bytes();
-    let _unconditional = ledger
-        .commit(Transaction::new().put(keys::RESTORED_REVOCATIONS, count))
-        .await?;
+    write_revocations(ledger, &revoked, true).await?;
+    record_reinstatements(ledger, &reinstated).await?;
+    write_revocations(ledger, &reinstated, false).await?;
+    let count = put_restored_count(Transaction::new(), saved.revocation_count);
+    let _unconditional = ledger.commit(count).await?;
     Ok(())
 }

@@ -150,6 +150,11 @@ impl LedgerMarks {
         result
     }
 
+    pub fn has_contested_mark(&self, marks: &HeldMarks) -> bool {
+        (marks.values())
+            .any(|held| matches!(self.open_mark(held), Ok(Some(marked)) if marked.is_contested))
+    }
+
     pub async fn fetch_marks(&self) -> Result<HeldMarks> {
         let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
         Ok(collect_marks(

@@ -82,11 +82,30 @@ impl Reconciler {
         }
     }
 
-    /// Makes the comparisons for which requests wait, until a fatal error.
+    /// Makes the comparisons for which requests and `onesum restore` wait, until a fatal error.
     pub async fn serve_checks(self) -> Result<()> {
         let [outcomes, records] =
             [Absence::Outcome, Absence::Record].map(|kind| self.serve_kind(kind));
-        tokio::try_join!(biased; outcomes, records).map(drop)
+        tokio::try_join!(biased; outcomes, records, self.clear_contested_marks()).map(drop)
+    }
+
+    /// Shows `onesum restore` that this ledger is in use, until [`Self::run`] takes that over.
+    async fn clear_contested_marks(&self) -> Result<()> {
+        let mut report = self.replica_probe.wait_for_report(None).await;
+        while !self.lifecycle.is_started() {
+            let states = (0..).zip(&report.states);
+            let marks = collect_marks(
+                states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
+            );
+            if self.marks.has_contested_mark(&marks)
+                && let Some(head) = self.view.head()
+                && let Err(error) = self.marks.repair_marks(&marks, &head).await
+            {
+                self.failures.report_failure("reconcile", &error);
+            }
+            report = self.replica_probe.wait_for_report(Some(&report)).await;
+        }
+        Ok(())
     }
 
     async fn serve_kind(&self, absence: Absence) -> Result<()> {

@@ -60,7 +60,10 @@ impl WitnessChecker {
             .await
             .map_err(|error| RequestError::new(ErrorCode::InvalidSignature, error))?;
         self.history.record_witness(&witness).await?;
-        let head = self.history.resolve_pending_witness().await?;
+        let head = self.history.resolve_pending_witness().await;
+        // This node takes no upload after its reply, also if the replicas did not answer.
+        self.view.refresh().await?;
+        let head = head?;
         if head.rollback.is_some() {
             self.marks.persist_head(&head).await?;
         }

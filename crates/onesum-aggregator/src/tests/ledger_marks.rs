@@ -1,8 +1,9 @@
 //! What the replicas hold about the ledger: under unknown keys, about a ledger in use, and in bulk.
 
 use onesum_protocol::{AbortReason, DeviceId, ModelDigest, RoundNumber, SigningKey};
-use onesum_storage::testing::MemoryLedger;
+use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
+use onesum_testing::wait_until_async;
 
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, crash};
@@ -134,4 +135,33 @@ async fn a_revoke_command_without_devices_is_not_lost_with_the_ledger() {
     (cluster.connect_ledger_admin().revoke_devices(&[]).await).unwrap();
     cluster.ledger.restore_snapshot(&snapshot);
     assert!(!adopt_ledger(&cluster).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_marked_one() {
+    let mut cluster = Cluster::new(1);
+    let replicas = cluster.enclave.replicas.clone();
+    replicas.iter().for_each(|replica| replica.set_paused(true));
+    let node = cluster.spawn_node().await;
+    let _fault = (node.faults).inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::ListBlobs, "outcomes/")
+    });
+    replicas
+        .iter()
+        .for_each(|replica| replica.set_paused(false));
+    let probe = node.state.upgrade().unwrap().replica_probe.clone();
+    // The second report follows the start's own write of the marks.
+    for _ in 0..2 {
+        wait_until_async("three replicas hold a mark", async || {
+            let report = probe.wait_for_report(probe.get_report().as_ref()).await;
+            let states = report.states.iter().flatten();
+            states.filter(|state| state.ledger_mark.is_some()).count() >= 3
+        })
+        .await;
+    }
+
+    cluster.ledger = MemoryLedger::new().create_snapshot();
+    let error = adopt_ledger(&cluster).await.unwrap_err();
+    assert!(error.to_string().contains("another ledger"), "{error}");
+    wait_for_reason(&node, "starting").await;
 }

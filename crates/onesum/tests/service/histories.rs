@@ -254,3 +254,39 @@ async fn first_round_of_a_recovery_has_the_configured_duration() {
     let duration = service.connect_admin().await.read_round_duration().await;
     assert_eq!(duration.unwrap().unwrap().as_secs(), 7_200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reinstatement_before_a_recovery_undoes_no_later_revocation() {
+    for is_revocation_in_backup in [false, true] {
+        let mut service = Service::start(build_options(Backend::Local)).await;
+        let (device_id, snapshot) = (
+            service.enroll_devices(1)[0].id().to_string(),
+            service.workspace.resolve("saved.sqlite"),
+        );
+        let revoke = format!("revoke {device_id}");
+        service.run_operator_command(&revoke);
+        service.run_operator_command(&format!("revoke --undo {device_id}"));
+        save_sqlite_ledger(&service, &snapshot);
+        if is_revocation_in_backup {
+            service.run_operator_command(&revoke);
+        }
+        service.run_operator_command("backup backup");
+
+        stop_nodes(&mut service);
+        erase_replicas(&service);
+        match is_revocation_in_backup {
+            true => replace_sqlite_ledger(&service, &snapshot),
+            false => erase_ledger(&service),
+        }
+        service.workspace.expect_success("recover task");
+        wait_for_epoch(&mut service, 1).await;
+        match is_revocation_in_backup {
+            true => revoke_new_device(&service),
+            false => drop(service.run_operator_command(&revoke)),
+        }
+        service.expect_operator_failure("backup backup", "restore it first");
+        service.run_operator_command("restore backup");
+        assert!((service.run_operator_command("revoke --list")).contains(&device_id));
+        service.run_operator_command("backup backup");
+    }
+}
