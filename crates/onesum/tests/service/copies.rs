@@ -228,9 +228,16 @@ fn submit_update(service: &Service, value: i64) -> Result<(), String> {
 
 pub async fn assert_round_is_in_gap(service: &Service, round: u64) {
     let base_path = service.cluster.get_trust().build_base_path().unwrap();
-    let reply = service
-        .fetch_text(&(base_path + &build_outcome_path(RoundNumber(round))))
-        .await;
+    let (path, mut reply) = (
+        base_path + &build_outcome_path(RoundNumber(round)),
+        String::new(),
+    );
+    // The verdict needs an answer from every store, so a slow one delays it.
+    wait_until_async("the round has a verdict", async || {
+        reply = service.fetch_text(&path).await;
+        !reply.contains("\"unavailable\"")
+    })
+    .await;
     assert!(reply.contains("round_in_gap"), "{reply}");
     let url = service.get_url();
     let command = format!("result {round} --output gap --trust task/trust.toml --url {url}");
