@@ -2,7 +2,7 @@
 //!
 //! It outlasts every process, and ends with the host's boot or the container.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -65,7 +65,12 @@ pub(crate) struct HostMemory {
 impl HostMemory {
     /// Also returns the remembered version, or a new one. Each copy of `platform_secret` has its own,
     /// so a copy of a deployment that runs beside the original does not invalidate that one's state.
-    pub fn open(directory: PathBuf, platform_secret: &Path) -> io::Result<(Self, StateVersion)> {
+    /// But a copy that runs on the original state, with its `stored_version`, shares the original's.
+    pub fn open(
+        directory: PathBuf,
+        platform_secret: &Path,
+        stored_version: Option<StateVersion>,
+    ) -> io::Result<(Self, StateVersion)> {
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -76,12 +81,19 @@ impl HostMemory {
         }
         let identity = FileIdentity::from_path(platform_secret)?;
         let name = Digest::hash_in_context(RECORD_NAME_CONTEXT, &identity);
+        let path = directory.join(format!("state-{name}"));
+        if let Some(stored) = stored_version
+            && !path.try_exists()?
+            && let Some(original_path) = find_version_file(&directory, stored.memory_id)?
+        {
+            fs::hard_link(original_path, &path)?;
+        }
         let mut version_file = (File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false))
-        .open(directory.join(format!("state-{name}")))?;
+        .open(path)?;
         let mut contents = Vec::new();
         version_file.read_to_end(&mut contents)?;
         let memory = Self {
@@ -119,4 +131,15 @@ impl HostMemory {
         }
         Ok(permit_ids)
     }
+}
+
+fn find_version_file(directory: &Path, memory_id: Digest) -> io::Result<Option<PathBuf>> {
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        if StateVersion::from_bytes(&fs::read(&path)?).is_ok_and(|held| held.memory_id == memory_id)
+        {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
 }

@@ -37,7 +37,17 @@ impl StateStore {
     ) -> Result<(Self, StoredState, HostEvidence), LauncherError> {
         let directory =
             get_memory_directory(&trust.platform_keys[usize::from(config.replica_index)]);
-        let (memory, version) = match HostMemory::open(directory.clone(), &config.platform_secret) {
+        let file = StateFile::new(&config.state_directory);
+        let stored_state = file
+            .load_state()
+            .map_err(map_file_error("read", &file.path))?;
+        let stored_version = (stored_state.clone().into_current())
+            .and_then(|mut contents| StateVersion::take_prefix(&mut contents));
+        let (memory, version) = match HostMemory::open(
+            directory.clone(),
+            &config.platform_secret,
+            stored_version,
+        ) {
             Ok((memory, version)) => (Some(memory), version),
             Err(error) => {
                 tracing::warn!(path = %directory.display(), %error, "cannot use the memory file system, so each start counts as a reboot");
@@ -45,15 +55,14 @@ impl StateStore {
             }
         };
         let mut store = Self {
-            file: StateFile::new(&config.state_directory),
+            file,
             permit_file: PermitFile::new(&config.platform_secret),
             memory,
             version,
             first_epoch: trust.task.root().digest(),
             active_epoch: None,
         };
-        let (stored_state, is_state_unconfirmed) =
-            (store.load_state()).map_err(map_file_error("read", &store.file.path))?;
+        let (stored_state, is_state_unconfirmed) = store.check_state(stored_state);
         let excluded_epochs = (store.list_excluded_epochs())
             .map_err(map_file_error("read", &store.permit_file.path))?;
         let statement_path = config.state_directory.join(PREDECESSOR_STOPPED_FILE_NAME);
@@ -92,8 +101,7 @@ impl StateStore {
     }
 
     /// Also returns whether the state may be reverted. It logs why the replica starts empty if it does.
-    fn load_state(&mut self) -> io::Result<(StoredState, bool)> {
-        let mut state = self.file.load_state()?;
+    fn check_state(&mut self, mut state: StoredState) -> (StoredState, bool) {
         let version = match &mut state {
             StoredState::Current(contents) | StoredState::Foreign(contents) => {
                 StateVersion::take_prefix(contents)
@@ -119,7 +127,7 @@ impl StateStore {
             }
         }
         self.version.sequence = self.version.sequence.max(sequence);
-        Ok((state, is_unconfirmed))
+        (state, is_unconfirmed)
     }
 
     fn list_excluded_epochs(&self) -> io::Result<Vec<Digest>> {

@@ -7,7 +7,9 @@ use std::process::Command;
 
 use common::{Cluster, build_call, encode_status_request, send_call};
 use onesum_enclave::message::Reply;
-use onesum_launcher::{PermitScope, STATE_FILE_NAME, get_memory_directory, grant_permit};
+use onesum_launcher::{
+    PermitScope, STATE_FILE_NAME, StateFile, get_memory_directory, grant_permit,
+};
 use onesum_protocol::{Digest, MAX_EPOCH_COUNT, REPLICA_COUNT, RoundNumber};
 use onesum_quorum::ReplicaError;
 use onesum_testing::wait_until_async;
@@ -57,6 +59,21 @@ async fn directory_that_is_renamed_back_counts_as_empty() {
     cluster.start_replica(0).await;
     abort_round_and_stop(&mut cluster).await;
     run_shell(&cluster, "rm -r 0 && mv old 0");
+    assert_eq!(read_next_round(&mut cluster).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reverted_state_counts_as_empty_after_the_platform_secret_was_rewritten() {
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    cluster.stop_replica(0).await;
+    let state_file = StateFile::new(&cluster.configs[0].state_directory);
+    let old_state = state_file.load_state().unwrap().into_current().unwrap();
+    run_shell(&cluster, "cd ../secrets && mv 0 old && cp old 0");
+    cluster.start_replica(0).await;
+    abort_round_and_stop(&mut cluster).await;
+    run_shell(&cluster, "cd ../secrets && mv old 0");
+    state_file.store_state(&old_state).unwrap();
     assert_eq!(read_next_round(&mut cluster).await, None);
 }
 

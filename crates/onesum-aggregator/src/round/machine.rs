@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
 use tokio::time::Instant;
 
 use super::deadline::{compute_deadline_ms, find_last_loss_ms};
@@ -39,6 +39,8 @@ pub(super) struct Observation<'a> {
     pub is_awaiting_model: bool,
     /// Whether the next round would lack its model if it opened now.
     pub will_await_model: bool,
+    /// Whether the task needs uploads that no later round can take.
+    pub must_stay_open: bool,
     pub availability: Availability,
     /// Whether this node lost or refused an upload since the previous observation.
     pub has_lost_upload: bool,
@@ -215,6 +217,13 @@ impl RoundMachine {
         }
 
         if observation.compute_deadline_ms(&clock) > recorded_deadline_ms {
+            return Some(ClockWrite::Update(clock));
+        }
+        if overdue_ms.is_some() && observation.must_stay_open {
+            // The extensions grow until they leave a device that checks in the longest training time.
+            let max_extension_ms = self.round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD;
+            clock.duration_ms =
+                recorded_deadline_ms.saturating_add(recorded_deadline_ms.min(max_extension_ms));
             return Some(ClockWrite::Update(clock));
         }
         if overdue_ms.is_some() && (is_flushed || has_flush_timed_out) {

@@ -85,6 +85,7 @@ impl Simulation {
             min_member_count: self.min_member_count,
             upload_size: self.upload_size,
             last_member_count: self.last_member_count,
+            must_stay_open: false,
             is_awaiting_model: round > self.last_model_round,
             will_await_model: round >= self.last_model_round,
             availability: Availability::TakingUploads,

@@ -1,6 +1,8 @@
 //! Which rounds wait after a reboot of the replicas' hosts, and what ends the wait.
 
-use onesum_protocol::{AbortReason, Document, ModelDigest, RoundNumber, api};
+use std::time::Duration;
+
+use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, Document, ModelDigest, RoundNumber, api};
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
@@ -18,6 +20,44 @@ async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -
 async fn read_earlier_member_count(cluster: &Cluster) -> Option<u32> {
     let start = cluster.read_head().await.unconfirmed_start?;
     Some(start.value.member_count)
+}
+
+/// Passes deadlines until a round gets a longer duration instead of its close, and returns that round.
+async fn pass_deadlines_until_held(cluster: &Cluster) -> RoundNumber {
+    let (admin, duration_ms) = (
+        cluster.connect_admin(),
+        cluster.read_head().await.clock.value.duration_ms,
+    );
+    wait_for_value(async || {
+        let head = cluster.read_head().await;
+        if head.clock.value.duration_ms > duration_ms {
+            return Some(head.open_round());
+        }
+        admin
+            .set_remaining_time(head.open_round(), Duration::ZERO)
+            .await
+            .unwrap();
+        None
+    })
+    .await
+}
+
+/// A device that checks in is given a later round, and a time that counts down to that round's deadline.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_announced_round_opens_during_the_wait_and_the_last_keeps_its_clock_running() {
+    let cluster = Cluster::new(2);
+    let _node = reboot_hosts(&cluster, cluster.start_node().await, 4).await;
+    assert_eq!(
+        pass_deadlines_until_held(&cluster).await,
+        RoundNumber(DESCRIPTOR_LOOKAHEAD)
+    );
+    let read_elapsed_ms = async || cluster.read_head().await.clock.value.elapsed_ms;
+    let elapsed_ms = read_elapsed_ms().await;
+    wait_for_value(async || (read_elapsed_ms().await > elapsed_ms + 1_000).then_some(())).await;
+    assert_eq!(
+        cluster.read_head().await.pending_round(),
+        RoundNumber::FIRST
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -66,12 +106,7 @@ async fn the_only_round_with_a_model_stays_open_for_the_uploads_since_the_last_r
     let node = reboot_hosts(&cluster, node, 3).await;
     assert_eq!(read_earlier_member_count(&cluster).await, Some(5));
 
-    let paused_clock = cluster.read_head().await.clock.value;
-    let later_clock = wait_for_value(async || {
-        Some(cluster.read_head().await.clock.value)
-            .filter(|clock| clock.tick_count > paused_clock.tick_count + 2)
-    });
-    assert_eq!(later_clock.await.elapsed_ms, paused_clock.elapsed_ms);
+    assert_eq!(pass_deadlines_until_held(&cluster).await, round);
 
     cluster.upload_all(&node, &phones[5..]).await;
     cluster.close_round().await;
