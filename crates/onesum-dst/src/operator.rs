@@ -11,6 +11,7 @@ use onesum_protocol::{DeviceId, RoundNumber};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, DirectTransport, connect_ledger_admin};
+use crate::network::{HostFault, Rule};
 use crate::trace;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +25,16 @@ pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
             && is_command_requested(cluster, "onesum restore").await
         {
             adopt_ledger(cluster).await;
+        }
+        let outdated_host = *cluster.outdated_host.lock();
+        if let Some(host) = outdated_host
+            && cluster.rollbacks.includes_ledger()
+            && is_command_requested(cluster, "install the current trust file").await
+        {
+            trace::add_count("trust files installed on request", 1);
+            *cluster.outdated_host.lock() = None;
+            let _restart = (cluster.network).add_rule(Rule::Hosts(HostFault::Crash, vec![host]));
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

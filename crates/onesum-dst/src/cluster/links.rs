@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_aggregator::{Dependencies, LedgerAdmin};
+use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, Dependencies, LedgerAdmin, StorageAdmin};
 use onesum_protocol::Trust;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
@@ -44,6 +44,19 @@ pub fn connect_ledger_admin(cluster: &Arc<Cluster>) -> LedgerAdmin {
     let Dependencies { ledger, quorum, .. } =
         connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
     LedgerAdmin::new(ledger, quorum, trust, cluster.receipt_key.clone())
+}
+
+/// Like [`connect_ledger_admin`], with the stores, and in the ledger's epoch.
+pub async fn connect_storage_admin(cluster: &Arc<Cluster>) -> StorageAdmin {
+    let process = Process::new(cluster.network.clone(), Host::Operator);
+    let trust = (cluster.get_admin().read_trust().await).expect("the memory ledger does not fail");
+    StorageAdmin::new(
+        connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone()),
+        trust,
+        cluster.receipt_key.clone(),
+        cluster.plan.round_duration,
+        DEFAULT_RETAINED_ROUNDS,
+    )
 }
 
 pub(super) fn connect_dependencies(

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use onesum_aggregator::Admin;
 use onesum_protocol::{
-    DeviceId, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey, Trust,
+    DeviceId, EpochChain, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey,
+    Trust,
 };
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
@@ -37,6 +38,10 @@ pub struct Cluster {
     pub enrolment_key: SigningKey,
     pub trainer_key: SigningKey,
     pub(super) receipt_key: SigningKey,
+    /// The receipt key before the last rotation.
+    pub(super) old_receipt_key: SigningKey,
+    /// An aggregator that starts with the key and the trust file from before that rotation.
+    pub outdated_host: Mutex<Option<Host>>,
     /// The aggregators' URLs, by index. Nothing resolves them.
     pub urls: Arc<[Url]>,
     pub network: Network,
@@ -69,7 +74,12 @@ impl Cluster {
             parameters.max_clients = plan.max_clients;
             parameters.norm_bound = plan.norm_bound;
         });
+        let old_receipt_key = SigningKey::from_seed(&[1; 32]);
         let trust = Trust {
+            receipt_keys: vec![
+                old_receipt_key.public_key(),
+                fixture.receipt_key.public_key(),
+            ],
             has_models: Some(plan.has_models),
             ..fixture.trust
         };
@@ -85,6 +95,8 @@ impl Cluster {
             enrolment_key: fixture.enrolment_key,
             trainer_key: fixture.trainer_key,
             receipt_key: fixture.receipt_key,
+            old_receipt_key,
+            outdated_host: Mutex::default(),
             urls: (0..plan.aggregator_count).map(build_url).collect(),
             network: Network::default(),
             ledger: Mutex::default(),
@@ -115,13 +127,11 @@ impl Cluster {
         self.get_trust().task.parameters().first_round
     }
 
-    /// Begins the next epoch, as `onesum recover` does.
-    pub async fn recover(&self, absent_replica: Option<u8>) {
+    /// Begins the next epoch, as `onesum recover` does. The authority's file holds `known_epochs`.
+    pub async fn recover(&self, known_epochs: &EpochChain, absent_replica: Option<u8>) {
         trace::record_event("the operator recovers the task");
-        let known_epochs = self.get_trust().task.to_chain();
         let admin = self.get_admin();
-        let signing =
-            admin.sign_recovery(self.owner_keys.each_ref(), &known_epochs, absent_replica);
+        let signing = admin.sign_recovery(self.owner_keys.each_ref(), known_epochs, absent_replica);
         let trust = signing.await.expect("the owner keys are the trust file's");
         let permit = admin.permit_generation(&trust.task).await;
         permit.expect("the memory ledger does not fail");

@@ -5,6 +5,7 @@ mod revert;
 mod revocation;
 mod rival;
 mod storage;
+mod total_loss;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::rival::run_rival_proposer;
 use self::storage::{StorageSnapshot, restore_store};
+pub use self::total_loss::Backup;
 use crate::cluster::Cluster;
 use crate::network::{Host, HostFault, Rule, RuleGuard, sleep_randomly};
 use crate::plan::{Fault, FaultKind, Trigger};

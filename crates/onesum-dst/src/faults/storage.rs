@@ -167,7 +167,7 @@ impl FaultInjector<'_> {
     ) -> RangeInclusive<RoundNumber> {
         let first_round = match snapshot {
             Some(_) => self.cluster.plan.get_first_pending_round(),
-            None => RoundNumber::FIRST,
+            None => self.cluster.get_first_round(),
         };
         first_round..=self.cluster.get_last_round()
     }

@@ -35,6 +35,12 @@ pub enum DisasterKind {
         /// The time from the revert until that device returns.
         witness_delay: Duration,
     },
+    /// Every disk is lost after a backup, and the operator restores that.
+    TotalLoss {
+        start: Trigger,
+        /// Whether they are lost again after a recovery, of which only the backup then knows.
+        is_repeated: bool,
+    },
 }
 
 /// The start of an epoch, which takes the place of the prefix.
@@ -58,6 +64,17 @@ impl Planner {
                 snapshot: Trigger::AfterPrefix(self.draw_round_share(0.0..0.7)),
                 witness_delay: self.draw_round_share(0.0..1.5),
             },
+        };
+        let kind = match kind {
+            DisasterKind::QuorumLoss {
+                start,
+                replica_indexes,
+                disk: ReplicaDisk::SameHost,
+            } if replica_indexes.len() == REPLICA_COUNT => DisasterKind::TotalLoss {
+                start,
+                is_repeated: self.rng.random(),
+            },
+            kind => kind,
         };
         Disaster {
             kind,

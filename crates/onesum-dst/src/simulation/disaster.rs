@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use onesum_client::Wait;
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{Hashable, Receipt};
+use onesum_protocol::{EpochChain, Hashable, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -14,7 +14,7 @@ use super::gap_checker::{GapChecker, Revert};
 use super::{FAULT_PHASE_TIMEOUT, RECOVERY_TIMEOUT, Simulation, apply_timeout};
 use crate::client::create_client;
 use crate::devices::{LongLivedDevice, WitnessDelivery};
-use crate::faults::FaultInjector;
+use crate::faults::{Backup, FaultInjector};
 use crate::network::{Host, HostFault, Rule};
 use crate::operator::wait_for_halt;
 use crate::plan::{Disaster, DisasterKind, PhonePlan, SeedPlan, Trigger};
@@ -23,7 +23,7 @@ use crate::trace;
 impl Simulation {
     pub(super) async fn run_disaster(&self, plan: &SeedPlan, disaster: &Disaster) {
         let (cluster, injector) = (&self.cluster, FaultInjector::new(&self.cluster));
-        let receipts = Mutex::new(Vec::new());
+        let (receipts, backup) = (Mutex::new(Vec::new()), Backup::new());
         let submit_update = async |&start| {
             injector.wait_for_trigger(start).await;
             let device = LongLivedDevice::new(cluster);
@@ -37,7 +37,7 @@ impl Simulation {
         );
         let revert = {
             let halt = async {
-                let revert = self.halt_task(&injector, &disaster.kind).await;
+                let revert = self.halt_task(&injector, disaster, &backup).await;
                 sleep(disaster.operator_delay).await;
                 revert
             };
@@ -60,7 +60,15 @@ impl Simulation {
                 vec![Host::Replica(index.into())],
             ))
         });
-        cluster.recover(disaster.absent_replica).await;
+        let last_round = cluster.get_last_round();
+        cluster
+            .recover(&EpochChain::default(), disaster.absent_replica)
+            .await;
+        if cluster.get_first_round() <= last_round {
+            return trace::record_violation(format!(
+                "P6: the recovery uses round {last_round} again"
+            ));
+        }
 
         let mut checker = GapChecker::new(revert);
         while let Ok(event) = self.events.lock().try_recv() {
@@ -69,6 +77,14 @@ impl Simulation {
         (checker.list_violations().iter()).for_each(trace::record_violation);
         let next_epoch = Self::new(cluster.clone(), self.events.clone());
         let after_start = async {
+            if let DisasterKind::TotalLoss { .. } = disaster.kind {
+                let restore = apply_timeout(
+                    "the restore",
+                    RECOVERY_TIMEOUT,
+                    self.repeat_restore(&backup),
+                );
+                restore.await.unwrap_or_else(trace::record_violation);
+            }
             let checks = next_epoch.check_gap(&checker, receipts.into_inner());
             let step = "a final answer to each receipt of the earlier epoch";
             let result = apply_timeout(step, RECOVERY_TIMEOUT, checks).await;
@@ -84,8 +100,32 @@ impl Simulation {
         next_epoch.run_last_epoch(plan, after_start).await;
     }
 
-    async fn halt_task(&self, injector: &FaultInjector<'_>, kind: &DisasterKind) -> Option<Revert> {
-        match *kind {
+    async fn halt_task(
+        &self,
+        injector: &FaultInjector<'_>,
+        disaster: &Disaster,
+        backup: &Backup,
+    ) -> Option<Revert> {
+        match disaster.kind {
+            DisasterKind::TotalLoss { start, is_repeated } => {
+                injector.wait_for_trigger(start).await;
+                injector
+                    .lose_all_disks(backup, disaster.operator_delay)
+                    .await;
+                if is_repeated {
+                    self.cluster.recover(&EpochChain::default(), None).await;
+                    let (device, round) = (
+                        LongLivedDevice::new(&self.cluster),
+                        self.cluster.get_first_round(),
+                    );
+                    device.witness_outcome(round).await;
+                    self.repeat_restore(backup).await;
+                    injector
+                        .lose_all_disks(backup, disaster.operator_delay)
+                        .await;
+                }
+                None
+            }
             DisasterKind::QuorumLoss {
                 start,
                 ref replica_indexes,
@@ -103,6 +143,14 @@ impl Simulation {
                 self.revert_deployment(injector, snapshot, witness_delay)
                     .await,
             ),
+        }
+    }
+
+    /// Returns once `onesum restore` has succeeded.
+    async fn repeat_restore(&self, backup: &Backup) {
+        while let Err(error) = backup.restore_storage(&self.cluster).await {
+            trace::record_event(format_args!("the restore failed: {error}"));
+            sleep(Duration::from_secs(1)).await;
         }
     }
 

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::cluster::{Cluster, supervise_aggregator};
 use crate::devices::LongLivedDevice;
 use crate::faults::FaultInjector;
-use crate::network::{HostFault, Rule, RuleGuard};
+use crate::network::{Host, HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
 use crate::operator::run_operator;
 use crate::phones::Phones;
@@ -38,6 +38,9 @@ const SCENARIO: &str = "phone_count = 1\nexpected_outcome = 'aborted'";
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
 /// Bounds the faults, some of which wait for a close or for a replica's catch-up.
 const FAULT_PHASE_TIMEOUT: Duration = Duration::from_secs(280);
+
+/// In one of this many seeds, the first aggregator has an old receipt key from its next start on.
+const OLD_KEY_SEED_INTERVAL: u64 = 3;
 
 /// The clients and the history of one epoch, on a cluster.
 pub struct Simulation {
@@ -85,6 +88,9 @@ impl Simulation {
         let (plan, start) = (SeedPlan::draw(self.cluster.plan, seed), Instant::now());
         trace::record_event(format_args!("seed {seed} has the profile {}", plan.profile));
         trace::add_count(format!("seeds with the profile {}", plan.profile), 1);
+        if seed.is_multiple_of(OLD_KEY_SEED_INTERVAL) {
+            *self.cluster.outdated_host.lock() = Some(Host::Aggregator(0));
+        }
         match &plan.disaster {
             None => self.run_last_epoch(&plan, async {}).await,
             Some(disaster) => self.run_disaster(&plan, disaster).await,
