@@ -161,6 +161,8 @@ pub enum Request {
     Sum,
     Members,
     InclusionProof,
+    /// Any other route, such as the outcome of the round of a device's witness.
+    Other,
 }
 
 /// How much of a body one request sent.

@@ -148,6 +148,10 @@ impl Recorder {
                 Request::Receipt,
             ),
             (api::build_outcome_path(self.round), Request::Outcome),
+            (
+                api::build_outcome_path(self.round.previous().unwrap_or(self.round)),
+                Request::PreviousOutcome,
+            ),
             (api::build_sum_path(self.round), Request::Sum),
             (api::build_members_path(self.round), Request::Members),
             (
@@ -158,7 +162,7 @@ impl Recorder {
         let route = routes
             .into_iter()
             .find(|(suffix, _)| path.ends_with(suffix));
-        route.map_or(Request::PreviousOutcome, |(_, request)| request)
+        route.map_or(Request::Other, |(_, request)| request)
     }
 
     fn classify_reply(&self, request: Request, status: StatusCode, body: &[u8]) -> Reply {
@@ -173,7 +177,7 @@ impl Recorder {
             Request::Outcome | Request::PreviousOutcome => Certificate::<Outcome>::from_bytes(body)
                 .ok()
                 .map(|certificate| Reply::Outcome(certificate.statement.digest())),
-            Request::Sum | Request::Members | Request::InclusionProof => {
+            Request::Sum | Request::Members | Request::InclusionProof | Request::Other => {
                 Some(Reply::Document(Digest::hash_bytes(body), body.len() as u64))
             }
         };
