@@ -22,7 +22,7 @@ until `min_member_count` devices have uploaded to one round or the operator runs
 | The state's digest in memory | A crash between the two writes, or a disk that returns from another host, makes a newer state a copy |
 | One record per replica key | A drill on the same host would invalidate all four live states. The record is per file of the platform secret. |
 | Counting every store | A replica that starts before its disk is mounted stores its epoch, and would invalidate that disk |
-| Exempting the rounds that the ledger shows as closed | `onesum close` works on stopped nodes, so also after the revert. Only a final watermark at two replicas exempts a round. |
+| Exempting the rounds that the ledger shows as closed | `onesum close` works on stopped nodes, so also after the revert. Exempting sealed rounds [failed too](bug-sealed-round-skips-reboot-wait.md). |
 | Closing rounds as usual meanwhile | Intake stops after eight rounds without an outcome, and at once if the next model depends on the result. The last round that can take uploads is [extended](bug-reboot-wait-starves-check-in.md). |
 | Enforcing the wait in the enclave | An entry has nothing that shows when it was made. The wait binds only honest aggregators. |
 | Counting check-ins, or waiting for a fixed time | One anonymous poller, or nobody, would confirm a revert |
@@ -30,5 +30,5 @@ until `min_member_count` devices have uploaded to one round or the operator runs
 **Tests.** `reboots.rs` in the service's and in the aggregator's tests.
 
 **Cost.** One write to memory and 45 bytes per stored state, and version 4 of sealed states. After three replicas' hosts reboot together, results wait for 1,000 uploads.
-An idle task needs `onesum confirm` for its aborts. So does a task whose next round lacks a model, if its open round cannot gain that many devices, or had closed without being sealed.
+An idle task needs `onesum confirm` for its aborts. So does a task whose next round lacks a model, if its open round cannot gain that many devices, or had closed.
 See also [what remains](bug-memory-image-publishes-twice.md).

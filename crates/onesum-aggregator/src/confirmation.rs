@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
-use onesum_quorum::{Quorum, ReplicaState};
+use onesum_protocol::{Digest, QUORUM_SIZE};
+use onesum_quorum::Quorum;
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView, UnconfirmedStart};
+use crate::ledger::{LedgerView, UnconfirmedStart};
 use crate::probes::{ReplicaProbe, ReplicaReport};
 use crate::retry::FailureLog;
 
@@ -110,10 +110,6 @@ impl StateConfirmer {
             return Ok(true);
         }
         let start = UnconfirmedStart {
-            first_round: recorded.map_or_else(
-                || find_first_unsealed_round(&head, report),
-                |recorded| recorded.first_round,
-            ),
             replica_starts: starts.iter().map(|(_, start)| *start).collect(),
             open_round: head.open_round(),
             member_count: self.view.get_log(head.open_round())?.count_members(),
@@ -126,7 +122,7 @@ impl StateConfirmer {
         {
             return Ok(false);
         }
-        tracing::warn!(first_round = %start.first_round, "{DELAY_REASON}");
+        tracing::warn!(pending_round = %head.pending_round(), "{DELAY_REASON}");
         self.view.refresh().await.map(|_| true)
     }
 
@@ -144,21 +140,4 @@ impl StateConfirmer {
                 log.count_members().saturating_sub(earlier_count) >= self.min_member_count
             })
     }
-}
-
-/// A round whose final watermark precedes the reboot has the same members, and so the same result,
-/// in every history.
-fn find_first_unsealed_round(head: &Head, report: &ReplicaReport) -> RoundNumber {
-    let round = head.pending_round();
-    let holds_final_watermark = |state: &&ReplicaState| {
-        (state.watermarks.iter())
-            .any(|held| held.statement.round == round && held.statement.exclusion.is_final())
-    };
-    let holder_count = report
-        .states
-        .iter()
-        .flatten()
-        .filter(holds_final_watermark)
-        .count();
-    round.advance_by((holder_count >= INTERSECTING_COUNT).into())
 }

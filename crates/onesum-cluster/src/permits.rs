@@ -9,9 +9,11 @@ use crate::deployment::DeploymentSpec;
 use crate::{ClusterError, Deployment, Role, layout};
 
 impl Deployment {
-    /// Permits the epoch of `task` in each replica's directory that exists, and returns the files' paths.
+    /// Permits the epoch of `task` in each participant's directory that exists, and returns the files' paths.
     pub(crate) fn write_permits(&self, task: &Task) -> Result<Vec<PathBuf>, ClusterError> {
+        let absent_replica = task.epoch().and_then(|epoch| epoch.absent_replica);
         (self.spec.topology.select_nodes(Role::Enclave))
+            .filter(|node| Some(node.index) != absent_replica.map(usize::from))
             .map(|node| node.resolve_directory(&self.directory))
             .filter(|directory| directory.exists())
             .map(|directory| write_permit(&directory, &self.spec, task))

@@ -15,8 +15,6 @@ impl Document for RatchetRecord {
 /// Delays every decision while too few replicas can show that their disks were not reverted.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnconfirmedStart {
-    /// The first round that a lost history may have decided with other members.
-    pub first_round: RoundNumber,
     /// The replicas' `unconfirmed_start`s when the count of uploads began.
     pub replica_starts: Vec<Digest>,
     /// The open round at that time.

@@ -73,7 +73,7 @@ async fn two_hosts_that_have_not_rebooted_confirm_the_others() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_round_that_was_sealed_before_the_reboot_does_not_wait() {
+async fn a_round_that_was_sealed_before_the_reboot_waits_too() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let list_write = (node.faults).inject_always(Fault::BlockBefore, |call| {
@@ -82,9 +82,9 @@ async fn a_round_that_was_sealed_before_the_reboot_does_not_wait() {
     cluster.close_round().await;
     list_write.wait_until_triggered().await;
     let node = reboot_hosts(&cluster, node, 4).await;
-    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
-    cluster.close_round().await;
     assert!(!cluster.read_head().await.can_finalize());
+    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

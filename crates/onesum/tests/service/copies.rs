@@ -123,7 +123,10 @@ async fn stopped_deployment_recovers_without_a_replica_that_is_gone() {
     let platform_secret = Path::new("task")
         .join(ENCLAVES[3])
         .join(layout::PLATFORM_SECRET_FILE);
-    fs::remove_file(service.workspace.resolve(platform_secret)).unwrap();
+    let platform_secret = service.workspace.resolve(platform_secret);
+    fs::remove_file(&platform_secret).unwrap();
+    // As on a failed disk, its permit cannot be written.
+    fs::create_dir(platform_secret.with_extension("permit")).unwrap();
 
     (service.workspace).expect_success("recover task --without-replica 3");
     wait_for_epoch(&mut service, 1).await;
