@@ -23,6 +23,7 @@ With the fault back, 4 of 109 `overload` seeds had a wait of over 3 s, and the l
 | Uploads that a close discarded counted as verdicts, and raised the admission window | They lower it to the rate that the node reached |
 | Late verdicts that came at once counted as the work of one interval | They count over their whole wait |
 | A whole new window competed with the late uploads | Half of one is admitted |
+| A node with a saturated CPU admitted its whole queue again once that had drained | After over 1 s of probe delay, the limit restarts at half |
 | A replica kept its share of the queries after a wrong reply, and won hedges because it was idle | It is asked last for 30 s, and never as a hedge |
 | A repeated query waited in both queues again | It skips the aggregator's, and half as many queries are active while replicas are slow |
 
@@ -34,6 +35,8 @@ With the fault back, 4 of 109 `overload` seeds had a wait of over 3 s, and the l
 | Verdicts that come at once | 2 of 177 | 3.3 s |
 | Half a window | 2 of 177 | 3.044 s |
 | No hedge | 1 of 109 | 3.044 s |
+| The same after unrelated changes, in the seeds of CI | 1 of 29 | 3.6 s |
+| Half the limit after congestion | 1 of 177 | 3.112 s |
 
 Each change shifts every seed's timing, so these counts are too small to show what one change gains.
 
@@ -42,4 +45,4 @@ Each change shifts every seed's timing, so these counts are too small to show wh
 
 **Cost.** An overloaded node refuses more uploads. Its throughput on real processes was not measured again.
 
-**What remains.** About one `overload` seed in a hundred still exceeds the limit, by under 50 ms in these runs.
+**What remains.** One `overload` seed of 177 still exceeds the limit. Any change of timing can move such a seed into the range that CI runs.

@@ -15,6 +15,9 @@ const MAX_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// Consecutive slow probes with more delay in all mean congestion. A standing queue reaches this,
 /// and one short pause of the process does not.
 const MAX_TOTAL_DELAY: Duration = Duration::from_millis(300);
+/// After more delay than this, the limit restarts at half of the uploads. All of them would rebuild
+/// the whole queue, in front of the commits that have already waited for it once.
+const SEVERE_TOTAL_DELAY: Duration = Duration::from_secs(1);
 /// The second peer is asked if the first takes longer than this, since one slow peer is no congestion.
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
 /// A probe also waits this often for the runtime's other tasks. A verdict takes many such turns, so
@@ -52,8 +55,10 @@ impl CongestionProbe {
     /// probes, so a node that admits nobody sends none.
     pub fn has_room(&self, upload_count: usize) -> bool {
         let mut state = self.state.lock();
-        if state.is_congested() {
-            state.last_refusal = Some((upload_count, Instant::now()));
+        let total_delay = state.measure_total_delay();
+        if total_delay > MAX_TOTAL_DELAY {
+            let divisor = 1 + usize::from(total_delay > SEVERE_TOTAL_DELAY);
+            state.last_refusal = Some((upload_count / divisor, Instant::now()));
             return false;
         }
         let has_room = (state.last_refusal).is_none_or(|(refused_count, refused_at)| {
@@ -103,9 +108,9 @@ impl State {
         })
     }
 
-    fn is_congested(&self) -> bool {
+    fn measure_total_delay(&self) -> Duration {
         let current_wait = (self.sent_at).map_or(Duration::ZERO, |sent_at| sent_at.elapsed());
-        self.total_delay + self.compute_delay(current_wait) > MAX_TOTAL_DELAY
+        self.total_delay + self.compute_delay(current_wait)
     }
 
     fn record_round_trip(&mut self, round_trip: Duration) {
