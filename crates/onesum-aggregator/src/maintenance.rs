@@ -229,6 +229,12 @@ impl Maintenance {
         let has_own_setting =
             |head: &Head| (head.retention).has_setting(&self.node_name, self.retained_rounds);
         let mut head = self.view.wait_for(has_own_setting).await;
+        if !head
+            .retention
+            .permits_deletion(&self.task, head.pending_round())
+        {
+            return Ok(());
+        }
         while !head.is_retention_recorded() {
             let transaction = head.put_retention(Transaction::new(), &head.retention);
             match self.ledger.commit(transaction).await {

@@ -32,6 +32,22 @@ impl RetentionWriter<'_> {
         }
     }
 
+    /// Gives a new record its first round. The ledger must have been reconciled with the replicas.
+    pub async fn record_first_round(&self) -> Result<()> {
+        let attempt = async || {
+            let mut head = self.view.wait_for(|_| true).await;
+            while head.retention.first_round.is_none() {
+                let mut retention = head.get_recorded_retention();
+                retention.first_round = Some(head.pending_round());
+                let transaction = head.put_retention(head.require_pending_round(), &retention);
+                let _read_back = self.ledger.commit(transaction).await?;
+                head = self.view.refresh().await?;
+            }
+            Ok(())
+        };
+        self.failures.retry_step("retention", attempt).await
+    }
+
     async fn renew_setting(&self) -> Result<()> {
         let (settings, mut head) = (self.settings, self.view.wait_for(|_| true).await);
         loop {

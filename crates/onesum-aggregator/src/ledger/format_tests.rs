@@ -38,7 +38,7 @@ fn no_format_changes_without_its_version() {
             "lineage record 2: b5b5e61d",
             "lease record 1: 40a2f3a8",
             "store record 1: edd04330",
-            "retention record 1: f2f57882",
+            "retention record 1: dd5a70d1",
             "store identity 1: d3241412",
             "unconfirmed start record 1: cc21668f",
         ]

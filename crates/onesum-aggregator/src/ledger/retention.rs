@@ -8,12 +8,18 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Document, RoundNumber, Task};
 
+/// A new record may lack the setting of a node that is down. So nothing is deleted until it is this many
+/// rounds old, or `retained_rounds` if that is less.
+const MAX_DELETION_DELAY_ROUNDS: u64 = 20;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Retention {
     /// The results of every earlier round have expired.
     first_retained_round: Option<RoundNumber>,
     /// By node name.
     settings: BTreeMap<String, RetentionSetting>,
+    /// The pending round when a node first finished starting with this record.
+    pub first_round: Option<RoundNumber>,
 }
 
 /// A running node renews its setting every `retained_rounds`, and it lapses after twice that. So a
@@ -42,7 +48,7 @@ impl Retention {
     pub fn from_boundary(first_retained_round: Option<RoundNumber>) -> Self {
         Self {
             first_retained_round,
-            settings: BTreeMap::new(),
+            ..Self::default()
         }
     }
 
@@ -60,6 +66,18 @@ impl Retention {
             setting.compute_age(task, pending_round) / 2 <= setting.retained_rounds
         });
         self
+    }
+
+    /// See [`MAX_DELETION_DELAY_ROUNDS`].
+    pub fn permits_deletion(&self, task: &Task, pending_round: RoundNumber) -> bool {
+        let largest = self.settings.values().map(|one| one.retained_rounds).max();
+        self.first_round
+            .zip(largest)
+            .is_some_and(|(first_round, largest)| {
+                let age = (task.count_rounds_before(pending_round))
+                    .saturating_sub(task.count_rounds_before(first_round));
+                age >= largest.min(MAX_DELETION_DELAY_ROUNDS)
+            })
     }
 
     pub fn has_setting(&self, node_name: &str, retained_rounds: u64) -> bool {

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use onesum_fs::FileIdentity;
 use onesum_protocol::{Document, Task};
 use onesum_runtime::run_blocking;
 use onesum_storage::{BlobName, CommitStatus, Ledger, StoreAccess, StoreHandle, StoreId, StoreSet};
 
-use super::binding::{StoreBinding, StoreOwner};
+use super::binding::{DirectoryId, StoreBinding, StoreOwner};
 use crate::error::{Result, StoreMismatch};
 use crate::ledger::{Lineage, StoreIdentity, StoredIdentity};
 
@@ -71,7 +72,11 @@ impl Inspection {
 
     /// Whether [`StoreBinder::bind_store`] has nothing to write.
     pub fn is_bound(&self) -> bool {
-        let is_current = |one: &StoreBinding| one.owner == self.expected.owner;
+        let get_directory_id = |one: &StoreBinding| one.directory_ids.map(|(store, _)| store);
+        let is_current = |one: &StoreBinding| {
+            one.owner == self.expected.owner
+                && get_directory_id(one) == get_directory_id(&self.expected)
+        };
         self.check_match().is_ok()
             && self.is_recorded()
             && self.names.len() == 1
@@ -100,6 +105,7 @@ impl StoreBinder {
             }
             None => None,
         };
+        let (relative_location, directory_ids) = relative_location.unzip();
         let location = (relative_location.clone()).unwrap_or_else(|| store.name().to_owned());
         let expected = StoreBinding {
             owner: StoreOwner {
@@ -114,6 +120,7 @@ impl StoreBinder {
                 None => select_first_location(&stored, &location),
             },
             relative_location,
+            directory_ids: directory_ids.flatten(),
         };
         Ok(Inspection {
             names,
@@ -200,14 +207,21 @@ fn select_first_location(stored: &[StoreBinding], location: &str) -> String {
         .to_owned()
 }
 
-/// Describes the paths of a ledger and a store below their common parent.
-fn describe_relative_location(paths: [PathBuf; 2]) -> String {
+/// Describes the paths of a ledger and a store below their common parent, and identifies the store
+/// and that parent.
+fn describe_relative_location(paths: [PathBuf; 2]) -> (String, Option<(DirectoryId, DirectoryId)>) {
     let paths = paths.map(|path| resolve_links(&path));
     let pairs = paths[0].iter().zip(&paths[1]);
     let common_count = pairs.take_while(|(left, right)| left == right).count();
+    let read_id = |path: &Path| FileIdentity::from_path(path).ok().map(DirectoryId);
+    let parent = PathBuf::from_iter(paths[1].iter().take(common_count));
+    let directory_ids = read_id(&paths[1]).zip(read_id(&parent));
     let [ledger_path, store_path] =
         paths.map(|path| PathBuf::from_iter(path.iter().skip(common_count)));
-    format!("{} beside {}", store_path.display(), ledger_path.display())
+    (
+        format!("{} beside {}", store_path.display(), ledger_path.display()),
+        directory_ids,
+    )
 }
 
 /// Canonicalizes the part of `path` that exists.

@@ -1,6 +1,7 @@
 //! A store's binding, and its comparison with a ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_fs::FileIdentity;
 use onesum_protocol::{Digest, Document};
 use onesum_storage::{LedgerId, StoreId};
 
@@ -16,6 +17,18 @@ pub(super) struct StoreBinding {
     /// The paths of a directory and its SQLite ledger below their common parent. They stay the same
     /// if the ledger's file is replaced, or if both are copied together.
     pub relative_location: Option<String>,
+    /// The identities of that directory and of the common parent, once both exist.
+    pub directory_ids: Option<(DirectoryId, DirectoryId)>,
+}
+
+/// What a directory keeps at every mount point, and a copy of it does not.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct DirectoryId(pub FileIdentity);
+
+impl PartialEq for DirectoryId {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.is_same_file(&other.0)
+    }
 }
 
 impl Document for StoreBinding {
@@ -39,8 +52,14 @@ impl StoreBinding {
     /// set of replicas, which name one ledger. Across epochs, both ledgers may be in use.
     fn supersedes(&self, stored: &Self) -> bool {
         let (own, other) = (&self.owner, &stored.owner);
+        let is_mounted_elsewhere = (self.directory_ids.zip(stored.directory_ids)).is_some_and(
+            |((store, parent), (other_store, other_parent))| {
+                store == other_store && parent != other_parent
+            },
+        );
         own.ledger_id == other.ledger_id
             || (self.relative_location.is_some()
+                && !is_mounted_elsewhere
                 && self.relative_location == stored.relative_location)
             || (own.epoch_digest == other.epoch_digest && own.generation > other.generation)
     }

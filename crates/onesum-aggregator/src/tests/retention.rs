@@ -2,9 +2,11 @@
 
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
+use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
 use super::harness::*;
+use crate::ledger::keys;
 
 async fn finish_rounds(cluster: &Cluster, node: &TestNode, round_count: u64) {
     for round in (1..=round_count).map(RoundNumber) {
@@ -44,4 +46,24 @@ async fn a_deleted_result_stays_expired_after_retained_rounds_is_raised() {
     let node = cluster.start_node().await;
     let reply = node.get(&api::build_members_path(RoundNumber(1))).await;
     assert_eq!(get_code(reply), Some(ErrorCode::ResultExpired));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_deleted_just_after_the_ledger_lost_the_largest_setting() {
+    let mut cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    finish_rounds(&cluster, &node, 3).await;
+    crash(node).await;
+    let deletion = Transaction::new().delete(keys::RETENTION);
+    let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
+    cluster.stores[0].clear();
+
+    cluster.settings.name = "added".into();
+    cluster.settings.retained_rounds = 1;
+    let _node = cluster.start_node().await;
+    // Each pass of maintenance deletes before it repairs.
+    wait_for_value(async || (cluster.count_blobs("results/3").await == 3).then_some(())).await;
+    assert_eq!(cluster.count_blobs("results/1").await, 3);
+    cluster.close_round().await;
+    wait_for_deletion(&cluster, "results/1").await;
 }

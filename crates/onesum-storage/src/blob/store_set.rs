@@ -173,7 +173,9 @@ impl StoreSet {
         }
         let replicas = (configured.iter().zip((0..=u16::MAX).map(StoreId)))
             .map(|(backend, id)| Arc::new(Replica::new(id, wrap_backend(id, backend.clone()))));
-        let members = Members::new(replicas.collect(), archive_count, None)?;
+        // Added stores may complete the archive, so only `apply_changes` requires all of it.
+        let initial_count = archive_count.min(configured.len().max(1));
+        let members = Members::new(replicas.collect(), initial_count, None)?;
         Ok(Self(Arc::new(Shared {
             configured,
             assigned_ids: Mutex::default(),
