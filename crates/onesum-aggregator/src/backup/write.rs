@@ -55,7 +55,7 @@ impl StorageAdmin {
         let contents = copy_blobs(&self.blobs, &backup.blobs, names).await?;
 
         // A running aggregator may have deleted the results that expired during the copy.
-        (manifest.retention).merge(&self.read_head().await?.retention);
+        (manifest.retention).merge(&self.select_retention(&self.read_head().await?));
         let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
             manifest.lost_rounds = group_rounds(contents.find_incomplete_rounds(task, &manifest));
@@ -74,6 +74,17 @@ impl StorageAdmin {
             }
         }
         Ok(report)
+    }
+
+    /// Returns the retention by which maintenance would delete.
+    fn select_retention(&self, head: &Head) -> Retention {
+        match head
+            .retention
+            .permits_deletion(&self.task, head.pending_round())
+        {
+            true => head.retention.clone(),
+            false => head.get_recorded_retention(),
+        }
     }
 
     /// Gives `manifest` the boundary of this configuration if it has no retention: it, or its ledger,
@@ -103,7 +114,7 @@ impl StorageAdmin {
             epochs: task.to_chain(),
             last_certificate: head.last_certificate().cloned(),
             store_changes: head.get_store_changes(),
-            retention: head.retention.clone(),
+            retention: self.select_retention(&head),
             ..BackupManifest::new(task_digest)
         };
         manifest.reinstated_devices = read_reinstated_devices(&*self.admin.ledger).await?;

@@ -62,8 +62,9 @@ async fn nothing_is_deleted_just_after_the_ledger_lost_the_largest_setting() {
     cluster.settings.retained_rounds = 1;
     let _node = cluster.start_node().await;
     // Each pass of maintenance deletes before it repairs.
-    wait_for_value(async || (cluster.count_blobs("results/3").await == 3).then_some(())).await;
-    assert_eq!(cluster.count_blobs("results/1").await, 3);
+    let count_changed_copies =
+        async || Some(cluster.count_blobs("results/1").await).filter(|&count| count != 2);
+    assert_eq!(wait_for_value(count_changed_copies).await, 3);
     cluster.close_round().await;
     wait_for_deletion(&cluster, "results/1").await;
 }
