@@ -77,6 +77,35 @@ async fn reverted_state_counts_as_empty_after_the_platform_secret_was_rewritten(
     assert_eq!(read_next_round(&mut cluster).await, None);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a state without a version counts as confirmed")]
+async fn state_from_before_an_upgrade_is_unconfirmed_after_a_reboot() {
+    /// The document that precedes the sealed state from release 0.4.0 on.
+    const STATE_VERSION_BYTES: usize = 45;
+    let mut cluster = Cluster::start(1_000).await;
+    cluster.wait_until_ready().await;
+    stop_replicas(&mut cluster).await;
+    for (config, platform_key) in cluster
+        .configs
+        .iter()
+        .zip(&cluster.fixture.trust.platform_keys)
+    {
+        let state_file = StateFile::new(&config.state_directory);
+        let state = state_file.load_state().unwrap().into_current().unwrap();
+        state_file
+            .store_state(&state[STATE_VERSION_BYTES..])
+            .unwrap();
+        fs::remove_dir_all(get_memory_directory(platform_key)).unwrap();
+    }
+    start_replicas(&mut cluster).await;
+    cluster.wait_until_ready().await;
+    let state = cluster.connect().fetch_replica_state(0).await.unwrap();
+    assert!(
+        state.unconfirmed_start.is_some(),
+        "known issue: a state without a version counts as confirmed"
+    );
+}
+
 /// A deployment that is created twice from one image must not repeat a round's key. The second
 /// generates no ratchet at all while a host remembers the first.
 #[tokio::test(flavor = "multi_thread")]
