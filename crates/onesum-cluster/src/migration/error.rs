@@ -18,6 +18,10 @@ pub enum MigrationError {
     )]
     StaleLedger,
     #[error(
+        "nothing was changed: etcd has no ledger under the key prefix {0:?}. If the aggregators use another, set it as key_prefix under [aggregator] in authority/deployment.toml; if the ledger is lost or new, first start the deployment with the release that created it"
+    )]
+    LedgerMissing(String),
+    #[error(
         "nothing was changed: round {open_round} has {member_count} receipts, and round {pending_round} is the first without an outcome. This release finishes no round of protocol version 1, because a backup could release it again. Have release 0.1.0 finish them:\n\
          1. Keep devices from the aggregators, or the next round gets receipts too: stop the load balancer, or change `listen` under [server] in each aggregator's config.toml to a loopback address that they do not use.\n\
          2. Start every node with the old `onesum`, and run its `onesum close {open_round} --config aggregator-0/config.toml`. A round with fewer than {MIN_MEMBER_COUNT} members is publicly aborted.\n\

@@ -38,6 +38,11 @@ impl Deployment {
         admin: &Admin,
     ) -> Result<Option<LedgerSnapshot>, ClusterError> {
         let snapshot = admin.read_snapshot(&self.trust).await.map_err(Box::new)?;
+        // No aggregator's config is here to confirm the key prefix.
+        if snapshot.is_none() && self.spec.topology.has_separate_hosts() {
+            let key_prefix = self.spec.aggregator.resolve_key_prefix();
+            return Err(MigrationError::LedgerMissing(key_prefix).into());
+        }
         // A firewall, or a changed `listen`, hides an aggregator's port.
         if let Some(earlier) = &snapshot
             && (earlier.is_version_1 || self.spec.topology.has_separate_hosts())

@@ -5,7 +5,8 @@
 //! this release starts; after it, none of an earlier one.
 //!
 //! While the ledger names the version 1 task, every call computes `first_round` again and rewrites the
-//! files, so a crash or a postponement leaves nothing stale.
+//! files, so a crash or a postponement leaves nothing stale. The exception is a task that may have run
+//! since: a restored version 1 ledger must neither replace it nor permit a second ratchet.
 //!
 //! No stores and no sealed states are written: each replica converts its own.
 
@@ -21,7 +22,7 @@ use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version}
 
 use crate::files::{self, Mode};
 use crate::task_keys::TaskKeys;
-use crate::{ClusterError, Deployment, layout};
+use crate::{ClusterError, Deployment, Role, layout};
 pub use error::MigrationError;
 use store_check::find_unconfirmed_round;
 
@@ -117,7 +118,7 @@ impl Deployment {
         }
         let old_trust = self.trust.clone();
         let mut written_paths = match old_release {
-            Release::V0_1 => {
+            Release::V0_1 if !self.is_task_final(snapshot) => {
                 let task = choose_first_round(&requested_task, snapshot, has_gap)?;
                 self.upgrade_from_0_1(task, &binary)?
             }
@@ -126,6 +127,8 @@ impl Deployment {
                     "the task already uses protocol version 2, with another min_member_count or norm_bound; a migration cannot change them".to_owned(),
                 ));
             }
+            // An interrupted call has not named the files that the hosts need.
+            Release::V0_1 => [self.replace_enclave_binary(&binary)?, self.list_permits()].concat(),
             Release::V0_2 => self.upgrade_from_0_2(&binary)?,
             Release::V0_3 => self.replace_enclave_binary(&binary)?,
             Release::Current => Vec::new(),
@@ -159,6 +162,27 @@ impl Deployment {
         } else {
             Release::Current
         }
+    }
+
+    /// Whether an earlier call wrote every file, and the ledger has nothing past that task's start.
+    fn is_task_final(&self, snapshot: Option<&LedgerSnapshot>) -> bool {
+        let task = &self.trust.task;
+        task.version() == Version::V2
+            && !self.needs_migration()
+            && snapshot.is_none_or(|snapshot| {
+                (snapshot.open_round, snapshot.member_count) <= (task.parameters().first_round, 0)
+            })
+    }
+
+    fn list_permits(&self) -> Vec<PathBuf> {
+        (self.spec.topology.select_nodes(Role::Enclave))
+            .map(|node| {
+                node.resolve_directory(&self.directory)
+                    .join(layout::PLATFORM_SECRET_FILE)
+            })
+            .map(|platform_secret| platform_secret.with_extension("permit"))
+            .filter(|path| path.exists())
+            .collect()
     }
 
     /// Describes the version 1 rounds that have closed or have receipts, and lack an outcome.

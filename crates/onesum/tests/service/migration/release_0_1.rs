@@ -364,3 +364,34 @@ fn assert_trust_matches_files(trust: &Trust, paths: &[PathBuf; 11]) {
     );
     assert_eq!(trust.task.parameters().first_round, RoundNumber(3));
 }
+
+/// Returns a migrated deployment whose replicas have used their permits, on the storage of `archives`.
+fn restore_old_storage(archives: &[&str]) -> Workspace {
+    let workspace = extract_deployment(&FINISHED_LOCAL, "task");
+    workspace.expect_success("migrate task");
+    for name in ENCLAVES {
+        fs::remove_file(workspace.resolve(format!("task/{name}/platform.permit"))).unwrap();
+    }
+    let (copy, storage) = (extract_deployment(archives, "task"), "task/storage");
+    fs::remove_dir_all(workspace.resolve(storage)).unwrap();
+    fs::rename(copy.resolve(storage), workspace.resolve(storage)).unwrap();
+    workspace
+}
+
+#[test]
+fn second_migration_of_a_restored_ledger_permits_no_second_ratchet() {
+    let workspace = restore_old_storage(&FINISHED_LOCAL);
+    workspace.expect_success("migrate task");
+    assert!(!workspace.resolve("task/enclave-0/platform.permit").exists());
+}
+
+#[test]
+fn abandoning_the_rounds_of_a_restored_ledger_keeps_the_task() {
+    let workspace = restore_old_storage(&FINISHED_LOCAL);
+    let expected = workspace.read_trust();
+    for index in 0..3 {
+        empty_directory(&workspace.resolve(format!("task/storage/blobs-{index}")));
+    }
+    workspace.expect_success("migrate task --abandon-unfinished-rounds");
+    assert!(workspace.read_trust() == expected);
+}

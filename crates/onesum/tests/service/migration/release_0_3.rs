@@ -203,3 +203,16 @@ async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
         "{output}"
     );
 }
+
+#[test]
+fn a_key_prefix_without_a_ledger_is_refused_on_separate_hosts() {
+    let workspace = extract_deployment(&["v3/dcf348c-cluster"], "task");
+    separate_ceremony(&workspace);
+    let path = "ceremony/authority/deployment.toml";
+    let text =
+        (workspace.read_text(path)).replace("[aggregator]", "[aggregator]\nkey_prefix = 'other'");
+    workspace.write_file(path, &text);
+    let _members = start_etcd_members(&workspace);
+    workspace.expect_failure("migrate ceremony", 1, "no ledger under the key prefix");
+    assert_eq!(workspace.read_text(path), text);
+}
