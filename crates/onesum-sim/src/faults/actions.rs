@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use onesum_cluster::{ClusterError, Role, layout};
+use onesum_launcher::get_memory_directory;
 use tokio::time::sleep;
 use url::Url;
 
 use super::network::Cut;
 use super::schedule::{Component, PlannedFault};
 use super::{FaultError, FaultKind, Injector, disk, ignore_file_size_signal};
+use crate::target::format_replica_name;
 
 /// In the cluster's directory: the copies of disks to which nodes are rolled back.
 const COPY_DIRECTORY: &str = "disk-copies";
@@ -47,6 +49,9 @@ impl Injector {
                         &self.get_disk(target),
                         &self.get_disk_copy(target),
                     )?,
+                }
+                if (fault.kind, target.role) == (FaultKind::RollBack, Role::Enclave) {
+                    self.erase_host_memory(name)?;
                 }
             }
         }
@@ -110,6 +115,17 @@ impl Injector {
 
     pub(super) fn kill_node(&self, name: &str) -> Result<(), FaultError> {
         self.use_cluster(|cluster| cluster.kill(name))?;
+        Ok(())
+    }
+
+    /// Acts as a reboot of the replica's host, without which its launcher discards an old state.
+    fn erase_host_memory(&self, name: &str) -> Result<(), FaultError> {
+        let platform_keys = self.use_cluster(|cluster| cluster.get_trust().platform_keys);
+        for (index, platform_key) in platform_keys.iter().enumerate() {
+            if format_replica_name(index) == name {
+                disk::empty_directory(&get_memory_directory(platform_key))?;
+            }
+        }
         Ok(())
     }
 
