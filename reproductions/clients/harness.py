@@ -99,11 +99,6 @@ def write_npy(path: Path, values: list[int]) -> Path:
     return path
 
 
-def read_sum(path: Path) -> list[int]:
-    data = path.read_bytes()
-    return array.array("q", data[10 + struct.unpack_from("<H", data, 8)[0] :]).tolist()
-
-
 def write_safetensors(path: Path, values: list[float]) -> Path:
     header = json.dumps(
         {"weights": {"dtype": "F32", "shape": [len(values)], "data_offsets": [0, 4 * len(values)]}}

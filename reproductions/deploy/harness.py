@@ -1,12 +1,9 @@
 """Drives onesum deployments of any release through the command line. Run from the project's root."""
 
 import array
-import json
 import os
 import random
-import re
 import shutil
-import signal
 import ssl
 import struct
 import subprocess
@@ -16,7 +13,6 @@ import time
 import traceback
 import urllib.error
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve()
@@ -87,11 +83,6 @@ def write_npy(path, values):
         + header.encode()
         + array.array("i", values).tobytes()
     )
-
-
-def read_sum(path):
-    data = path.read_bytes()
-    return array.array("q", data[10 + struct.unpack_from("<H", data, 8)[0] :]).tolist()
 
 
 def get_last_line(text):
@@ -183,29 +174,6 @@ class Deployment:
             *options,
         )
 
-    def initialize_hosts(self, *options, round_seconds=3600):
-        """Follows docs/deployment.md, Separate hosts, with deploy/hosts.toml on loopback addresses."""
-        hosts = self.root / "hosts.toml"
-        hosts.write_text(Path("deploy/hosts.toml").read_text().replace("192.0.2.", "127.0.24."))
-        self.initialize("--hosts", hosts, *options, round_seconds=round_seconds)
-        (self.directory / "hosts").rename(self.root / "machines")
-        (self.directory / "hosts").mkdir()
-        self.host_directories = sorted((self.root / "machines").iterdir())
-        self.urls = [f"https://127.0.24.{index}:{self.base_port}" for index in (1, 2, 3)]
-        self.config = self.host_directories[0] / "aggregator-0/config.toml"
-
-    def distribute_files(self):
-        """Moves each file under DIR/hosts/NAME to that host, with its mode."""
-        hosts = self.directory / "hosts"
-        for path in sorted(hosts.rglob("*")):
-            target = self.root / "machines" / path.relative_to(hosts)
-            if path.is_dir():
-                target.mkdir(mode=0o700, exist_ok=True)
-            else:
-                path.rename(target)
-        for path in hosts.iterdir():
-            shutil.rmtree(path)
-
     def enroll(self, count):
         self.run("enroll", self.directory, "--count", count, "--output", self.root / "devices")
         self.devices = sorted((self.root / "devices").glob("*.json"))
@@ -231,34 +199,8 @@ class Deployment:
     def read_supervisor_log(self):
         return (self.root / f"up-{self.host_directories[0].name}.log").read_text()
 
-    def stop(self):
-        for process in self.supervisors.values():
-            process.terminate()
-        for process in self.supervisors.values():
-            stop_process(process, send_signal=False)
-
-    def get_pid(self, name):
-        for directory in self.host_directories:
-            for entry in json.loads((directory / "processes.json").read_text()):
-                if entry["name"] == name:
-                    return entry["pid"]
-        return None
-
-    def restart_node(self, name, signal_number=signal.SIGTERM):
-        """Signals the node, and waits until its supervisor has started another process."""
-        pid = self.get_pid(name)
-        os.kill(pid, signal_number)
-        require(wait_until(lambda: self.get_pid(name) != pid, 70), f"{name} was not restarted")
-
     def is_ready(self, index):
         return fetch_url(self.urls[index] + "/readyz")[0] == 200
-
-    def get_status(self, index=0):
-        status, body = fetch_url(self.urls[index] + "/v1/status")
-        return json.loads(body) if status == 200 else None
-
-    def get_task_path(self):
-        return "/v2/tasks/" + re.search(r'url_key = "([^"]+)"', self.trust.read_text())[1]
 
     def list_client_options(self, urls=None, trust=None):
         return [
@@ -285,96 +227,6 @@ class Deployment:
             check=False,
             timeout=timeout,
         )
-
-    def submit_many(self, indices, *arguments, check=True, thread_count=128, **options):
-        with ThreadPoolExecutor(thread_count) as pool:
-            results = list(
-                pool.map(lambda index: self.submit(index, *arguments, **options), indices)
-            )
-        errors = [result.stderr for result in results if result.returncode]
-        require(
-            not (check and errors),
-            f"{len(errors)} submissions failed: {''.join(errors[:1])[-600:]}",
-        )
-        return results
-
-    def close_round(self, round_number):
-        self.run("close", round_number, "--config", self.config)
-
-    def fetch_result(self, round_number, *options, binary=None, urls=None, trust=None, timeout=60):
-        return run_command(
-            binary or self.binary,
-            "result",
-            round_number,
-            *self.list_client_options(urls, trust),
-            "--output",
-            self.root / f"bundle-{round_number}",
-            "--wait",
-            "--json",
-            *options,
-            check=False,
-            timeout=timeout,
-        )
-
-    def has_exact_sum(self, round_number, indices, seed=0):
-        updates = [generate_update(f"{seed}-{index}", self.dimension) for index in indices]
-        return read_sum(self.root / f"bundle-{round_number}/sum.npy") == [
-            sum(column) for column in zip(*updates)
-        ]
-
-
-def start_proxy(deployment, file_name, port, origin_port=None):
-    """Runs deploy/file_name on 127.0.0.1:port in front of a one-host deployment with TLS, and returns its URL."""
-    directory = deployment.root / f"proxy-{port}"
-    directory.mkdir()
-    deployment.run(
-        "issue-certificate",
-        deployment.directory,
-        "--name",
-        "localhost",
-        "--name",
-        "127.0.0.1",
-        "--output",
-        directory / "proxy.pem",
-    )
-    variables = {
-        "ONESUM_LISTEN": f"127.0.0.1:{port}",
-        "ONESUM_CERTIFICATE": str(directory / "proxy.pem"),
-        "ONESUM_TLS_AUTHORITY": str(deployment.directory / "authority/tls-authority.pem"),
-        "ONESUM_AGGREGATOR_NAME": "localhost",
-        "ONESUM_ORIGIN_NAME": "localhost",
-        "ONESUM_ORIGIN": f"127.0.0.1:{origin_port or deployment.base_port}",
-        **{
-            f"ONESUM_AGGREGATOR_{index}": f"127.0.0.1:{deployment.base_port + index}"
-            for index in range(3)
-        },
-    }
-    text = (Path("deploy") / file_name).read_text()
-    (directory / file_name).write_text(
-        re.sub(r"\$\{(\w+)\}", lambda match: variables[match[1]], text)
-    )
-    if file_name == "haproxy.cfg":
-        deployment.workspace.spawn(
-            directory.name, "haproxy", "-db", "-n", 2000, "-f", directory / file_name
-        )
-    else:
-        # The workers of a master that runs as root need access to the temporary directory.
-        user = "user root;" if os.getuid() == 0 else ""
-        deployment.workspace.spawn(
-            directory.name,
-            "nginx",
-            "-e",
-            "stderr",
-            "-p",
-            directory,
-            "-c",
-            directory / file_name,
-            "-g",
-            f"daemon off; {user}",
-        )
-    url = f"https://127.0.0.1:{port}"
-    require(wait_until(lambda: fetch_url(url + "/healthz")[0], 20), f"{file_name} did not start")
-    return url
 
 
 class SystemdHost:

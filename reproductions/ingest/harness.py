@@ -81,13 +81,6 @@ def write_npy(path, values):
     )
 
 
-def read_memory_mib(pid, field="VmRSS"):
-    for line in Path(f"/proc/{pid}/status").read_text().splitlines():
-        if line.startswith(field + ":"):
-            return int(line.split()[1]) // 1024
-    raise OSError(f"process {pid} has no {field}")
-
-
 class Cluster:
     def __init__(self, *init_arguments):
         self.root = Path(tempfile.mkdtemp())
@@ -185,10 +178,6 @@ class Cluster:
             return response.status, response.read()
         finally:
             connection.close()
-
-    def get_open_round(self, node_index=0):
-        status, body = self.send_request(node_index, "GET", f"{self.task_path}/rounds/current")
-        return json.loads(body) if status == 200 else None
 
     def get_metrics(self, node_index):
         lines = self.send_request(node_index, "GET", "/metrics")[1].decode().splitlines()

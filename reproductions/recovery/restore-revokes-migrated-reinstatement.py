@@ -20,8 +20,15 @@ def test_reinstatement():
         deployment.run_admin("revoke", "--undo", device_id, check=True)
         deployment.stop_nodes("aggregator")
         if not IS_CONTROL:
-            with contextlib.closing(sqlite3.connect(deployment.directory / "storage/ledger/ledger.sqlite")) as ledger, ledger:
-                deletion = ledger.execute("DELETE FROM records WHERE key = ?", [f"reinstated/{device_id}"])
+            with (
+                contextlib.closing(
+                    sqlite3.connect(deployment.directory / "storage/ledger/ledger.sqlite")
+                ) as ledger,
+                ledger,
+            ):
+                deletion = ledger.execute(
+                    "DELETE FROM records WHERE key = ?", [f"reinstated/{device_id}"]
+                )
                 require(deletion.rowcount == 1, "the ledger has no record of the reinstatement")
         deployment.run_admin("restore", deployment.backup, check=True)
         deployment.start_nodes()

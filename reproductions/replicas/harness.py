@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -15,7 +14,6 @@ import time
 import traceback
 import urllib.error
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve()
@@ -239,13 +237,6 @@ class Cluster:
             if process := self.processes.pop(name, None):
                 process.wait(30)
 
-    def read_log(self, name):
-        return (self.root / f"logs/{name}.log").read_text(errors="replace")
-
-    def get_task_url(self, aggregator_index=0):
-        url_key = re.search(r'url_key = "(\w+)"', self.trust_path.read_text())[1]
-        return f"{self.urls[aggregator_index]}/v2/tasks/{url_key}"
-
     def fetch_status(self, aggregator_index=0):
         status_code, body = send_request(f"{self.urls[aggregator_index]}/v1/status")
         return json.loads(body) if status_code == 200 else None
@@ -269,45 +260,9 @@ class Cluster:
 
         return wait_until(is_ready, timeout_seconds)
 
-    def start_and_wait(self):
-        self.start_nodes()
-        require(
-            self.wait_until_ready(),
-            f"the cluster is not ready after 30 s: {self.fetch_readiness()}",
-        )
-        require(
-            all(map(self.is_running, self.processes)),
-            "a node exited at start-up; check ONESUM_BASE_PORT",
-        )
-
-    def create_client(self, urls=None, **options):
-        import onesum
-
-        return onesum.Client(self.trust_path, urls or self.urls, **options)
-
     def enroll_devices(self, device_count):
         import onesum
 
         return onesum.Enroller(self.directory).enroll_devices(
             device_count, tempfile.mkdtemp(dir=self.root)
         )
-
-    def close_round(self, round_number):
-        self.run_cli("close", round_number, "--config", self.config_path)
-
-    def generate_update(self, magnitude=2**31):
-        import numpy
-
-        return numpy.random.default_rng().integers(
-            -magnitude, magnitude, self.dimension, dtype=numpy.int32
-        )
-
-    def submit_updates(self, client, devices, thread_count=64, **options):
-        """Returns a (receipt, update) pair for each device."""
-
-        def submit_update(device):
-            update = self.generate_update()
-            return client.submit(device, update, **options), update
-
-        with ThreadPoolExecutor(thread_count) as executor:
-            return list(executor.map(submit_update, devices))

@@ -89,11 +89,6 @@ def write_npy(path, values):
     )
 
 
-def read_sum(path):
-    data = path.read_bytes()
-    return array.array("q", data[10 + struct.unpack_from("<H", data, 8)[0] :]).tolist()
-
-
 def get_last_line(text):
     return (text.strip().splitlines() or [""])[-1]
 
@@ -185,18 +180,6 @@ class Deployment:
         self.urls = [f"https://127.0.16.{index}:{self.base_port}" for index in (1, 2, 3)]
         self.config = self.host_directories[0] / "aggregator-0/config.toml"
 
-    def distribute_files(self):
-        """Moves each file under DIR/hosts/NAME to that host, with its mode."""
-        hosts = self.directory / "hosts"
-        for path in sorted(hosts.rglob("*")):
-            target = self.root / "machines" / path.relative_to(hosts)
-            if path.is_dir():
-                target.mkdir(mode=0o700, exist_ok=True)
-            else:
-                path.rename(target)
-        for path in hosts.iterdir():
-            shutil.rmtree(path)
-
     def enroll(self, count):
         self.run("enroll", self.directory, "--count", count, "--output", self.root / "devices")
         self.devices = sorted((self.root / "devices").glob("*.json"))
@@ -235,18 +218,8 @@ class Deployment:
                     return entry["pid"]
         return None
 
-    def restart_node(self, name, signal_number=signal.SIGTERM):
-        """Signals the node, and waits until its supervisor has started another process."""
-        pid = self.get_pid(name)
-        os.kill(pid, signal_number)
-        require(wait_until(lambda: self.get_pid(name) != pid, 70), f"{name} was not restarted")
-
     def is_ready(self, index):
         return fetch_url(self.urls[index] + "/readyz")[0] == 200
-
-    def get_status(self, index=0):
-        status, body = fetch_url(self.urls[index] + "/v1/status")
-        return json.loads(body) if status == 200 else None
 
     def get_task_path(self):
         return "/v2/tasks/" + re.search(r'url_key = "([^"]+)"', self.trust.read_text())[1]
@@ -306,66 +279,6 @@ class Deployment:
             check=False,
             timeout=timeout,
         )
-
-    def has_exact_sum(self, round_number, indices, seed=0):
-        updates = [generate_update(f"{seed}-{index}", self.dimension) for index in indices]
-        return read_sum(self.root / f"bundle-{round_number}/sum.npy") == [
-            sum(column) for column in zip(*updates)
-        ]
-
-
-def start_proxy(deployment, file_name, port, origin_port=None):
-    """Runs deploy/file_name on 127.0.0.1:port in front of a one-host deployment with TLS, and returns its URL."""
-    directory = deployment.root / f"proxy-{port}"
-    directory.mkdir()
-    deployment.run(
-        "issue-certificate",
-        deployment.directory,
-        "--name",
-        "localhost",
-        "--name",
-        "127.0.0.1",
-        "--output",
-        directory / "proxy.pem",
-    )
-    variables = {
-        "ONESUM_LISTEN": f"127.0.0.1:{port}",
-        "ONESUM_CERTIFICATE": str(directory / "proxy.pem"),
-        "ONESUM_TLS_AUTHORITY": str(deployment.directory / "authority/tls-authority.pem"),
-        "ONESUM_AGGREGATOR_NAME": "localhost",
-        "ONESUM_ORIGIN_NAME": "localhost",
-        "ONESUM_ORIGIN": f"127.0.0.1:{origin_port or deployment.base_port}",
-        **{
-            f"ONESUM_AGGREGATOR_{index}": f"127.0.0.1:{deployment.base_port + index}"
-            for index in range(3)
-        },
-    }
-    text = (Path("deploy") / file_name).read_text()
-    (directory / file_name).write_text(
-        re.sub(r"\$\{(\w+)\}", lambda match: variables[match[1]], text)
-    )
-    if file_name == "haproxy.cfg":
-        deployment.workspace.spawn(
-            directory.name, "haproxy", "-db", "-n", 2000, "-f", directory / file_name
-        )
-    else:
-        # The workers of a master that runs as root need access to the temporary directory.
-        user = "user root;" if os.getuid() == 0 else ""
-        deployment.workspace.spawn(
-            directory.name,
-            "nginx",
-            "-e",
-            "stderr",
-            "-p",
-            directory,
-            "-c",
-            directory / file_name,
-            "-g",
-            f"daemon off; {user}",
-        )
-    url = f"https://127.0.0.1:{port}"
-    require(wait_until(lambda: fetch_url(url + "/healthz")[0], 20), f"{file_name} did not start")
-    return url
 
 
 class Link:
@@ -454,16 +367,6 @@ class Prometheus:
         require(
             wait_until(lambda: fetch_url(self.url + "/-/ready")[0] == 200, 60),
             "Prometheus did not start",
-        )
-
-    def list_firing_alerts(self):
-        alerts = json.loads(fetch_url(self.url + "/api/v1/alerts", timeout=20)[1])["data"]["alerts"]
-        return sorted(
-            {
-                f"{alert['labels']['alertname']} ({alert['labels']['severity']})"
-                for alert in alerts
-                if alert["state"] == "firing"
-            }
         )
 
 

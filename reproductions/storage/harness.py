@@ -1,7 +1,6 @@
 """Runs each node of a one-host deployment as a separate process, and drives it through the CLI and HTTP."""
 
 import array
-import json
 import os
 import re
 import shutil
@@ -80,15 +79,6 @@ def fetch_url(url, timeout=15):
         return 0, str(error).encode()
 
 
-def describe_reply(reply):
-    status, body = reply
-    return (
-        f"{status} {json.loads(body)['code']}"
-        if status >= 400 and body[:1] == b"{"
-        else str(status)
-    )
-
-
 class Cluster:
     def __init__(self, *init_options, dimension=64, round_seconds=3600, parent_directory=None):
         self.root = Path(tempfile.mkdtemp(prefix="onesum-storage-"))
@@ -163,35 +153,6 @@ class Cluster:
         for name in names:
             self.processes.pop(name).wait()
 
-    def start_minio(self):
-        """Starts MinIO on loopback with one bucket, and returns the aggregator's table for it."""
-        port = BASE_PORT + 40
-        (self.root / "minio/onesum").mkdir(parents=True, exist_ok=True)
-        (self.root / "s3-secret").write_text(S3_SECRET_KEY)
-        environment = {
-            **os.environ,
-            "MINIO_ROOT_USER": S3_ACCESS_KEY,
-            "MINIO_ROOT_PASSWORD": S3_SECRET_KEY,
-            "MINIO_UPDATE": "off",
-            "MINIO_BROWSER": "off",
-            "HOME": str(self.root),
-        }
-        self.start_process(
-            "minio",
-            ["minio", "server", "--quiet", "--address", f"127.0.0.1:{port}", self.root / "minio"],
-            env=environment,
-        )
-        require(
-            wait_until(
-                lambda: fetch_url(f"http://127.0.0.1:{port}/minio/health/cluster")[0] == 200, 30
-            ),
-            "MinIO did not start",
-        )
-        return (
-            f'[[stores]]\ntype = "s3"\nendpoint = "http://127.0.0.1:{port}"\nregion = "us-east-1"\nbucket = "onesum"\n'
-            f'access_key_id = "{S3_ACCESS_KEY}"\nsecret_access_key_file = "{self.root / "s3-secret"}"\n\n'
-        )
-
     def wait_until_ready(self, timeout=60):
         for name, url in self.list_nodes("aggregator").items():
             is_ready = wait_until(lambda: fetch_url(url + "/readyz")[0] == 200, timeout)
@@ -199,9 +160,6 @@ class Cluster:
 
     def fetch_path(self, path, name="aggregator-0", timeout=25):
         return fetch_url(f"{self.list_nodes()[name]}/v2/tasks/{self.url_key}/{path}", timeout)
-
-    def fetch_status(self, name="aggregator-0"):
-        return json.loads(fetch_url(self.list_nodes()[name] + "/v1/status")[1])
 
     def run_admin(self, *arguments, **options):
         return run_cli(*arguments, "--config", self.get_config_path(), **options)
@@ -260,15 +218,3 @@ class Cluster:
             (result.stderr.strip()[-250:] for result in results if result.returncode), ""
         )
         return sum(result.returncode == 0 for result in results)
-
-    def fetch_result(self, round_number, names=None, timeout=40):
-        output_directory = tempfile.mkdtemp(dir=self.root) + "/bundle"
-        return run_cli(
-            "result",
-            round_number,
-            *self.list_client_options(names),
-            "--output",
-            output_directory,
-            "--json",
-            timeout=timeout,
-        )
