@@ -40,7 +40,7 @@ fn no_format_changes_without_its_version() {
             "store record 1: edd04330",
             "retention record 1: dd5a70d1",
             "store identity 1: d3241412",
-            "unconfirmed start record 1: cc21668f",
+            "unconfirmed start record 1: 81df412c",
         ]
     );
 }

@@ -82,7 +82,7 @@ pub(super) fn put_restored_count(transaction: Transaction, count: u64) -> Transa
     transaction.put(keys::RESTORED_REVOCATIONS, RestoredCount(count).to_bytes())
 }
 
-async fn read_restored_count(ledger: &dyn Ledger) -> Result<Option<u64>> {
+pub(crate) async fn read_restored_count(ledger: &dyn Ledger) -> Result<Option<u64>> {
     let record = ledger.get(keys::RESTORED_REVOCATIONS).await?;
     let count = record.as_ref().map(Versioned::<RestoredCount>::decode);
     Ok(count.transpose()?.map(|count| count.value.0))

@@ -87,6 +87,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
             let read = async {
                 let head = Head::read(&ledger, task).await?.unwrap();
                 load_epochs(&ledger, &fixture.trust).await?;
+                crate::ledger::read_restored_count(&ledger).await?;
                 assert!(head.pending_round() >= RoundNumber::FIRST);
                 RoundLog::read(&ledger, ROUND, max_clients).await.map(drop)
             };

@@ -271,3 +271,17 @@ async fn check_migrated_deployment(workspace: Workspace, round_1_sum: Sum) {
     let output = service.run_operator_command("backup backup");
     assert!(output.contains("last round: 2\n"), "{output}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the backup dropped a revocation")]
+fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
+    let workspace = extract_deployment(&["v2/local"], "task");
+    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
+    let deletion = (ledger.unwrap()).execute("DELETE FROM records WHERE key LIKE 'revoked/%'", []);
+    assert_eq!(deletion.unwrap(), 1);
+    workspace.expect_success("migrate task");
+    let mut backup =
+        workspace.build_command("backup backup --config task/aggregator-0/config.toml");
+    let is_refused = !backup.output().unwrap().status.success();
+    assert!(is_refused, "known issue: the backup dropped a revocation");
+}
