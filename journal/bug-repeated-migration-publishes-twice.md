@@ -6,7 +6,7 @@
 
 **Cause.** Any version 1 ledger counted as an unfinished migration, which writes permits.
 
-**Fix.** Once an earlier call has written every file, the task is final unless the ledger has gone past its start. A later call converts the ledger, and writes no permit. Refusing it outright would have blocked a call that was interrupted before its last write.
+**Fix.** Once an earlier call has written [the trust file](bug-migration-after-0-3-publishes-twice.md), the task is final unless the ledger has gone past its start. A later call converts the ledger, and writes no permit. Refusing it outright would have blocked a call that was interrupted before its last write.
 
 **Test.** `second_migration_of_a_restored_ledger_permits_no_second_ratchet` failed before the fix.
 

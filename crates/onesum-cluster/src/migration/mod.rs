@@ -164,11 +164,11 @@ impl Deployment {
         }
     }
 
-    /// Whether an earlier call wrote every file, and the ledger has nothing past that task's start.
+    /// Whether any release has written a version 2 task, and the ledger has nothing past its start.
+    /// This one writes the permits first.
     fn is_task_final(&self, snapshot: Option<&LedgerSnapshot>) -> bool {
         let task = &self.trust.task;
         task.version() == Version::V2
-            && !self.needs_migration()
             && snapshot.is_none_or(|snapshot| {
                 (snapshot.open_round, snapshot.member_count) <= (task.parameters().first_round, 0)
             })

@@ -395,3 +395,17 @@ fn abandoning_the_rounds_of_a_restored_ledger_keeps_the_task() {
     workspace.expect_success("migrate task --abandon-unfinished-rounds");
     assert!(workspace.read_trust() == expected);
 }
+
+#[test]
+fn restored_ledger_of_a_task_that_an_earlier_release_migrated_permits_no_second_ratchet() {
+    let workspace = restore_old_storage(&FINISHED_LOCAL);
+    let path = "task/authority/deployment.toml";
+    workspace.write_file(
+        path,
+        workspace
+            .read_text(path)
+            .replace("version = 2", "version = 1"),
+    );
+    workspace.expect_success("migrate task");
+    assert!(!workspace.resolve("task/enclave-0/platform.permit").exists());
+}

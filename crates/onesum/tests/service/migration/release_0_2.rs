@@ -285,3 +285,33 @@ fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
     let is_refused = !backup.output().unwrap().status.success();
     assert!(is_refused, "known issue: the backup dropped a revocation");
 }
+
+/// Returns the open round after the migration of a ledger that has lost the members of round 2.
+async fn start_on_restored_ledger(is_old_key_retired: bool) -> u64 {
+    let workspace = extract_deployment(&["v2/local"], "task");
+    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
+    let deletion = (ledger.unwrap()).execute("DELETE FROM records WHERE key LIKE 'rounds/2/%'", []);
+    assert!(deletion.unwrap() > 1);
+    workspace.expect_success("migrate task");
+    workspace.expect_success("rotate-receipt-key task");
+    workspace.expect_success("rotate-receipt-key task --activate");
+    if is_old_key_retired {
+        let mut trust = workspace.read_trust();
+        trust.receipt_keys.remove(0);
+        workspace.write_file("task/trust.toml", trust.to_toml());
+    }
+    let service = start_service(workspace).await;
+    let admin = service.connect_admin().await;
+    admin.read_open_round().await.unwrap().0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a round that lost members stays open")]
+async fn retired_receipt_key_hides_no_restore_from_before_the_migration() {
+    assert_eq!(start_on_restored_ledger(false).await, 3);
+    let open_round = start_on_restored_ledger(true).await;
+    assert_eq!(
+        open_round, 3,
+        "known issue: a round that lost members stays open"
+    );
+}
