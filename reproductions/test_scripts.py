@@ -22,8 +22,9 @@ PORTS_PER_WORKER = 400
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "16400")) + PORTS_PER_WORKER * WORKER_INDEX
 TIMEOUT_SECONDS = 900
-# Some known issues are races, which one run can miss.
-MAX_KNOWN_ISSUE_RUNS = 4
+# Some known issues are races, which one run can miss. The rarest shows in one run of four.
+DEFAULT_MAX_RUN_COUNT = 4
+MAX_RUN_COUNTS = {"service/full-disk-blocks-expiry.py": 16, "service/slow-ledger-link.py": 8}
 BUG_EXIT_CODE = 1
 
 
@@ -59,7 +60,7 @@ def test_script(name, capsys):
         assert run_script(name) == 0
         return
     exit_codes = []
-    for _ in range(MAX_KNOWN_ISSUE_RUNS):
+    for _ in range(MAX_RUN_COUNTS.get(name, DEFAULT_MAX_RUN_COUNT)):
         exit_codes.append(run_script(name))
         if exit_codes[-1] == BUG_EXIT_CODE:
             last_line = capsys.readouterr().out.strip().rpartition("\n")[2]
