@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use onesum_protocol::api::{
-    ErrorCode, RefusedUpload, build_members_path, build_outcome_path, build_proof_path,
+    ErrorCode, Problem, RefusedUpload, build_members_path, build_outcome_path, build_proof_path,
     build_refusals_path, build_sum_path,
 };
 use onesum_protocol::{
@@ -116,11 +116,38 @@ impl Client {
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
+        let fetch = |witness: Witness| async move {
+            let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
+            (self.fetch_cacheable(self.with_witness(witness.clone()), poll)).await
+        };
+        self.fetch_and_witness_outcome(round, fetch).await
+    }
+
+    /// Like [`Self::fetch_outcome`] without a wait, but asks every aggregator before it fails with
+    /// `outcome_pending`.
+    pub(crate) async fn confirm_pending_outcome(
+        &self,
+        round: RoundNumber,
+    ) -> Result<VerifiedOutcome, ClientError> {
+        let fetch = |witness: Witness| async move {
+            let parse = |status, body: &[u8]| self.parse_outcome(&witness, round, status, body);
+            (self.with_witness(witness.clone()))
+                .fetch_best(&build_outcome_path(round), parse, Result::is_err)
+                .await?
+                .map_err(ClientError::Refused)
+        };
+        self.fetch_and_witness_outcome(round, fetch).await
+    }
+
+    /// Calls `fetch` with the device's witness, and adds the outcome of `round` to that.
+    async fn fetch_and_witness_outcome<F: Future<Output = Result<VerifiedOutcome, ClientError>>>(
+        &self,
+        round: RoundNumber,
+        fetch: impl Fn(Witness) -> F,
+    ) -> Result<VerifiedOutcome, ClientError> {
         loop {
             let witness = self.load_witness().await?;
-            let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
-            let polling = self.fetch_cacheable(self.with_witness(witness.clone()), poll);
-            let outcome = self.record_gap(polling.await).await?;
+            let outcome = self.record_gap(fetch(witness.clone()).await).await?;
             self.check_witnessed_outcome(&witness, round).await?;
             match self.record_progress(Some(&outcome)).await {
                 // Another process has advanced the witness since it was loaded.
@@ -179,6 +206,23 @@ impl Client {
         Ok(gap)
     }
 
+    /// The inner error is `outcome_pending`.
+    fn parse_outcome(
+        &self,
+        witness: &Witness,
+        round: RoundNumber,
+        status: u16,
+        body: &[u8],
+    ) -> Result<Result<VerifiedOutcome, Problem>, RequestError> {
+        let task = &self.get_latest_trust().task;
+        match verify_outcome_reply(task, witness, round, status, body) {
+            Err(RequestError::Problem(problem)) if problem.code == ErrorCode::OutcomePending => {
+                Ok(Err(problem))
+            }
+            result => result.map(Ok),
+        }
+    }
+
     async fn poll_outcome(
         &self,
         aggregators: Aggregators,
@@ -186,17 +230,7 @@ impl Client {
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
-        let parse = |status, body: &[u8]| {
-            let task = &self.get_latest_trust().task;
-            match verify_outcome_reply(task, witness, round, status, body) {
-                Err(RequestError::Problem(problem))
-                    if problem.code == ErrorCode::OutcomePending =>
-                {
-                    Ok(Err(problem))
-                }
-                result => result.map(Ok),
-            }
-        };
+        let parse = |status, body: &[u8]| self.parse_outcome(witness, round, status, body);
         let path = &build_outcome_path(round);
         let long_poll_path = &format!("{path}?wait_ms={}", LONG_POLL_WAIT.as_millis());
         let poll_until_final = |half: Aggregators| async move {

@@ -68,14 +68,8 @@ impl OutcomeFollower {
     async fn fetch_linked_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
         let mut result = self.client.fetch_outcome(self.next_round, wait).await;
         // The caller takes a pending outcome for the end of the chain, so every aggregator is asked.
-        let direct_client = self.client.bypass_caches();
-        let client = direct_client.as_ref().unwrap_or(&self.client);
-        for _ in usize::from(direct_client.is_none())..client.aggregators().urls().len() {
-            if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending))
-            {
-                client.aggregators().rotate_urls();
-                result = client.fetch_outcome(self.next_round, wait).await;
-            }
+        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending)) {
+            result = self.client.confirm_pending_outcome(self.next_round).await;
         }
         let outcome = result?;
         if self.previous.is_none() {

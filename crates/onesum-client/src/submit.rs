@@ -205,14 +205,13 @@ impl Client {
                 open.check_witness(&mut witness.clone())?;
                 Ok(open)
             };
-            let aggregators = self.with_witness(witness.clone());
-            let mut open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
-            for _ in 1..aggregators.urls().len() {
-                if open.has_untrusted_receipt_key() {
-                    aggregators.rotate_urls();
-                    open = aggregators.fetch(CURRENT_ROUND_PATH, parse).await?;
-                }
-            }
+            let open = (self.with_witness(witness.clone()))
+                .fetch_best(
+                    CURRENT_ROUND_PATH,
+                    parse,
+                    OpenRound::has_untrusted_receipt_key,
+                )
+                .await?;
             let Some(device) = self.device.clone() else {
                 return Ok(open);
             };

@@ -132,6 +132,26 @@ impl Aggregators {
             .await
     }
 
+    /// Like [`Self::fetch`], but returns a reply that `is_provisional` only if no other URL gives one that
+    /// is not. Repeating the request would not do, since each hedge could return to the fastest URL.
+    pub(crate) async fn fetch_best<T>(
+        &self,
+        path: &str,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+        is_provisional: impl Fn(&T) -> bool,
+    ) -> Result<T, ClientError> {
+        let exchange = |url_index, timeout| self.get(url_index, path, &[], timeout);
+        let retry_timeout = self.options.retry_timeout;
+        (self.retry_for_best(
+            Duration::ZERO,
+            retry_timeout,
+            exchange,
+            parse,
+            is_provisional,
+        ))
+        .await
+    }
+
     /// Like [`Self::fetch`], for a request that the server may hold for `server_wait`.
     pub(crate) async fn poll<T>(
         &self,
@@ -167,14 +187,37 @@ impl Aggregators {
         exchange: impl Fn(usize, Duration) -> F,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
+        (self.retry_for_best(server_wait, retry_timeout, exchange, parse, |_| false)).await
+    }
+
+    async fn retry_for_best<T, F: Future<Output = Result<Reply, RequestError>>>(
+        &self,
+        server_wait: Duration,
+        retry_timeout: Duration,
+        exchange: impl Fn(usize, Duration) -> F,
+        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+        is_provisional: impl Fn(&T) -> bool,
+    ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, retry_timeout);
         let mut attempts = HedgedAttempts::new(server_wait);
+        let mut provisional = None;
         loop {
-            let (url_index, result) = attempts.wait_for_reply(&mut failover, &exchange).await?;
+            let (url_index, result) = match attempts.wait_for_reply(&mut failover, &exchange).await
+            {
+                Ok(attempt) => attempt,
+                Err(error) => {
+                    return (provisional.filter(|_| failover.is_provisional_reply_leading()))
+                        .ok_or(error);
+                }
+            };
             match result {
                 Ok(reply) => {
                     let parse = || parse(reply.status, &reply.body);
                     match self.reconcile_reply(&mut failover, url_index, parse).await {
+                        Ok(value) if is_provisional(&value) => {
+                            failover.record_provisional_reply();
+                            provisional = Some(value);
+                        }
                         Ok(value) => return Ok(value),
                         Err(error) => failover.record_failure(error, reply.retry_after)?,
                     }

@@ -5,7 +5,8 @@
 //! its retry timeout and every URL has been tried.
 //!
 //! An [absence claim](RequestError::is_absence_claim) ends the operation only once every URL has been
-//! tried: at once if most of them made it, and otherwise when the operation would fail anyway.
+//! tried: at once if most of them made it, and otherwise when the operation would fail anyway. So does a
+//! [provisional reply](Aggregators::fetch_best).
 
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ struct UrlState {
     timeout_count: u32,
     last_error: Option<RequestError>,
     is_excluded: bool,
+    has_provisional_reply: bool,
     has_witness: bool,
 }
 
@@ -63,6 +65,7 @@ impl<'a> Failover<'a> {
             timeout_count: 0,
             last_error: None,
             is_excluded: false,
+            has_provisional_reply: false,
             has_witness: false,
         };
         Self {
@@ -103,9 +106,12 @@ impl<'a> Failover<'a> {
         let ready_at = self.urls[url_index].ready_at.max(self.paused_until);
         let is_overdue = (self.failing_since)
             .is_some_and(|since| ready_at.max(Instant::now()) - since >= self.retry_timeout);
-        let has_tried_all = self.urls.iter().all(|state| state.last_error.is_some());
-        let is_absent =
-            (self.find_leading_claim()).is_some_and(|(count, _)| 2 * count > self.urls.len());
+        let has_tried_all =
+            (self.urls.iter()).all(|state| state.last_error.is_some() || state.is_excluded);
+        let is_absent = 2 * self
+            .count_leading_claims()
+            .max(self.count_provisional_replies())
+            > self.urls.len();
         (!(is_overdue || is_absent) || !has_tried_all).then_some((url_index, ready_at))
     }
 
@@ -177,6 +183,27 @@ impl<'a> Failover<'a> {
         self.urls[self.url_index].is_excluded = !error.is_retryable();
         self.delay_url(error, retry_after);
         Ok(())
+    }
+
+    /// Records that the current URL gave a valid reply, which another URL may improve on.
+    pub(super) fn record_provisional_reply(&mut self) {
+        self.failing_since.get_or_insert_with(Instant::now);
+        let state = &mut self.urls[self.url_index];
+        (state.is_excluded, state.has_provisional_reply) = (true, true);
+    }
+
+    /// Whether more URLs gave a provisional reply than made any one absence claim.
+    pub(super) fn is_provisional_reply_leading(&self) -> bool {
+        self.count_provisional_replies() > self.count_leading_claims()
+    }
+
+    fn count_provisional_replies(&self) -> usize {
+        let states = self.urls.iter();
+        states.filter(|state| state.has_provisional_reply).count()
+    }
+
+    fn count_leading_claims(&self) -> usize {
+        self.find_leading_claim().map_or(0, |(count, _)| count)
     }
 
     fn record_absence_claim(&mut self, claim: RequestError) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{PreparedUpload, SubmitOptions, Wait};
-use onesum_protocol::RoundNumber;
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{CurrentRound, ErrorCode};
+use onesum_protocol::{Document, RoundNumber, SigningKey};
 use tokio::time::{Instant, sleep};
 
 use crate::mock::{Fault, Mock, NODE_COUNT, PUBLISHED_DIMENSION};
@@ -101,4 +101,56 @@ async fn a_service_that_was_silent_everywhere_is_found_soon_after_its_return() {
             "{outage_seconds}: {delay:?}"
         );
     }
+}
+
+/// Makes every aggregator but the first answer `reply` only after the hedge has returned to the first.
+fn delay_other_aggregators(mock: &Mock, pattern: &'static str, reply: Vec<u8>) {
+    let (delay, reply) = (Duration::from_millis(1_500), (200, reply));
+    mock.inject_always(pattern, Fault::AnswerAfter { delay, reply });
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fastest_aggregator_cannot_end_the_chain_that_a_follower_reads() {
+    let mock = Mock::new(1);
+    let certificate = mock.fixture.certify(mock.abort_round()).to_bytes();
+    mock.inject_always("node0", Fault::Reject(ErrorCode::OutcomePending, None));
+    delay_other_aggregators(&mock, "/outcome", certificate);
+    let mut follower = (mock.build_client(NODE_COUNT)).follow_outcomes(RoundNumber::FIRST);
+    (follower.fetch_next_outcome(Wait::NonBlocking).await).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_believes_a_minority_s_pending_only_after_the_retry_timeout() {
+    for (failure_count, has_outcome) in [(6, true), (usize::MAX, false)] {
+        let mock = Mock::new(1);
+        mock.abort_round();
+        mock.inject_always("node0", Fault::Reject(ErrorCode::OutcomePending, None));
+        mock.inject_times("/outcome", failure_count, Fault::RefuseConnection);
+        let mut follower = (mock.build_client(NODE_COUNT)).follow_outcomes(RoundNumber::FIRST);
+        let result = follower.fetch_next_outcome(Wait::NonBlocking).await;
+        let expected = (!has_outcome).then_some(Some(ErrorCode::OutcomePending));
+        assert_eq!(result.err().map(|error| error.code()), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_dead_url_does_not_delay_the_end_of_a_chain() {
+    let (mock, started_at) = (Mock::new(1), Instant::now());
+    mock.inject_always("node1", Fault::RefuseConnection);
+    let mut follower = (mock.build_client(NODE_COUNT)).follow_outcomes(RoundNumber::FIRST);
+    let error = (follower.fetch_next_outcome(Wait::NonBlocking).await).unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::OutcomePending));
+    assert_eq!(started_at.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fastest_aggregator_s_untrusted_receipt_key_fails_no_submission() {
+    let mock = Mock::new(1);
+    let mut current: CurrentRound = serde_json::from_slice(&mock.describe_open_round()).unwrap();
+    current.receipt_key = Some(SigningKey::generate().public_key());
+    let reply = Fault::Answer(200, serde_json::to_vec(&current).unwrap());
+    mock.inject_always("node0 /current", reply);
+    delay_other_aggregators(&mock, "/current", mock.describe_open_round());
+    submit_update(&mock).await;
+    assert_eq!(mock.count_requests("PUT node0"), 0);
 }
