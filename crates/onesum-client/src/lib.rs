@@ -57,7 +57,9 @@ pub use result::{
     requires_inclusion_proof, verify_outcome, verify_proof,
 };
 pub use schedule::{CheckIn, CheckInOptions, Schedule, ScheduledRound, Selection};
-pub use ticket::{PreparedUpload, UploadStep, UploadTicket, prepare_upload};
+pub use ticket::{
+    PreparedUpload, ROUTE_HEADER, UploadStep, UploadTicket, compute_send_budget, prepare_upload,
+};
 pub use urls::{check_urls, join_url};
 pub use witness::{RollbackError, find_unlinked_round, load_latest_trust, record_progress};
 
@@ -82,7 +84,7 @@ mod trainer;
 pub use {
     client::Client,
     follower::OutcomeFollower,
-    network::{Aggregators, BodyStream, HttpTransport, ROUTE_HEADER, Transport},
+    network::{Aggregators, BodyStream, HttpTransport, Transport},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
     submit::SubmitReport,
 };

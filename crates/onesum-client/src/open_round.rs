@@ -190,8 +190,17 @@ impl OpenRound {
         }
     }
 
+    /// Returns the round as it is `age` after the reply.
+    pub fn subtract_age(&self, age: Duration) -> Self {
+        Self {
+            remaining: self.remaining.saturating_sub(age),
+            ..self.clone()
+        }
+    }
+
     /// Whether to start in this round rather than wait for the next. An update that misses the
-    /// deadline cannot be used again, so ask before preparing it.
+    /// deadline cannot be used again, so ask before preparing it, after [`Self::subtract_age`] unless
+    /// the reply has just arrived.
     pub fn has_time_for_upload(&self, uplink_bytes_per_second: u64) -> bool {
         !self.remaining.is_zero()
             && self.remaining >= self.estimate_upload_time(uplink_bytes_per_second)

@@ -26,6 +26,18 @@ use crate::{
     write_file_atomically,
 };
 
+/// Counts the `overloaded` replies that an upload has had. Aggregators ignore it. A load balancer
+/// hashes it with the path, so that a refused device reaches another aggregator.
+pub const ROUTE_HEADER: &str = "onesum-route";
+
+const SEND_BUDGET_BODY_COUNT: u64 = 10;
+const MIN_SEND_BUDGET_BYTES: u64 = 16 << 20;
+
+/// Returns the byte count of failed sends after which no send of a body of `upload_size` bytes starts.
+pub fn compute_send_budget(upload_size: usize) -> u64 {
+    (upload_size as u64 * SEND_BUDGET_BODY_COUNT).max(MIN_SEND_BUDGET_BYTES)
+}
+
 /// Masks `update` for `round`, and ties it to that round for good. Blocks on the CPU and the disk.
 ///
 /// `round` comes from [`OpenRound::bind_model`](crate::OpenRound::bind_model).

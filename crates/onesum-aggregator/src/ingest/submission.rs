@@ -185,8 +185,11 @@ impl Submissions {
         let upload = match self
             .stage_body(round, entry, offset, body, &mut check)
             .await
-            .inspect_err(|_| (self.admission).record_failed_upload(round, entry.device_id()))
-        {
+            .inspect_err(|error| {
+                if !matches!(error, StagingError::WrongOffset { .. }) {
+                    (self.admission).record_failed_upload(round, entry.device_id());
+                }
+            }) {
             Ok(upload) => upload,
             Err(error @ StagingError::Evicted(_)) => {
                 return self

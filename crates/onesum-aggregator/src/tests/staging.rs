@@ -148,8 +148,14 @@ async fn an_overloaded_round_under_the_floor_is_extended_once() {
     let node = cluster.start_node().await;
     wait_for_value(async || (cluster.read_head().await.nodes.len() == 1).then_some(())).await;
     let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let send_last_byte = async || {
+        let request = node.build_resumed_upload(&phones[1], phones[1].body.len() - 1);
+        get_code(super::harness::send(request).await)
+    };
+    assert_eq!(send_last_byte().await, Some(api::ErrorCode::WrongOffset));
     let _open_upload = send_prefix(&node, &phones[0], 1).await;
     wait_for_prefix(&node, &phones[0], 1).await;
+    assert_eq!(send_last_byte().await, Some(api::ErrorCode::Overloaded));
     let refusal = node.upload(&phones[1]).await;
     assert_eq!(get_code(refusal), Some(api::ErrorCode::Overloaded));
 

@@ -14,4 +14,3 @@ mod upload;
 pub use aggregators::Aggregators;
 pub(crate) use epochs::{KnownProgress, LatestTrust};
 pub use transport::{BodyStream, HttpTransport, Transport};
-pub use upload::ROUTE_HEADER;

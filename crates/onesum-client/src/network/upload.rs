@@ -25,8 +25,8 @@ use super::failover::Failover;
 use super::{Aggregators, BodyStream, KnownProgress, LatestTrust};
 use crate::reply::parse_error;
 use crate::{
-    ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, RequestError, RollbackError,
-    UploadStep,
+    ClientError, DeviceStore, OpenRound, PreparedUpload, Progress, ROUTE_HEADER, RequestError,
+    RollbackError, UploadStep, compute_send_budget,
 };
 
 /// One second's worth at 0.5 Mbit/s.
@@ -50,14 +50,6 @@ const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 /// How many other aggregators a probe asks when the upload's own does not answer.
 const MAX_PROBED_OTHER_COUNT: usize = 2;
-
-/// No send starts after failed ones have taken this many bodies and [`MIN_SEND_BUDGET_BYTES`].
-const SEND_BUDGET_BODY_COUNT: u64 = 10;
-const MIN_SEND_BUDGET_BYTES: u64 = 16 << 20;
-
-/// Counts the `overloaded` replies that an upload has had from a URL. Aggregators ignore it. A load
-/// balancer hashes it with the path, so that a refused device reaches another aggregator.
-pub const ROUTE_HEADER: &str = "onesum-route";
 
 impl Aggregators {
     /// Returns the device's receipt for the ticket's round, which may be for another entry.
@@ -216,8 +208,7 @@ impl Uploader<'_> {
     }
 
     fn is_budget_spent(&self) -> bool {
-        let budget_bytes = self.upload.body.len() as u64 * SEND_BUDGET_BODY_COUNT;
-        self.spent_bytes >= budget_bytes.max(MIN_SEND_BUDGET_BYTES)
+        self.spent_bytes >= compute_send_budget(self.upload.body.len())
     }
 
     /// Returns why the body must not be sent, with the witness that shows it.

@@ -187,6 +187,11 @@ impl Staging {
             {
                 return upload.start_request(offset);
             }
+            // A client that cannot stop a body after an early reply first sends only the last byte.
+            _ if offset > 0 && self.count_free_slots() == 0 => {
+                self.record_refusal();
+                return Err(StagingError::Overloaded);
+            }
             _ if offset > 0 => return Err(StagingError::WrongOffset { received_bytes: 0 }),
             Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
                 upload.replace_entry(*entry)
