@@ -76,6 +76,8 @@ def test(workspace):
                 statuses["replica"] and statuses["store"] == 200,
                 "an aggregator's certificate was refused",
             )
+            if statuses["etcd peer"] is not None:
+                unexpected.append(f"{name} at etcd peer")
         else:
             unexpected += [
                 f"{name} at {endpoint}"

@@ -6,10 +6,11 @@ With --control the deployment keeps its private authority.
 
 import os
 import re
-import shutil
-import time
+from pathlib import Path
 
-from harness import BASE_PORT, BINARY, IS_CONTROL, Deployment, run_command, run_test
+from harness import BASE_PORT, BINARY, IS_CONTROL, Deployment, require, run_command, run_test
+
+DOCUMENT = Path("docs/deployment.md")
 
 
 def issue_certificate(root):
@@ -57,6 +58,7 @@ def test(workspace):
     deployment.enroll(3)
     issue_certificate(root)
     os.environ["SSL_CERT_FILE"] = str(root / "root.pem")
+    device_trust = deployment.trust
     if IS_CONTROL:
         deployment.run(
             "issue-certificate",
@@ -67,20 +69,13 @@ def test(workspace):
             root / "balancer.pem",
         )
     else:
-        deployment.trust.write_text(
-            re.sub(
-                r'tls_authority = """.*?"""\n', "", deployment.trust.read_text(), flags=re.DOTALL
-            )
-        )
+        command = re.search(r"^sed .*tls_authority.*$", DOCUMENT.read_text(), re.MULTILINE)[0]
+        run_command("sh", "-c", command, cwd=root)
+        device_trust = root / "device-trust.toml"
+        require("tls_authority" not in device_trust.read_text(), "the authority remains")
         (root / "balancer.pem").write_text(
             (root / "public.pem").read_text() + (root / "public.key").read_text()
         )
-        for index in range(3):
-            for extension in ("pem", "key"):
-                shutil.copyfile(
-                    root / f"public.{extension}",
-                    deployment.directory / f"aggregator-{index}/server.{extension}",
-                )
     failures = []
     if not deployment.start(float(os.environ.get("START_TIMEOUT", "40")), check=False):
         failures.append("`up` does not report readiness")
@@ -107,8 +102,9 @@ def test(workspace):
         "deploy/haproxy.cfg",
         env=os.environ | variables,
     )
-    time.sleep(6)
-    balanced = deployment.submit(1, urls=[f"https://localhost:{BASE_PORT + 20}"])
+    balanced = deployment.submit(
+        1, urls=[f"https://localhost:{BASE_PORT + 20}"], trust=device_trust
+    )
     print(
         "through HAProxy: exit code",
         balanced.returncode,
@@ -121,7 +117,9 @@ def test(workspace):
     print(
         "recover without --force: exit code", recovery.returncode, recovery.stdout, recovery.stderr
     )
-    if recovery.returncode == 0 and direct.returncode == 0:
+    if direct.returncode:
+        failures.append("no receipt directly")
+    if recovery.returncode == 0:
         failures.append("`recover` without --force gave up the healthy round")
     return failures and f"expected a working deployment; actual: {'; '.join(failures)}"
 

@@ -1,6 +1,6 @@
 """An etcd member can be replaced by the steps of docs/operations.md, here with 7 s between them.
 
-`onesum up` has no way to stop one node, so the member is sent SIGTERM. With --control, its host's `up` is stopped.
+The member loses its disk first, and its host's `up` restarts it throughout. With --control, that `up` is stopped.
 """
 
 import os
@@ -62,6 +62,10 @@ def test(workspace):
     )[1]
     run_etcdctl(healthy / "etcd.yaml", "member", "remove", member_id)
     time.sleep(7)
+    edit_file(config, "initial-cluster-state: new", "initial-cluster-state: existing")
+    time.sleep(7)
+    run_command("rm", "-rf", host / "etcd-2/data/member")
+    time.sleep(7)
     run_etcdctl(
         healthy / "etcd.yaml",
         "member",
@@ -70,8 +74,6 @@ def test(workspace):
         "--peer-urls",
         read_setting(config, "initial-advertise-peer-urls"),
     )
-    time.sleep(7)
-    edit_file(config, "initial-cluster-state: new", "initial-cluster-state: existing")
     if IS_CONTROL:
         deployment.start_host(host)
     if wait_until(

@@ -69,6 +69,8 @@ impl Enroller {
         on_written: impl Fn(&Path) + Sync,
     ) -> Result<(), ClusterError> {
         files::create_private_directory(output_directory)?;
+        onesum_fs::remove_abandoned_files(output_directory)
+            .map_err(files::map_io_error("read", output_directory))?;
         (0..count).into_par_iter().try_for_each(|_| {
             let device = self.enroll_device();
             let path = build_path(output_directory, device.id(), "json");

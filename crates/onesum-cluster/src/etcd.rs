@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use onesum_protocol::Digest;
 use onesum_transport::ServerTls;
+use onesum_transport::pki::PEER_COMMON_NAME;
 use url::Url;
 
 use crate::{ClusterError, Node, files, layout};
@@ -69,6 +70,12 @@ initial-cluster-token: "{cluster_token}"
 initial-cluster-state: new
 client-transport-security:{mutual_tls}
 peer-transport-security:{mutual_tls}
+  skip-client-san-verification: true
+# A peer is known by its certificate's name, not by its source address, which may be any of its host's.
+# Before 3.6, etcd's config file has these settings only under the names of its own fields.
+PeerTLSInfo:
+  AllowedCN: "{PEER_COMMON_NAME}"
+  SkipClientSANVerify: true
 # A member that returns from a partition does not depose a healthy leader.
 pre-vote: true
 # Twice the default, which saves a tenth of an idle member's CPU time. The election timeout stays 1 s.

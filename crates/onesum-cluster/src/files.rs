@@ -6,11 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use onesum_client::{FileError, read_text_file, read_trust_file};
-use onesum_fs::{create_durable_directory, get_parent_directory, sync_directory};
+use onesum_fs::{TemporaryFile, create_durable_directory, get_parent_directory, sync_directory};
 use onesum_protocol::{SigningKey, Trust};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use crate::{ClusterError, layout};
@@ -64,7 +63,7 @@ pub(crate) fn write_file(
     mode: Mode,
 ) -> Result<(), ClusterError> {
     write_temporary_file(path, contents.as_ref(), mode)
-        .and_then(|file| Ok(file.persist(path).map(drop)?))
+        .and_then(TemporaryFile::replace_destination)
         .map_err(map_io_error("write", path))
 }
 
@@ -83,7 +82,7 @@ pub(crate) fn replace_files(
             create_durable_directory(directory)?;
             let file = write_temporary_file(path, contents, mode)?;
             file.as_file().sync_all()?;
-            file.persist(path)?;
+            file.replace_destination()?;
             sync_directory(directory)
         };
         replace_file().map_err(map_io_error("write", path))
@@ -97,7 +96,10 @@ pub(crate) fn write_new_file(
     mode: Mode,
 ) -> Result<(), ClusterError> {
     write_temporary_file(path, contents.as_ref(), mode)
-        .and_then(|file| file.persist_noclobber(path)?.sync_all())
+        .and_then(|file| {
+            file.as_file().sync_all()?;
+            file.create_destination()
+        })
         .map_err(|cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => ClusterError::AlreadyExists(path.to_owned()),
             _ => map_io_error("write", path)(cause),
@@ -149,10 +151,14 @@ pub(crate) fn map_io_error(
     move |cause| FileError::new(action, path, cause).into()
 }
 
-fn write_temporary_file(path: &Path, contents: &[u8], mode: Mode) -> io::Result<NamedTempFile> {
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode as u32))
-        .tempfile_in(get_parent_directory(path))?;
-    file.write_all(contents)?;
+fn write_temporary_file<'a>(
+    path: &'a Path,
+    contents: &[u8],
+    mode: Mode,
+) -> io::Result<TemporaryFile<'a>> {
+    let file = TemporaryFile::create(path)?;
+    // The umask must not apply: nodes that run as other users read the public files.
+    (file.as_file()).set_permissions(Permissions::from_mode(mode as u32))?;
+    file.as_file().write_all(contents)?;
     Ok(file)
 }

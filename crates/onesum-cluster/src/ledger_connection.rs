@@ -1,5 +1,10 @@
 //! Connects an operator's command to the ledger of a deployment, whose nodes may be stopped.
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -7,17 +12,18 @@ use onesum_aggregator::{Admin, AggregatorConfig, AggregatorError};
 use onesum_storage::{LedgerConfig, LedgerError, open_ledger};
 use onesum_transport::ClientTls;
 use onesum_transport::pki::CertificateUsage;
-use tempfile::TempDir;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::geteuid;
 use tokio::time::sleep;
 
 use crate::cluster::{build_node_command, build_startup_error};
-use crate::files::{self, Mode};
 use crate::process::NodeProcess;
-use crate::{ClusterError, Deployment, Role, layout, manifest, ports};
+use crate::{ClusterError, Deployment, Role, files, layout, manifest, ports};
 
 /// How long etcd may take to start and elect a leader.
 const ETCD_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const KEY_FILE_NAME: &str = "operator.pem";
 
 /// Dropping it kills the etcd members that were started for it, and deletes its certificate.
 pub(crate) struct LedgerConnection {
@@ -25,7 +31,7 @@ pub(crate) struct LedgerConnection {
     /// The replicas accept it too.
     pub tls: ClientTls,
     _etcd_members: Vec<(String, NodeProcess)>,
-    _key_directory: TempDir,
+    _key_file: File,
 }
 
 impl Deployment {
@@ -34,14 +40,12 @@ impl Deployment {
         &self,
         program: &Path,
     ) -> Result<LedgerConnection, ClusterError> {
-        let parent = &self.authority_directory;
-        let key_directory =
-            tempfile::tempdir_in(parent).map_err(files::map_io_error("write to", parent))?;
+        // It is in memory, so a killed command leaves no key behind.
+        let key_file = memfd_create(KEY_FILE_NAME, MemfdFlags::CLOEXEC).map_err(io::Error::from);
+        let key_file =
+            File::from(key_file.map_err(files::map_io_error("create", KEY_FILE_NAME.as_ref()))?);
         let ((ledger, tls), members) = match self.spec.topology.has_separate_hosts() {
-            true => (
-                self.configure_remote_ledger(key_directory.path())?,
-                Vec::new(),
-            ),
+            true => (self.configure_remote_ledger(&key_file)?, Vec::new()),
             false => (
                 self.read_ledger_config()?,
                 self.start_stopped_nodes(program, Role::Etcd)?,
@@ -59,7 +63,7 @@ impl Deployment {
                         admin: result.map_err(Box::new)?,
                         tls,
                         _etcd_members: members,
-                        _key_directory: key_directory,
+                        _key_file: key_file,
                     });
                 }
             };
@@ -123,20 +127,23 @@ impl Deployment {
         Ok((ledger, tls))
     }
 
-    /// The aggregators' files are on their hosts, so this issues a certificate into `key_directory`.
+    /// The aggregators' files are on their hosts, so this issues a certificate into `key_file`.
     fn configure_remote_ledger(
         &self,
-        key_directory: &Path,
+        mut key_file: &File,
     ) -> Result<(LedgerConfig, ClientTls), ClusterError> {
         let issued =
             (self.tls_authority).issue(&["operator".to_owned()], CertificateUsage::Client)?;
+        let key_path = PathBuf::from(format!("/proc/self/fd/{}", key_file.as_raw_fd()));
+        [&issued.certificate_pem, &issued.private_key_pem]
+            .into_iter()
+            .try_for_each(|pem| key_file.write_all(pem.as_bytes()))
+            .map_err(files::map_io_error("write", &key_path))?;
         let tls = ClientTls {
             authority: self.authority_directory.join(layout::TLS_AUTHORITY_FILE),
-            certificate: key_directory.join("client.pem"),
-            private_key: key_directory.join("client.key"),
+            certificate: key_path.clone(),
+            private_key: key_path,
         };
-        files::write_file(&tls.certificate, &issued.certificate_pem, Mode::Public)?;
-        files::write_file(&tls.private_key, &issued.private_key_pem, Mode::Secret)?;
         let members = self.spec.topology.select_nodes(Role::Etcd);
         let endpoints = members.map(|member| member.host.build_url(member.port, true));
         let ledger = LedgerConfig::Etcd {
@@ -156,7 +163,14 @@ impl Deployment {
         nodes
             .filter(|node| node.role == role && ports::check_ports(node).is_ok())
             .map(|node| {
-                let command = build_node_command(&self.directory, program, &node)?;
+                let mut command = build_node_command(&self.directory, program, &node)?;
+                // The node's own user could not replace the files that it created as root.
+                if geteuid().is_root() {
+                    let directory = self.directory.join(&node.name);
+                    let owner =
+                        (directory.metadata()).map_err(files::map_io_error("read", &directory))?;
+                    command.uid(owner.uid()).gid(owner.gid());
+                }
                 Ok((node.name, NodeProcess::spawn(command)?))
             })
             .collect()

@@ -5,15 +5,15 @@
 
 mod binding;
 mod identity;
+mod temporary;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use tempfile::NamedTempFile;
-
 pub use binding::{Binding, BoundFile, erase_file, read_bound_file, replace_bound_file};
 pub use identity::FileIdentity;
+pub use temporary::{TemporaryFile, remove_abandoned_files};
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
@@ -25,7 +25,7 @@ pub fn replace_file_with<C: AsRef<[u8]>>(
     path: &Path,
     encode: impl FnOnce(FileIdentity) -> C,
 ) -> io::Result<()> {
-    write_temporary_file(path, encode)?.persist(path)?;
+    write_temporary_file(path, encode)?.replace_destination()?;
     sync_parent_directory(path)
 }
 
@@ -39,7 +39,7 @@ pub fn create_new_file_with<C: AsRef<[u8]>>(
     path: &Path,
     encode: impl FnOnce(FileIdentity) -> C,
 ) -> io::Result<()> {
-    write_temporary_file(path, encode)?.persist_noclobber(path)?;
+    write_temporary_file(path, encode)?.create_destination()?;
     sync_parent_directory(path)
 }
 
@@ -90,14 +90,13 @@ pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// The file is in the directory of `path`, because a rename cannot cross file systems.
 fn write_temporary_file<C: AsRef<[u8]>>(
     path: &Path,
     encode: impl FnOnce(FileIdentity) -> C,
-) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(get_parent_directory(path))?;
+) -> io::Result<TemporaryFile<'_>> {
+    let file = TemporaryFile::create(path)?;
     let contents = encode(FileIdentity::from_file(file.as_file())?);
-    file.write_all(contents.as_ref())?;
+    file.as_file().write_all(contents.as_ref())?;
     file.as_file().sync_all()?;
     Ok(file)
 }

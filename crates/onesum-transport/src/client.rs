@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::connection::HEADER_TIMEOUT;
+use crate::resolver::ReqwestResolver;
 use crate::{ClientTls, TransportError, tls};
 
 /// Bounds the TCP and TLS handshakes together.
@@ -21,6 +22,7 @@ pub fn build_client(tls: Option<&ClientTls>) -> Result<reqwest::Client, Transpor
     reqwest::Client::builder()
         .tls_backend_preconfigured(tls_config)
         .no_proxy()
+        .dns_resolver(ReqwestResolver)
         .redirect(reqwest::redirect::Policy::none())
         .retry(reqwest::retry::never())
         .connect_timeout(CONNECT_TIMEOUT)

@@ -11,6 +11,9 @@ use zeroize::Zeroizing;
 
 use crate::TransportError;
 
+/// The common name of every [`CertificateUsage::Peer`] certificate, and of no other.
+pub const PEER_COMMON_NAME: &str = "onesum peer";
+
 /// A self-signed authority with its private key.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -24,7 +27,7 @@ pub enum CertificateUsage {
     Server,
     /// Clients only.
     Client,
-    /// Both sides, as between etcd members.
+    /// Both sides between etcd members. No onesum server accepts it from a client.
     Peer,
 }
 
@@ -79,9 +82,11 @@ impl Authority {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
         let mut parameters = CertificateParams::new(hosts).map_err(TransportError::Certificate)?;
-        parameters
-            .distinguished_name
-            .push(DnType::CommonName, "onesum node");
+        let common_name = match usage {
+            CertificateUsage::Server | CertificateUsage::Client => "onesum node",
+            CertificateUsage::Peer => PEER_COMMON_NAME,
+        };
+        (parameters.distinguished_name).push(DnType::CommonName, common_name);
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = match usage {

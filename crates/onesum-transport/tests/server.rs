@@ -147,6 +147,8 @@ async fn mutual_tls_accepts_only_client_certificates_of_its_authority() {
     assert!(fetch_text(Some(&foreign), &url).await.is_err());
     assert!(fetch_text(Some(&server_identity), &url).await.is_err());
     assert!(fetch_text(None, &url).await.is_err());
+    let peer = write_identity(directory, "peer", &authority, CertificateUsage::Peer);
+    assert!(fetch_text(Some(&peer), &url).await.is_err());
 
     let connector = tokio_rustls::TlsConnector::from(Arc::new(client.load().unwrap()));
     let socket = TcpStream::connect(server.address).await.unwrap();

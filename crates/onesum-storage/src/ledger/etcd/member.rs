@@ -7,7 +7,8 @@ use futures::stream;
 use http::uri::PathAndQuery;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
-use onesum_transport::format_error_chain;
+use hyper_util::client::legacy::connect::dns::Name;
+use onesum_transport::{format_error_chain, resolve_name};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tonic::client::Grpc;
@@ -156,7 +157,9 @@ impl Member {
     }
 
     fn create_channel(&self) -> Channel {
-        let mut tcp = HttpConnector::new();
+        let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(|name: Name| {
+            resolve_name(name.as_str().to_owned())
+        }));
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_keepalive(Some(TCP_KEEPALIVE_INTERVAL));

@@ -4,10 +4,11 @@
 //! acknowledged object is durable depends on the server; see `docs/storage.md`.
 
 mod listing;
+mod resolver;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use url::Url;
 
 use self::listing::ListingValidator;
+use self::resolver::ShufflingResolver;
 use super::Backend;
 use super::download::{read_body, wait_for_progress};
 use crate::blob::{BackendError, BlobError, BlobName};
@@ -174,6 +176,7 @@ fn build_bucket(config: &S3Config) -> Result<AmazonS3, Box<dyn std::error::Error
     // The blob store sets each call's timeout from its size.
     let mut options = ClientOptions::new()
         .with_timeout_disabled()
+        .with_dns_resolver(Arc::new(ShufflingResolver))
         .with_allow_http(is_plain_http)
         .with_no_system_certificates(is_plain_http || config.authority.is_some());
     if let Some(path) = &config.authority {
