@@ -1,6 +1,6 @@
 # Killed commands left private keys in temporary files
 
-**Found by.** A review of the commands' crash points.
+**Found by.** A model-run review of the commands.
 
 **Symptom.** After a kill before the rename, a `.tmp*` file with a device's or a node's key stayed for good. `recover` and `migrate` left a directory with a client key.
 
