@@ -13,7 +13,7 @@ PYTHON_ENVIRONMENT := $(TOOLS)/python
 # Cargo sizes its own parallelism; `make --jobs` only sets how many targets run at once.
 unexport MAKEFLAGS MFLAGS
 
-.PHONY: build install test-enclave-build demo test build-tests test-rust build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
+.PHONY: build install test-enclave-build demo test build-tests test-rust test-service test-other-suites test-doc build-seeds test-seeds build-fuzz fuzz test-verifier test-python test-reproductions test-monitoring test-mobile test-aarch64 bench-mobile lint lint-python licenses
 
 # Builds onesum and onesum-enclave.
 build:
@@ -40,8 +40,18 @@ build-tests:
 	scripts/install-test-servers
 	cargo build --workspace --all-features --locked --lib --bins --tests
 
-test-rust: build-tests
-	cargo test --workspace --all-features --locked --no-fail-fast
+# Cargo runs its suites in turn, and `service` takes as long as all the others, so `make --jobs` may run it beside them.
+CARGO_TEST := cargo test --workspace --all-features --locked --no-fail-fast
+test-rust: test-service test-other-suites test-doc
+
+test-service: build-tests
+	$(CARGO_TEST) --test service
+
+test-other-suites: build-tests
+	suites="$$(scripts/list-test-suites)" && $(CARGO_TEST) --lib --bins $$(echo "$$suites" | sed '/^service$$/d; s/^/--test=/')
+
+test-doc: build-tests
+	$(CARGO_TEST) --doc
 
 # Runs SEEDS in the deterministic simulation, on every core.
 SEEDS := 0..1200
