@@ -86,7 +86,6 @@ test-python: build-tests $(PYTHON_ENVIRONMENT)/installed
 
 # Runs the scripts that show the known issues, and those that need real faults. Needs root and micromamba.
 test-reproductions: build-tests $(PYTHON_ENVIRONMENT)/installed
-	scripts/build-mobile
 	bindings/python/install-development-build $(PYTHON_ENVIRONMENT)
 	scripts/test-reproductions $(PYTEST_OPTIONS)
 
@@ -98,7 +97,7 @@ test-enclave-build:
 test-monitoring: build-tests
 	scripts/test-monitoring
 
-# Runs the Kotlin binding against a local cluster, and checks the Swift binding. Needs micromamba.
+# Runs the Kotlin and Swift bindings against local clusters. Needs micromamba, and root or user namespaces.
 test-mobile: build-tests
 	scripts/test-mobile
 

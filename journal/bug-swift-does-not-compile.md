@@ -1,12 +1,12 @@
 # The Swift binding did not compile
 
-**Found** by a model-run trial with `swiftc` 6.0.3. `ModelFile`, `RoundResult` and `WeightedMean` did not conform to their protocols.
+**Found** by a model-run trial with `swiftc` 6.0.3. `ModelFile`, `RoundResult` and `WeightedMean` did not conform to their protocols, and the sample failed in language mode 6.
 
-**Cause.** For a `&mut [u8]` parameter, UniFFI 0.33 writes `inout Data` in the class and `Data` in the protocol.
+**Cause.** For a `&mut [u8]` parameter, UniFFI 0.33 writes `inout Data` in the class and `Data` in the protocol. CI only parsed the sources, with tree-sitter.
 
-**Fix.** `scripts/build-mobile` corrects the protocols. `Onesum.swift` then passes `swiftc -typecheck` 6.0.3 on Linux, in language modes 5 and 6.
+**Fix.** `scripts/build-mobile` corrects the protocols. `scripts/build-swift-test` compiles the binding and the sample, which it takes from `docs/mobile.md`.
+Debian 12 and conda-forge have no Swift, so it unpacks Debian 13's packages and runs the compiler with that root directory. `debootstrap` would also configure a base system, which is not needed.
 
-**Test.** `check_swift.py` compares each protocol with the classes, and reported those three methods before the fix. CI runs no Swift compiler:
-Debian 12 has none, and a Debian 13 root with one takes gigabytes.
+**Cost.** 2.5 GB under `.tools`. The installation takes about a minute, beside the build of the native library.
 
-**Cost.** None. `BackgroundTransfers.swift` needs Apple's frameworks, and has still never been compiled.
+**Test.** `swift_phones_join_a_published_round`. The code that needs Apple's frameworks has still never been compiled.

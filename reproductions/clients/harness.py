@@ -1,7 +1,6 @@
-"""A one-host cluster, an HTTP proxy and a JVM runner. Uses only the standard library.
+"""A one-host cluster and an HTTP proxy. Uses only the standard library.
 
-Environment: ONESUM_BINARY, ONESUM_BASE_PORT (50 ports from it), and for the Kotlin binding
-ONESUM_MOBILE_DIRECTORY (the output of scripts/build-mobile, default target/mobile).
+Environment: ONESUM_BINARY, ONESUM_BASE_PORT (50 ports from it).
 """
 
 import array
@@ -9,7 +8,6 @@ import http.client
 import itertools
 import json
 import os
-import re
 import shutil
 import socket
 import struct
@@ -27,7 +25,6 @@ from typing import Self
 
 BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve()
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "18000"))
-MOBILE_DIRECTORY = Path(os.environ.get("ONESUM_MOBILE_DIRECTORY", "target/mobile")).resolve()
 IS_CONTROL = "--control" in sys.argv
 
 _spare_ports = itertools.count(BASE_PORT + 30)
@@ -327,64 +324,3 @@ class Proxy(ThreadingHTTPServer):
     def handle_error(self, *_: object) -> None:
         if not isinstance(sys.exception(), (OSError, http.client.HTTPException)):
             traceback.print_exc()
-
-
-def compile_phone(directory: Path) -> str:
-    """Compiles Phone.kt against the built binding into `directory`, and returns the class path."""
-    launcher = MOBILE_DIRECTORY / "java"
-    require(launcher.exists(), f"{launcher} is missing: run scripts/build-mobile")
-    java_home, class_path = re.search(
-        r"exec '(.*)/bin/java'.*-classpath '([^']*)'", launcher.read_text(), re.DOTALL
-    ).groups()
-    if not directory.exists():
-        compiler = Path(java_home).parents[1] / "libexec/kotlin/bin/kotlinc"
-        command = [
-            compiler,
-            "-classpath",
-            class_path,
-            "-d",
-            directory,
-            Path(__file__).resolve().with_name("Phone.kt"),
-        ]
-        result = subprocess.run(
-            command,
-            capture_output=True,
-            text=True,
-            timeout=200,
-            env={**os.environ, "JAVA_HOME": java_home},
-        )
-        require(result.returncode == 0, f"kotlinc: {result.stderr[-2000:]}")
-    return f"{class_path}:{directory}"
-
-
-def start_phone(
-    cluster: Cluster, scenario: str, urls: list[str], *arguments: object, name: str = "phone"
-) -> subprocess.Popen:
-    """Runs a scenario of Phone.kt, which keeps its device in `cluster.root / name`."""
-    command = [
-        MOBILE_DIRECTORY / "java",
-        "-classpath",
-        compile_phone(cluster.root / "classes"),
-        "-Xmx256m",
-        "-XX:-CreateCoredumpOnCrash",
-        f"-Djna.tmpdir={cluster.root}",
-        "PhoneKt",
-        scenario,
-        BINARY,
-        cluster.directory,
-        cluster.root / name,
-        ",".join(urls),
-        *arguments,
-    ]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-    return subprocess.Popen(list(map(str, command)), text=True, cwd=cluster.root, **pipes)
-
-
-def finish_phone(phone: subprocess.Popen, timeout: float) -> tuple[int | None, str]:
-    """Returns the exit code, or None if the process had to be killed after `timeout`, and its output."""
-    try:
-        output = phone.communicate(timeout=timeout)[0]
-        return phone.returncode, output
-    except subprocess.TimeoutExpired:
-        phone.kill()
-        return None, phone.communicate()[0]

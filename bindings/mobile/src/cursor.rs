@@ -3,8 +3,8 @@
 //! The cursor is the request's id, so it survives the process without a write to disk. Nothing that
 //! correctness needs is in it: losing it costs one lookup.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
 
 use onesum_client::{AbsenceClaim, ClientError, RequestError};
 use onesum_protocol::api::ErrorCode;
@@ -16,17 +16,25 @@ use crate::download::ResultFile;
 use crate::epochs::ExtraRequest;
 use crate::error::Result;
 
-const VERSION: u32 = 1;
+/// Version 1 is still read, since the platform keeps its requests across an upgrade of the app.
+const VERSION: u32 = 2;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
+
+/// The backoff doubles once each URL has failed, or this many: more URLs must not shorten a transfer's life.
+const MAX_FAILURES_PER_BACKOFF: u32 = 3;
 
 /// An aggregator that may hold part of an upload is left only after this many failures.
 const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
 
 /// A transfer turns to the aggregators after this many failures for each cache.
 const FAILURES_PER_CACHE: u32 = 4;
+
+/// After caches have passed on this many errors, each aggregator is asked once: the origin may be one unready
+/// node. In a total outage, most requests still go to the caches.
+const MAX_ORIGIN_FAILURE_COUNT: u32 = 8;
 
 /// A minority's absence claim is believed once a URL has made it this often, while the others kept failing.
 const MAX_ABSENCE_CLAIM_COUNT: usize = 7;
@@ -82,8 +90,15 @@ pub(crate) struct Cursor {
     cache_failure_count: u32,
     /// Failures since the last progress.
     failure_count: u32,
-    /// Invalid replies in a row.
-    invalid_reply_count: u32,
+    /// The errors that caches passed on, and then those of the aggregators that were asked instead.
+    #[serde(default)]
+    origin_failure_count: u32,
+    /// The URLs whose latest failure was an invalid reply.
+    #[serde(default)]
+    invalid_url_indexes: BTreeSet<u32>,
+    /// Only version 1 has it.
+    #[serde(default, rename = "invalid_reply_count", skip_serializing)]
+    _invalid_reply_count: u32,
     /// The longest prefix of the current body that is known to have been transferred.
     transferred_bytes: u64,
     /// Whether the current URL may hold part of the upload.
@@ -115,6 +130,21 @@ pub(crate) struct Cursor {
     /// Whether no earlier request of the upload exists, so none can still be accepted.
     #[serde(default)]
     pub(crate) is_first_request: bool,
+    /// The value of [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
+    #[serde(default)]
+    pub(crate) overload_count: u32,
+    /// The sizes of the bodies that were sent since the last progress.
+    #[serde(default)]
+    pub(crate) spent_bytes: u64,
+    /// Whether the request sends only the last byte, to learn whether the whole body would be refused.
+    #[serde(default)]
+    pub(crate) is_admission_probe: bool,
+    /// Names this transfer's own partial download.
+    #[serde(default)]
+    pub(crate) download_id: Option<u32>,
+    /// The earliest time at which the request can have been sent.
+    #[serde(default)]
+    pub(crate) start_time: Option<SystemTime>,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -138,7 +168,9 @@ impl Cursor {
             cache_index: url_index,
             cache_failure_count: 0,
             failure_count: 0,
-            invalid_reply_count: 0,
+            origin_failure_count: 0,
+            invalid_url_indexes: BTreeSet::new(),
+            _invalid_reply_count: 0,
             transferred_bytes: 0,
             is_at_prefix_holder: false,
             is_resumed_download: false,
@@ -150,6 +182,11 @@ impl Cursor {
             absence_claims: Vec::new(),
             skipped_url_count: 0,
             is_first_request: false,
+            overload_count: 0,
+            spent_bytes: 0,
+            is_admission_probe: false,
+            download_id: None,
+            start_time: None,
             delay: Duration::ZERO,
         }
     }
@@ -157,7 +194,7 @@ impl Cursor {
     pub(crate) fn from_request_id(request_id: &str, task_digest: Digest) -> Result<Self> {
         serde_json::from_str::<Self>(request_id)
             .ok()
-            .filter(|cursor| (cursor.version, cursor.task_digest) == (VERSION, task_digest))
+            .filter(|cursor| (1..=VERSION).contains(&cursor.version) && cursor.task_digest == task_digest)
             .ok_or_else(|| {
                 OnesumError::InvalidArgument(
                     "requestId is not the id of a request of this task and release; resume the transfer".into(),
@@ -166,7 +203,12 @@ impl Cursor {
     }
 
     pub(crate) fn to_request_id(&self) -> String {
-        serde_json::to_string(self).expect("every field has a JSON representation")
+        let cursor = Self {
+            version: VERSION,
+            start_time: Some(SystemTime::now() + self.delay),
+            ..self.clone()
+        };
+        serde_json::to_string(&cursor).expect("every field has a JSON representation")
     }
 
     pub(crate) fn select_url<'a, T>(
@@ -185,6 +227,7 @@ impl Cursor {
         self.operation.is_cacheable()
             && self.extra_request.is_none()
             && self.cache_failure_count / FAILURES_PER_CACHE < limits.cache_count
+            && self.origin_failure_count < MAX_ORIGIN_FAILURE_COUNT
     }
 
     pub(crate) fn has_delivered_witness(&self, limits: RetryLimits) -> bool {
@@ -198,6 +241,10 @@ impl Cursor {
     /// Forgets the failures, and stays at the current URL.
     pub(crate) fn record_success(&mut self) {
         *self = Self {
+            origin_failure_count: match self.origin_failure_count {
+                0..MAX_ORIGIN_FAILURE_COUNT => 0,
+                _ => MAX_ORIGIN_FAILURE_COUNT,
+            },
             cache_index: self.cache_index,
             cache_failure_count: self.cache_failure_count,
             ..Self::new(self.task_digest, self.operation, self.url_index)
@@ -207,7 +254,7 @@ impl Cursor {
     /// Forgets the failures if the prefix has grown, so that a slow link is never given up on.
     pub(crate) fn record_prefix(&mut self, byte_count: u64) {
         if byte_count > self.transferred_bytes {
-            (self.transferred_bytes, self.failure_count) = (byte_count, 0);
+            (self.transferred_bytes, self.failure_count, self.spent_bytes) = (byte_count, 0, 0);
         }
     }
 
@@ -233,20 +280,26 @@ impl Cursor {
             ClientError::Reply(error) => error,
             refusal => return Err(refusal.into()),
         };
-        if self.is_at_cache(limits) && matches!(error.code(), None | Some(ErrorCode::NotFound)) {
-            self.cache_index = self.cache_index % limits.cache_count + 1;
-            self.cache_failure_count = self.cache_failure_count.saturating_add(1);
-        } else if !error.is_retryable() {
-            self.invalid_reply_count = self.invalid_reply_count.saturating_add(1);
-            if self.invalid_reply_count >= limits.url_count {
-                return Err(self.explain_failure(ClientError::Reply(error).into()));
-            }
-        } else {
-            self.invalid_reply_count = 0;
-        }
         // Only a missing reply leaves open that the device's own link is at fault.
         self.is_at_prefix_holder &= matches!(error, RequestError::Connection(_));
-        self.record_failure(&error.to_string(), retry_after, limits)
+        let is_at_cache = self.is_at_cache(limits);
+        if is_at_cache && matches!(error.code(), None | Some(ErrorCode::NotFound)) {
+            self.cache_index = self.cache_index % limits.cache_count + 1;
+            self.cache_failure_count = self.cache_failure_count.saturating_add(1);
+            return self.schedule_retry(&error.to_string(), retry_after, limits);
+        }
+        if is_at_cache || self.origin_failure_count >= MAX_ORIGIN_FAILURE_COUNT {
+            self.origin_failure_count = self.origin_failure_count.saturating_add(1)
+                % (MAX_ORIGIN_FAILURE_COUNT + limits.url_count);
+        }
+        if error.is_retryable() {
+            return self.record_failure(&error.to_string(), retry_after, limits);
+        }
+        (self.invalid_url_indexes).insert(self.url_index % limits.url_count);
+        if (0..limits.url_count).all(|index| self.invalid_url_indexes.contains(&index)) {
+            return Err(self.explain_failure(ClientError::Reply(error).into()));
+        }
+        self.schedule_retry(&error.to_string(), retry_after, limits)
     }
 
     /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.
@@ -257,7 +310,8 @@ impl Cursor {
         }
         let (url_index, url_count) = (self.url_index % limits.url_count, limits.url_count as usize);
         self.absence_claims.push((url_index, claim));
-        (self.is_at_prefix_holder, self.invalid_reply_count) = (false, 0);
+        self.is_at_prefix_holder = false;
+        self.invalid_url_indexes.remove(&url_index);
         self.rotate_url(limits);
         let latest_claims: BTreeMap<_, _> = self.absence_claims.iter().copied().collect();
         let leading = AbsenceClaim::find_most_frequent(latest_claims.values().copied());
@@ -296,8 +350,19 @@ impl Cursor {
         retry_after: Option<Duration>,
         limits: RetryLimits,
     ) -> Result<()> {
+        (self.invalid_url_indexes).remove(&(self.url_index % limits.url_count));
+        self.schedule_retry(reason, retry_after, limits)
+    }
+
+    fn schedule_retry(
+        &mut self,
+        reason: &str,
+        retry_after: Option<Duration>,
+        limits: RetryLimits,
+    ) -> Result<()> {
+        let exponent = self.failure_count / limits.url_count.min(MAX_FAILURES_PER_BACKOFF);
         let backoff = FIRST_BACKOFF
-            .saturating_mul(2_u32.saturating_pow(self.failure_count / limits.url_count))
+            .saturating_mul(2_u32.saturating_pow(exponent))
             .min(MAX_BACKOFF);
         self.failure_count = self.failure_count.saturating_add(1);
         if self.failure_count >= limits.max_failure_count {

@@ -104,6 +104,8 @@ impl Participant {
         let _lock = self.lock_directory()?;
         let missing = self.find_missing_file(round, needs_members)?;
         let Some((_, expectation)) = missing.filter(|(missing, _)| *missing == file) else {
+            self.delete_own_prefix(&cursor, round, file.get_kind())?;
+            cursor.download_id = None;
             return self.request_missing_file(cursor, round, needs_members);
         };
         let Exchange { retry_after, reply } = Exchange::read(reply, self.get_size_limit(file))?;
@@ -152,22 +154,32 @@ impl Participant {
                 needs_members = true
             }
             Err(error) => {
-                self.record_download_error(
-                    &mut cursor,
-                    round,
-                    file.get_kind(),
-                    error,
-                    retry_after,
-                )?;
+                let kind = file.get_kind();
+                let result =
+                    self.record_download_error(&mut cursor, round, kind, error, retry_after);
+                // The round had a certificate after all, so it must not count as aborted any longer.
+                if matches!(result, Err(OnesumError::ResultExpired(_))) {
+                    self.store.delete(round, GAP_KIND)?;
+                }
+                result?;
             }
         }
         self.request_missing_file(cursor, round, needs_members)
     }
 
-    /// Stores a checked file, and deletes its prefix.
+    /// Stores a checked file, and deletes every transfer's prefix of it.
     pub(crate) fn store_download(&self, round: RoundNumber, kind: &str, body: &[u8]) -> Result<()> {
         self.store.write(round, kind, body)?;
-        Ok(self.store.delete(round, &build_partial_kind(kind))?)
+        Ok(self.store.delete(round, &build_partial_kind(kind, None))?)
+    }
+
+    pub(crate) fn delete_own_prefix(
+        &self,
+        cursor: &Cursor,
+        round: RoundNumber,
+        kind: &str,
+    ) -> Result<()> {
+        Ok((self.store).delete(round, &build_partial_kind(kind, cursor.download_id))?)
     }
 
     /// Counts `error`, and keeps the file's prefix only if a retry can continue it.
@@ -179,12 +191,12 @@ impl Participant {
         error: RequestError,
         retry_after: Option<Duration>,
     ) -> Result<()> {
-        let partial_kind = build_partial_kind(kind);
+        let partial_kind = build_partial_kind(kind, cursor.download_id);
         if error.is_retryable() {
             cursor.record_prefix(get_file_size(&self.store.build_path(round, &partial_kind)));
             return cursor.record_error(error, retry_after, self.limits);
         }
-        self.store.delete(round, &partial_kind)?;
+        self.delete_own_prefix(cursor, round, kind)?;
         match cursor.is_resumed_download {
             // The prefix may be at fault, or may have been the whole file.
             true => cursor.record_failure(&error.to_string(), None, self.limits),
@@ -192,7 +204,8 @@ impl Participant {
         }
     }
 
-    /// Builds the request for a large file, or for the rest of it.
+    /// Builds the request for a large file, or for the rest of it. The HTTP stack writes without the
+    /// directory's lock, so each transfer has a partial file of its own.
     pub(crate) fn build_download_request(
         &self,
         cursor: &mut Cursor,
@@ -200,17 +213,29 @@ impl Participant {
         round: RoundNumber,
         kind: &str,
         max_bytes: usize,
-    ) -> HttpRequest {
-        let partial_path = self.store.build_path(round, &build_partial_kind(kind));
+    ) -> Result<HttpRequest> {
+        let is_new = cursor.download_id.is_none();
+        let partial_kind = build_partial_kind(
+            kind,
+            Some(*cursor.download_id.get_or_insert_with(rand::random)),
+        );
+        if is_new {
+            (self.store).copy_longest_download(
+                round,
+                &build_partial_kind(kind, None),
+                &partial_kind,
+            )?;
+        }
+        let partial_path = self.store.build_path(round, &partial_kind);
         let offset = get_file_size(&partial_path);
         cursor.is_resumed_download = offset > 0;
         let range = (offset > 0).then(|| ("range".into(), format!("bytes={offset}-")));
-        HttpRequest {
+        Ok(HttpRequest {
             headers: range.into_iter().collect(),
             download_path: Some(partial_path.to_string_lossy().into_owned()),
             max_reply_bytes: max_bytes as u64,
             ..self.build_request(cursor, path)
-        }
+        })
     }
 
     pub(crate) fn read_result_file(
@@ -254,7 +279,7 @@ impl Participant {
             }
             Expectation::Blob { path, .. } => {
                 let (kind, max_bytes) = (file.get_kind(), self.get_size_limit(file));
-                self.build_download_request(&mut cursor, &path, round, kind, max_bytes)
+                self.build_download_request(&mut cursor, &path, round, kind, max_bytes)?
             }
         };
         Ok(Step::Send { request })
@@ -350,6 +375,10 @@ impl Participant {
     }
 }
 
-fn build_partial_kind(kind: &str) -> String {
-    format!("partial-{kind}")
+/// Without a `download_id`, it is the prefix of every transfer's kind.
+fn build_partial_kind(kind: &str, download_id: Option<u32>) -> String {
+    match download_id {
+        Some(id) => format!("partial-{kind}-{id:08x}"),
+        None => format!("partial-{kind}"),
+    }
 }

@@ -117,6 +117,7 @@ impl Participant {
     ) -> Result<Step> {
         let _lock = self.lock_directory()?;
         if self.has_model(round, digest)? {
+            self.delete_own_prefix(&cursor, round, MODEL_KIND)?;
             return Ok(Step::ModelDownloaded { round: round.0 });
         }
         let Exchange { retry_after, reply } = Exchange::read(reply, self.get_model_size_limit())?;
@@ -153,7 +154,8 @@ impl Participant {
             build_model_file_path(round, digest),
             self.get_model_size_limit(),
         );
-        let request = self.build_download_request(&mut cursor, &path, round, MODEL_KIND, max_bytes);
+        let request =
+            self.build_download_request(&mut cursor, &path, round, MODEL_KIND, max_bytes)?;
         Ok(Step::Send { request })
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use onesum_client::{ClientError, DeviceStore, RequestError};
 use onesum_protocol::api::CURRENT_ROUND_PATH;
@@ -13,9 +13,24 @@ use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
 use crate::model::parse_model;
 use crate::{HttpReply, OnesumError, Participant, Step};
 
-/// A round that attested enclave replicas announced. Its times are as of the reply, and unsigned.
+/// A round that attested enclave replicas announced. Its times are unsigned, and allow for the reply's age.
 #[derive(Debug, uniffi::Object)]
-pub struct OpenRound(pub(crate) onesum_client::OpenRound);
+pub struct OpenRound(pub(crate) onesum_client::OpenRound, ReplyTime);
+
+/// The monotonic clock stops while a phone is suspended, and misses the time for which the platform held
+/// the reply. The wall clock can be set back. So a reply's age is the greater of the two.
+#[derive(Debug)]
+struct ReplyTime {
+    requested_at: SystemTime,
+    handled_at: Instant,
+}
+
+impl OpenRound {
+    fn subtract_age(&self) -> onesum_client::OpenRound {
+        let wall_age = self.1.requested_at.elapsed().unwrap_or_default();
+        (self.0).subtract_age(wall_age.max(self.1.handled_at.elapsed()))
+    }
+}
 
 #[uniffi::export]
 impl OpenRound {
@@ -36,18 +51,20 @@ impl OpenRound {
 
     /// Returns the time to the deadline.
     pub fn get_remaining_time(&self) -> Duration {
-        self.0.remaining
+        self.subtract_age().remaining
     }
 
     /// Whether to prepare an upload now rather than wait for the next round. An update that misses
     /// the deadline cannot be used again.
     pub fn has_time_for_upload(&self, uplink_bytes_per_second: u64) -> bool {
-        self.0.has_time_for_upload(uplink_bytes_per_second)
+        self.subtract_age()
+            .has_time_for_upload(uplink_bytes_per_second)
     }
 
     /// Draws a delay that spreads a cohort over the round and leaves twice the upload's time.
     pub fn draw_start_delay(&self, uplink_bytes_per_second: u64) -> Duration {
-        self.0.draw_start_delay(uplink_bytes_per_second)
+        self.subtract_age()
+            .draw_start_delay(uplink_bytes_per_second)
     }
 }
 
@@ -111,10 +128,14 @@ impl Participant {
         {
             return Ok(Ok(ControlFlow::Break(step)));
         }
+        let time = ReplyTime {
+            requested_at: cursor.start_time.unwrap_or_else(SystemTime::now),
+            handled_at: Instant::now(),
+        };
         match round.map(|round| {
             round
                 .record_progress(&self.witnesses)
-                .map(|()| ControlFlow::Continue(OpenRound(round)))
+                .map(|()| ControlFlow::Continue(OpenRound(round, time)))
         }) {
             Ok(Err(ClientError::Rollback(error))) => Ok(Err(error.into())),
             Ok(recorded) => Ok(Ok(recorded?)),

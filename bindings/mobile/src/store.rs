@@ -5,12 +5,18 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use onesum_client::{FileError, read_file, write_file_atomically};
 use onesum_protocol::RoundNumber;
 
+use crate::http::get_file_size;
+
 /// How `write_file_atomically` names a file before the rename.
 const TEMPORARY_PREFIX: &str = ".tmp";
+
+/// Far longer than an HTTP stack waits for the next byte.
+const MAX_DOWNLOAD_IDLE_TIME: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(crate) struct RoundStore {
@@ -76,6 +82,34 @@ impl RoundStore {
     /// Deletes the round's files whose kind starts with `kind_prefix`.
     pub(crate) fn delete(&self, round: RoundNumber, kind_prefix: &str) -> Result<(), FileError> {
         self.delete_with_prefix(&format!("{round}.{kind_prefix}"))
+    }
+
+    /// Starts the partial download `kind` with a copy of the longest one with `kind_prefix`, and deletes those
+    /// that are abandoned. The HTTP stacks of other transfers may be writing any of them.
+    pub(crate) fn copy_longest_download(
+        &self,
+        round: RoundNumber,
+        kind_prefix: &str,
+        kind: &str,
+    ) -> Result<(), FileError> {
+        let prefix = format!("{round}.{kind_prefix}");
+        let paths: Vec<_> = (self.list_names()?.iter())
+            .filter(|name| name.starts_with(&prefix))
+            .map(|name| self.directory.join(name))
+            .collect();
+        // Each failure below only costs a download or some space, until the file is complete.
+        if let Some(longest) = paths.iter().max_by_key(|path| get_file_size(path)) {
+            let _ = fs::copy(longest, self.build_path(round, kind));
+        }
+        for path in paths {
+            let modified_at = path.metadata().and_then(|metadata| metadata.modified());
+            if modified_at
+                .is_ok_and(|time| time.elapsed().unwrap_or_default() > MAX_DOWNLOAD_IDLE_TIME)
+            {
+                let _ = fs::remove_file(path);
+            }
+        }
+        Ok(())
     }
 
     /// Deletes what a process left when it was killed during a write. The caller holds the lock.

@@ -4,10 +4,11 @@
 //! stored receipt is never replaced. The body is deleted only after the record says it is not needed.
 
 use onesum_client::{
-    ClientError, DeviceStore, RequestError, TrainingToken, UploadStep, UploadTicket, WitnessStore,
-    check_round_status, prepare_upload,
+    ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
+    WitnessStore, check_round_status, compute_send_budget, prepare_upload,
 };
 use onesum_crypto::is_body_intact;
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Document, Hashable, ModelDigest, Receipt, RoundNumber, Update, v1};
 use zeroize::Zeroizing;
 
@@ -26,6 +27,10 @@ const BODY_KIND: &str = "body";
 
 /// The body from some offset on, which follows. Background HTTP stacks upload only whole files.
 const SUFFIX_KIND_PREFIX: &str = "body-from-";
+
+/// A phone's HTTP stack sends a whole body before it reads a refusal, and ignores `Expect: 100-continue`. So a
+/// body of over this size is sent again only once a request with just its last byte has got `wrong_offset`.
+const MAX_UNPROBED_BODY_BYTES: usize = 1 << 20;
 
 const MAX_RECORD_BYTES: usize = 4 << 10;
 
@@ -215,7 +220,13 @@ impl Participant {
         }
         let training_token = training_token.map(TrainingToken).unwrap_or_default();
         let device = self.open_device()?.with_training_token(training_token);
-        let upload = prepare_upload(&device, &round.0.bind_model(model_digest)?, update)?;
+        let bound_round = round.0.bind_model(model_digest)?;
+        if round.get_remaining_time().is_zero() {
+            return Err(OnesumError::NotSelected(format!(
+                "the announced deadline of round {number} has passed, and the update stays usable; call findRound"
+            )));
+        }
+        let upload = prepare_upload(&device, &bound_round, update)?;
         self.store.write(number, BODY_KIND, &upload.body)?;
         let record = Record {
             state: State::Pending(upload.ticket),
@@ -224,6 +235,7 @@ impl Participant {
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         let mut cursor = self.create_upload_cursor(&upload.ticket);
         cursor.is_first_request = true;
+        cursor.spent_bytes = upload.body.len() as u64;
         Ok(self.request_upload(cursor, &upload.ticket, BODY_KIND, 0))
     }
 
@@ -244,6 +256,7 @@ impl Participant {
         was_lookup: bool,
         Exchange { retry_after, reply }: Exchange,
     ) -> Result<Step> {
+        let was_probe = std::mem::take(&mut cursor.is_admission_probe);
         let step = match reply {
             Ok((status, body)) => {
                 let trust = self.load_trust()?;
@@ -267,6 +280,10 @@ impl Participant {
                 let step = report_receipt(&receipt);
                 self.finish_upload(ticket.round, State::Saved(*receipt))?;
                 return Ok(step);
+            }
+            Ok(UploadStep::Send { offset }) if was_probe => {
+                cursor.record_prefix(offset);
+                return self.send_suffix(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
                 cursor.record_prefix(offset);
@@ -293,6 +310,9 @@ impl Participant {
             // This includes `wrong_digest`, which is not an invalid reply.
             Ok(UploadStep::Retry(error)) => {
                 cursor.is_at_prefix_holder = false;
+                if error.code() == Some(ErrorCode::Overloaded) {
+                    cursor.overload_count = cursor.overload_count.saturating_add(1);
+                }
                 cursor.record_failure(&error.to_string(), retry_after, self.limits)?;
             }
             Err(ClientError::Reply(error)) => {
@@ -319,15 +339,31 @@ impl Participant {
         Step::Send { request }
     }
 
+    fn resend_body(&self, mut cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
+        let upload_size = self.trust.task.layout().upload_size();
+        cursor.is_admission_probe = offset == 0 && upload_size > MAX_UNPROBED_BODY_BYTES;
+        match cursor.is_admission_probe {
+            true => self.send_suffix(cursor, ticket, upload_size as u64 - 1),
+            false => self.send_suffix(cursor, ticket, offset),
+        }
+    }
+
     /// Checks the stored body first: every aggregator would answer a damaged one with `wrong_digest`.
     /// The upload stays pending after that error, since an earlier request may still get a receipt.
-    fn resend_body(&self, cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
+    fn send_suffix(&self, mut cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
         let (round, layout) = (ticket.round, self.trust.task.layout());
         if self.is_version_1_upload(ticket)? {
             return Err(OnesumError::RoundClosed(format!(
                 "round {round} closed when the task was migrated to protocol version 2"
             )));
         }
+        if cursor.spent_bytes >= compute_send_budget(layout.upload_size()) {
+            return Err(OnesumError::Unavailable(format!(
+                "{} bytes of the upload to round {round} were sent without progress",
+                cursor.spent_bytes
+            )));
+        }
+        cursor.spent_bytes += layout.upload_size() as u64 - offset.min(layout.upload_size() as u64);
         // Release 0.2 stored the hash's padding after the body.
         let max_bytes = layout.upload_size() + layout.hash_padding_size();
         let stored = self
@@ -397,7 +433,11 @@ impl Participant {
         let headers = ticket
             .build_headers(offset.unwrap_or(0))
             .into_iter()
-            .chain(offset.map(|_| self.trust.build_receipt_keys_header()));
+            .chain(offset.map(|_| self.trust.build_receipt_keys_header()))
+            .chain(
+                (cursor.overload_count > 0)
+                    .then(|| (ROUTE_HEADER, cursor.overload_count.to_string())),
+            );
         HttpRequest {
             headers: headers.map(|(name, value)| (name.into(), value)).collect(),
             ..self.build_request(&cursor, &ticket.build_path())

@@ -6,9 +6,10 @@ import java.io.EOFException
 import java.io.FileOutputStream
 import java.io.IOException
 import java.io.InputStream
+import java.io.InterruptedIOException
 import java.io.OutputStream
 
-internal const val COPY_BUFFER_BYTES = 64 * 1024
+private const val COPY_BUFFER_BYTES = 64 * 1024
 
 /** A blocking HTTP client. It must not follow redirects or decompress bodies. */
 fun interface HttpStack {
@@ -37,7 +38,7 @@ fun Participant.awaitResult(stack: HttpStack, round: ULong, fullAudit: Boolean =
 
 /**
  * Sends requests from [firstStep] on, and returns the first step that is not [Step.Send].
- * Interrupting the thread stops the transfer before its next request, and it can be resumed.
+ * Interrupting the thread stops the transfer, and it can be resumed.
  */
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.runTransfer(stack: HttpStack, firstStep: Step): Step {
@@ -81,12 +82,14 @@ fun readReply(request: HttpRequest, status: Int, getHeader: (String) -> String?,
     return HttpReply(status.toUShort(), getHeader("Retry-After"), replyBody)
 }
 
-private fun copyPrefix(input: InputStream, output: OutputStream, maxBytes: Long): Long {
+internal fun copyPrefix(input: InputStream, output: OutputStream, maxBytes: Long, beforeWrite: () -> Unit = {}): Long {
     val buffer = ByteArray(COPY_BUFFER_BYTES)
     var copiedBytes = 0L
     while (copiedBytes < maxBytes) {
         val byteCount = input.read(buffer, 0, minOf(buffer.size.toLong(), maxBytes - copiedBytes).toInt())
         if (byteCount < 0) break
+        if (Thread.currentThread().isInterrupted) throw InterruptedIOException("the request was cancelled")
+        beforeWrite()
         output.write(buffer, 0, byteCount)
         copiedBytes += byteCount
     }

@@ -2,53 +2,88 @@ package onesum
 
 import java.io.File
 import java.net.HttpURLConnection
+import java.net.SocketTimeoutException
 import java.net.URI
 import java.security.KeyStore
 import java.security.cert.CertificateFactory
+import java.time.Duration
+import java.util.concurrent.ExecutionException
+import java.util.concurrent.FutureTask
+import java.util.concurrent.TimeUnit
+import java.util.concurrent.TimeoutException
+import java.util.concurrent.atomic.AtomicReference
 import javax.net.ssl.HttpsURLConnection
 import javax.net.ssl.SSLContext
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
+import kotlin.concurrent.thread
 
 private const val CONNECT_TIMEOUT_MS = 10_000
 
-/** Exceeds the 10 s for which an aggregator holds a request for a pending outcome. */
-private const val READ_TIMEOUT_MS = 30_000
+private const val WRITE_CHECK_INTERVAL_MS = 250L
 
-/** An [HttpStack] over [HttpURLConnection], which both Android and the JVM have. It streams bodies from their files. */
-class UrlConnectionStack(private val task: TaskInfo) : HttpStack {
+/**
+ * An [HttpStack] over [HttpURLConnection], which both Android and the JVM have. It streams bodies from their files.
+ * A request fails after [idleTimeout] without progress, which must exceed the 10 s of a wait for an outcome.
+ */
+class UrlConnectionStack @JvmOverloads constructor(
+    private val task: TaskInfo,
+    private val idleTimeout: Duration = Duration.ofSeconds(30),
+) : HttpStack {
     private val socketFactory = buildSslContext(task).socketFactory
     private val downloadSocketFactory by lazy { buildSslContext(task, trustsPlatform = true).socketFactory }
 
+    /** [HttpURLConnection] has no write timeout and ignores interrupts, so another thread uses it while this one waits. */
     override fun send(request: HttpRequest): HttpReply {
         val connection = URI(request.url).toURL().openConnection() as HttpURLConnection
+        val writeStartNanos = AtomicReference<Long?>()
+        val exchange = FutureTask { runExchange(connection, request, writeStartNanos) }
+        thread(isDaemon = true, name = "onesum-request", block = exchange::run)
         try {
-            if (connection is HttpsURLConnection) {
-                connection.sslSocketFactory = if (connection.url.host in task.downloadHosts) downloadSocketFactory else socketFactory
+            while (true) {
+                try {
+                    return exchange.get(WRITE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)
+                } catch (_: TimeoutException) {
+                    if (System.nanoTime() - (writeStartNanos.get() ?: continue) > idleTimeout.toNanos()) {
+                        throw SocketTimeoutException("the server took no byte of the body for ${idleTimeout.toMillis()} ms")
+                    }
+                }
             }
-            connection.requestMethod = request.method
-            connection.connectTimeout = CONNECT_TIMEOUT_MS
-            connection.readTimeout = READ_TIMEOUT_MS
-            connection.instanceFollowRedirects = false
-            connection.useCaches = false
-            connection.setRequestProperty("Accept-Encoding", "identity")
-            request.headers.forEach { (name, value) -> connection.setRequestProperty(name, value) }
-            request.bodyPath?.let { sendBody(connection, File(it)) }
-
-            val status = connection.responseCode
-            val body = if (status < 400) connection.inputStream else connection.errorStream
-            return (body ?: ByteArray(0).inputStream()).use { readReply(request, status, connection::getHeaderField, it) }
         } catch (error: Exception) {
-            // A connection that delivered its whole reply stays in the pool.
-            connection.disconnect()
-            throw error
+            // A connection that delivered its whole reply stays in the pool. Closing a TLS socket can wait for a blocked write.
+            exchange.cancel(true)
+            thread(isDaemon = true, name = "onesum-disconnect") { runCatching(connection::disconnect) }
+            throw (error as? ExecutionException)?.cause ?: error
         }
     }
 
-    private fun sendBody(connection: HttpURLConnection, file: File) {
+    private fun runExchange(connection: HttpURLConnection, request: HttpRequest, writeStartNanos: AtomicReference<Long?>): HttpReply {
+        if (connection is HttpsURLConnection) {
+            connection.sslSocketFactory = if (connection.url.host in task.downloadHosts) downloadSocketFactory else socketFactory
+        }
+        connection.requestMethod = request.method
+        connection.connectTimeout = CONNECT_TIMEOUT_MS
+        connection.readTimeout = idleTimeout.toMillis().toInt()
+        connection.instanceFollowRedirects = false
+        connection.useCaches = false
+        connection.setRequestProperty("Accept-Encoding", "identity")
+        request.headers.forEach { (name, value) -> connection.setRequestProperty(name, value) }
+        request.bodyPath?.let { sendBody(connection, File(it), writeStartNanos) }
+
+        val status = connection.responseCode
+        val body = if (status < 400) connection.inputStream else connection.errorStream
+        return (body ?: ByteArray(0).inputStream()).use { readReply(request, status, connection::getHeaderField, it) }
+    }
+
+    private fun sendBody(connection: HttpURLConnection, file: File, writeStartNanos: AtomicReference<Long?>) {
         connection.doOutput = true
         connection.setFixedLengthStreamingMode(file.length())
-        file.inputStream().use { input -> connection.outputStream.use { input.copyTo(it, COPY_BUFFER_BYTES) } }
+        file.inputStream().use { input ->
+            connection.outputStream.use { output ->
+                copyPrefix(input, output, Long.MAX_VALUE) { writeStartNanos.set(System.nanoTime()) }
+            }
+        }
+        writeStartNanos.set(null)
     }
 }
 

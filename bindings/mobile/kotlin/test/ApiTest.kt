@@ -9,8 +9,13 @@ import java.io.EOFException
 import java.io.File
 import java.io.InputStream
 import java.net.ConnectException
+import java.net.InetAddress
+import java.net.ServerSocket
+import java.net.SocketTimeoutException
 import java.nio.ByteBuffer
 import java.nio.ByteOrder
+import java.time.Duration
+import kotlin.concurrent.thread
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
@@ -24,6 +29,7 @@ import onesum.Participant
 import onesum.ReplyBody
 import onesum.Step
 import onesum.TensorSet
+import onesum.UrlConnectionStack
 import onesum.awaitRound
 import onesum.readReply
 
@@ -35,6 +41,7 @@ fun main(arguments: Array<String>) {
         testBufferWindowIsTheUpdate()
         testFailuresEndWithTheirCause()
         testInterruptStopsTransfer()
+        testSilentServerEndsUploadByTimeoutOrInterrupt()
         testReplyIsBounded()
         testTruncatedDownloadIsKeptAndAppendedTo()
     }
@@ -91,6 +98,23 @@ private class ApiTests(val directory: File) {
         Thread.currentThread().interrupt()
         assertFailsWith<InterruptedException> { participant.awaitRound(roundStack) }
     }
+
+    fun testSilentServerEndsUploadByTimeoutOrInterrupt() =
+        ServerSocket(0, 2, InetAddress.getLoopbackAddress()).use { server ->
+            // It exceeds the sockets' buffers.
+            val body = directory.resolve("body").apply { writeBytes(ByteArray(32 shl 20)) }
+            val upload = request.copy(method = "PUT", url = "http://127.0.0.1:${server.localPort}/", bodyPath = body.path)
+            fun send(idleTimeout: Duration) = UrlConnectionStack(participant.getTask(), idleTimeout).send(upload)
+
+            assertContains(assertFailsWith<SocketTimeoutException> { send(Duration.ofMillis(300)) }.message!!, "took no byte")
+            server.accept().close()
+            val sender = Thread.currentThread()
+            thread {
+                server.accept().getInputStream().read()
+                sender.interrupt()
+            }
+            assertFailsWith<InterruptedException> { send(Duration.ofDays(1)) }
+        }
 
     fun testReplyIsBounded() {
         val endlessBody = object : InputStream() { override fun read() = 0 }

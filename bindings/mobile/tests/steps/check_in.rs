@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use onesum_mobile::Step;
-use onesum_protocol::api::{CheckInReply, UpcomingRound};
+use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
 use onesum_protocol::{Digest, ModelDigest};
 
 use crate::support::{ROUND, build_reply, expect_request};
-use crate::{App, assert_error};
+use crate::{App, assert_error, build_problem};
 
 const CACHE_URL: &str = "https://cache.invalid";
 const FILE: &[u8] = b"a model";
@@ -67,4 +67,19 @@ fn wrong_model_from_a_cache_is_discarded_and_an_aggregator_serves_the_right_one(
         app.launch().open_model(ROUND.0).unwrap().get_digest(),
         digest.to_string()
     );
+}
+
+#[test]
+fn unready_origin_of_a_cache_is_bypassed_with_one_request_to_each_aggregator() {
+    let mut app = App::create();
+    app.config.download_urls = vec![CACHE_URL.into()];
+    app.config.max_failure_count = 18;
+    let (mut step, mut direct_urls) = (app.launch().check_in(Duration::ZERO, 1), Vec::new());
+    while let Ok(Step::Send { request }) = &step {
+        direct_urls.extend((!request.url.starts_with(CACHE_URL)).then(|| request.url.clone()));
+        step = app.reply(request, build_problem(ErrorCode::Unavailable));
+    }
+    direct_urls.sort();
+    assert_eq!(direct_urls.len(), app.config.urls.len());
+    assert!((direct_urls.iter().zip(&app.config.urls)).all(|(url, base)| url.starts_with(base)));
 }

@@ -270,3 +270,31 @@ pub fn download_until(app: &App, publication: &Publication, url_part: &str) -> O
     }
     None
 }
+
+#[test]
+fn concurrent_downloads_have_their_own_files_and_leave_none() {
+    let (app, publication) = create_member();
+    let first = download_until(&app, &publication, "2/sum").unwrap();
+    let first_path = first.download_path.as_ref().unwrap();
+    fs::write(first_path, &publication.sum[..40]).unwrap();
+    let second = download_until(&app, &publication, "2/sum").unwrap();
+    let second_path = second.download_path.as_ref().unwrap();
+    assert_ne!(first_path, second_path);
+    assert_eq!(second.headers["range"], "bytes=40-");
+    assert_eq!(fs::read(second_path).unwrap(), publication.sum[..40]);
+
+    for (request, path) in [(&first, first_path), (&second, second_path)] {
+        fs::write(path, &publication.sum).unwrap();
+        let body = ReplyBody::InFile { path: path.clone() };
+        let reply = HttpReply {
+            body,
+            ..build_reply(200, [])
+        };
+        assert!(
+            expect_request(app.reply(request, reply))
+                .url
+                .contains("2/members/")
+        );
+    }
+    assert!(!app.list_files().concat().contains("partial"));
+}

@@ -422,3 +422,21 @@ fn claims_of_a_loss_confirm_no_claim_of_a_gap() {
         }
     }
 }
+
+#[test]
+fn a_lost_outcome_removes_a_stored_gap() {
+    let app = App::create();
+    let mut service = recover_with_certificates_in_gap(&app.fixture);
+    service.outcomes.pop();
+    assert_eq!(
+        download_abort_reason(&app, &mut service),
+        Ok(Some(AbortReason::RoundInGap))
+    );
+    service.refusals = vec![(["".into(), "/outcome".into()], ErrorCode::OutcomeLost)];
+    assert_error!(download_abort_reason(&app, &mut service), ResultExpired);
+    assert_error!(
+        app.launch().verify_result(ROUND.0),
+        InvalidArgument,
+        "outcome"
+    );
+}

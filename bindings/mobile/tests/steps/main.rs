@@ -46,9 +46,13 @@ struct App {
 
 impl App {
     fn create_unenrolled() -> Self {
+        Self::create_with_size(ELEMENT_COUNT)
+    }
+
+    fn create_with_size(element_count: usize) -> Self {
         let (directory, schema) = (
             TempDir::new().unwrap(),
-            support::build_schema(ELEMENT_COUNT),
+            support::build_schema(element_count),
         );
         let fixture = support::create_fixture(&schema);
         let config = support::build_config(directory.path(), &fixture.trust, &schema);

@@ -3,8 +3,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use onesum_mobile::{DataType, HttpReply, HttpRequest, Participant, ParticipantConfig, TensorSet};
-use onesum_protocol::api::ErrorCode;
+use onesum_mobile::{
+    DataType, HttpReply, HttpRequest, Participant, ParticipantConfig, Step, TensorSet,
+};
+use onesum_protocol::api::{CurrentRound, ErrorCode};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Credential, Document, EpochChain, SigningKey};
 
@@ -229,4 +231,42 @@ fn invalid_tensor_is_named() {
         InvalidUpdate,
         "\"weights\" has type float16"
     );
+}
+
+#[test]
+fn announcement_ages_before_and_after_its_reply_is_handled() {
+    let (app, update) = (App::create(), generate_update(1));
+    let mut current: CurrentRound =
+        serde_json::from_slice(&announce_round(&app.fixture, ROUND)).unwrap();
+    (current.duration_ms, current.remaining_ms) = (50, 50);
+    let reply = build_reply(200, serde_json::to_vec(&current).unwrap());
+    for [reply_delay_ms, use_delay_ms] in [[60, 0], [0, 60]] {
+        let request = expect_request::<()>(Ok(app.launch().find_round()));
+        std::thread::sleep(Duration::from_millis(reply_delay_ms));
+        let Ok(Step::RoundFound { round }) = app.reply(&request, reply.clone()) else {
+            panic!("expected a round");
+        };
+        std::thread::sleep(Duration::from_millis(use_delay_ms));
+        assert!(!round.has_time_for_upload(u64::MAX) && round.get_remaining_time().is_zero());
+        let step =
+            (app.launch()).prepare_integers(&round, bytemuck::cast_slice(&update), None, None);
+        assert_error!(step, NotSelected, "deadline");
+    }
+    expect_request(app.prepare(ROUND.next(), &update));
+}
+
+#[test]
+fn transfer_outlasts_three_minutes_whatever_the_url_count() {
+    let mut app = App::create();
+    app.config.max_failure_count = 36;
+    app.config.urls = (0..12)
+        .map(|index| format!("https://host{index}.invalid"))
+        .collect();
+    let (mut step, mut total_delay) = (Ok(app.launch().find_round()), Duration::ZERO);
+    while let Ok(Step::Send { request }) = &step {
+        total_delay += request.delay;
+        step = app.fail(request);
+    }
+    assert_error!(step, Unavailable);
+    assert!(total_delay >= Duration::from_secs(180), "{total_delay:?}");
 }

@@ -2,10 +2,13 @@
 
 use std::{fs, thread};
 
+use onesum_client::ROUTE_HEADER;
 use onesum_mobile::{HttpReply, HttpRequest, OnesumError, Step, UploadInfo, UploadStatus};
 use onesum_protocol::api::{ErrorCode, OFFSET_HEADER, Problem};
 
-use crate::support::{ROUND, expect_request, get_entry, read_submission};
+use crate::support::{
+    ROUND, build_reply, enrol_participant, expect_request, get_entry, read_submission,
+};
 use crate::{App, assert_error, build_problem, encode_problem, generate_update, get_host};
 
 #[test]
@@ -333,4 +336,84 @@ fn an_untrusted_receipt_key_is_accepted_as_the_answer_only_from_the_last_url() {
     }
     assert_eq!(urls.len(), app.config.urls.len());
     assert!(matches!(step, Ok(Step::RoundFound { .. })));
+}
+
+/// Starts an upload of over 1.6 MB.
+fn prepare_large_upload() -> (App, HttpRequest) {
+    let mut app = App::create_with_size(300_000);
+    app.config.max_failure_count = 36;
+    enrol_participant(&app.launch(), &app.fixture);
+    let update = vec![1; app.launch().get_task().dimension as usize];
+    let request = expect_request(app.prepare(ROUND, &update));
+    (app, request)
+}
+
+#[test]
+fn overloaded_changes_the_route_and_costs_one_byte_after_the_first_body() {
+    let (app, mut upload) = prepare_large_upload();
+    let body = read_body(&upload);
+    for refusal_count in 1..=12 {
+        let lookup = expect_request(app.reply(&upload, build_problem(ErrorCode::Overloaded)));
+        upload = expect_request(app.reply(&lookup, report_prefix(0)));
+        assert!(read_body(&upload) == body[body.len() - 1..]);
+        for request in [&lookup, &upload] {
+            assert_eq!(request.headers[ROUTE_HEADER], refusal_count.to_string());
+        }
+    }
+    let admitted = expect_request(app.reply(&upload, build_problem(ErrorCode::WrongOffset)));
+    assert_eq!(
+        (&admitted.url, admitted.delay),
+        (&upload.url, Default::default())
+    );
+    assert!(read_body(&admitted) == body);
+}
+
+#[test]
+fn no_body_is_sent_after_the_send_budget() {
+    let (app, mut upload) = prepare_large_upload();
+    let (upload_size, mut body_count) = (read_body(&upload).len(), 0);
+    let error = loop {
+        let step = match upload.headers.contains_key(OFFSET_HEADER) {
+            true => app.reply(&upload, build_problem(ErrorCode::WrongOffset)),
+            false => {
+                body_count += 1;
+                (app.fail(&upload))
+                    .and_then(|step| app.reply(&expect_request::<()>(Ok(step)), report_prefix(0)))
+            }
+        };
+        match step {
+            Err(error) => break error,
+            step => upload = expect_request(step),
+        }
+    };
+    assert!(matches!(error, OnesumError::Unavailable(_)), "{error:?}");
+    assert_eq!(body_count, (16_usize << 20).div_ceil(upload_size).max(10));
+    assert_status(&app, UploadStatus::Pending);
+}
+
+#[test]
+fn one_misrouted_url_does_not_end_an_upload() {
+    let mut app = App::create();
+    app.config.urls.truncate(2);
+    let mut request = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let misrouted_host = get_host(&request).to_owned();
+    for _ in 0..9 {
+        let reply = match &*request.method {
+            _ if get_host(&request) == misrouted_host => build_reply(404, "<h1>Not Found</h1>"),
+            "PUT" => build_problem(ErrorCode::Overloaded),
+            _ => report_prefix(0),
+        };
+        request = expect_request(app.reply(&request, reply));
+    }
+}
+
+#[test]
+fn request_id_of_version_1_is_still_read() {
+    let app = App::create();
+    let mut request = expect_request(app.prepare(ROUND, &generate_update(1)));
+    request.id = format!(
+        r#"{{"version":1,"task_digest":"{}","operation":{{"upload":{{"round":2,"is_lookup":false}}}},"url_index":0,"failure_count":0,"invalid_reply_count":0,"transferred_bytes":0,"is_at_prefix_holder":true,"is_resumed_download":false}}"#,
+        app.fixture.trust.task.digest()
+    );
+    app.save_upload(Ok(Step::Send { request }));
 }

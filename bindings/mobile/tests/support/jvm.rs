@@ -38,10 +38,18 @@ pub struct Jvm {
 impl Jvm {
     /// Starts `onesum.test.CLASS_NAME`, with `directory` as its first argument.
     pub fn start(class_name: &str, directory: &Path, arguments: &[&str]) -> Self {
-        let mut child = Command::new(build_target_path("mobile/java"))
-            .arg(format!("onesum.test.{class_name}"))
-            .arg(directory)
-            .args(arguments)
+        let mut command = Command::new(build_target_path("mobile/java"));
+        Self::spawn_command(
+            command
+                .arg(format!("onesum.test.{class_name}"))
+                .arg(directory)
+                .args(arguments),
+        )
+    }
+
+    /// Starts any program of `target/mobile`.
+    pub fn spawn_command(command: &mut Command) -> Self {
+        let mut child = command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()

@@ -17,7 +17,7 @@ use crate::phone::Phone;
 use crate::support::jvm::{build_target_path, write_inputs};
 use crate::support::{TENSOR_NAME, build_config, build_schema, generate_tensor};
 
-static MODEL: LazyLock<ModelFile> = LazyLock::new(|| {
+pub static MODEL: LazyLock<ModelFile> = LazyLock::new(|| {
     let tensor = Tensor::new(
         TENSOR_NAME,
         [ELEMENT_COUNT],
@@ -27,12 +27,12 @@ static MODEL: LazyLock<ModelFile> = LazyLock::new(|| {
 });
 
 /// An upload of 256 KB, so that half of it is more than the JVM buffers.
-const ELEMENT_COUNT: usize = 40_000;
+pub const ELEMENT_COUNT: usize = 40_000;
 
 /// Enough for the other members and about 20 launches on two busy cores.
 const ROUND_SECONDS: u32 = 60;
 
-const MEMBER_PHONE_COUNT: u32 = 4;
+pub const MEMBER_PHONE_COUNT: u32 = 4;
 const CONCURRENT_UPLOAD_COUNT: usize = 200;
 
 #[test]
@@ -40,7 +40,7 @@ const CONCURRENT_UPLOAD_COUNT: usize = 200;
 fn killed_phones_join_a_published_round() {
     let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
     let schema = build_schema(ELEMENT_COUNT);
-    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema);
+    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, true);
     let install = |stack_name, weight| install_phone(&cluster, &schema, stack_name, weight);
     let (mut killed, mut displaced, mut unaware, mut late) = (
         install("java-http", 1),
@@ -201,20 +201,20 @@ fn kill_during_preparation(phone: &mut Phone) {
     phone.run_until("saved");
 }
 
-fn create_cluster(directory: &Path, schema: &Schema) -> Cluster {
+pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool) -> Cluster {
     let options = InitOptions {
         dimension: schema.dimension() as u32,
         norm_bound: schema.select_norm_bound(None).ok(),
         schema_digest: Some(schema.digest()),
         round_seconds: ROUND_SECONDS,
-        tls: true,
+        tls,
         ..InitOptions::default()
     };
     Cluster::create(directory, &build_target_path("debug/onesum"), options).unwrap()
 }
 
 /// `weight` also identifies the phone.
-fn install_phone(
+pub fn install_phone(
     cluster: &Cluster,
     schema: &Schema,
     stack_name: &'static str,
@@ -242,7 +242,11 @@ fn install_phone(
 }
 
 /// Returns the plain sum. The round reaches its floor only if every member phone joins too.
-async fn submit_other_members(client: &Client, enroller: &Enroller, schema: &Schema) -> Vec<i64> {
+pub async fn submit_other_members(
+    client: &Client,
+    enroller: &Enroller,
+    schema: &Schema,
+) -> Vec<i64> {
     let options = &SubmitOptions {
         round: Some(RoundNumber::FIRST),
         model: MODEL.digest(),
@@ -266,7 +270,7 @@ async fn submit_other_members(client: &Client, enroller: &Enroller, schema: &Sch
     sum
 }
 
-fn encode_tensor(schema: &Schema, tensor: &[f32], weight: u32, device: &Device) -> Vec<i32> {
+pub fn encode_tensor(schema: &Schema, tensor: &[f32], weight: u32, device: &Device) -> Vec<i32> {
     let tensors = [Tensor::new(TENSOR_NAME, [tensor.len()], tensor)];
     schema
         .encode(
@@ -280,7 +284,7 @@ fn encode_tensor(schema: &Schema, tensor: &[f32], weight: u32, device: &Device) 
         .into_vec()
 }
 
-fn add_update(sum: &mut [i64], update: &[i32]) {
+pub fn add_update(sum: &mut [i64], update: &[i32]) {
     for (total, &value) in sum.iter_mut().zip(update) {
         *total += i64::from(value);
     }

@@ -1,9 +1,10 @@
-//! Runs the Kotlin binding on a JVM. `make test-mobile` builds it and runs these tests.
+//! Runs the Kotlin binding on a JVM, and the Swift binding. `make test-mobile` builds them and runs these tests.
 
 mod live_round;
 mod phone;
 #[path = "../../../tests/support/mod.rs"]
 mod support;
+mod swift_round;
 
 use std::fs;
 

@@ -1,0 +1,81 @@
+//! Swift phones run the documented sample in a round of a real cluster, although one of their URLs is silent.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
+use std::time::Duration;
+
+use onesum_client::{Client, DeviceStore};
+use onesum_cluster::Deployment;
+use onesum_protocol::RoundNumber;
+
+use crate::live_round::{
+    ELEMENT_COUNT, MEMBER_PHONE_COUNT, MODEL, add_update, create_cluster, encode_tensor,
+    install_phone, submit_other_members,
+};
+use crate::support::jvm::{Jvm, build_target_path};
+use crate::support::{build_schema, generate_tensor};
+
+#[test]
+#[ignore = "needs a Swift compiler; run make test-mobile"]
+fn swift_phones_join_a_published_round() {
+    let directory = tempfile::tempdir().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let schema = build_schema(ELEMENT_COUNT);
+    // Foundation for Linux cannot trust a private authority.
+    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, false);
+    cluster.start_all().unwrap();
+    (runtime.block_on(cluster.wait_until_ready(Duration::from_secs(120)))).unwrap();
+    let urls = cluster.get_aggregator_urls();
+    let client = Client::new(cluster.get_trust().clone(), urls.clone()).unwrap();
+    let deployment = Deployment::open(cluster.get_directory()).unwrap();
+    let trainer_key = deployment.read_trainer_key().unwrap();
+    (runtime.block_on(client.publish_model(RoundNumber::FIRST, &MODEL, &trainer_key))).unwrap();
+
+    let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = format!(
+        "http://{}\n{}",
+        silent_server.local_addr().unwrap(),
+        urls[0]
+    );
+    let launch_phone = |weight| {
+        let mut phone = install_phone(&cluster, &schema, "url-session", weight);
+        fs::write(phone.directory.join("urls.txt"), &urls).unwrap();
+        fs::write(
+            phone.directory.join("model.txt"),
+            MODEL.digest().to_string(),
+        )
+        .unwrap();
+        let session = ["foreground", "background"][weight as usize % 2];
+        let mut process = Jvm::spawn_command(
+            Command::new(build_target_path("mobile/swift-phone"))
+                .arg(&phone.directory)
+                .args([&weight.to_string(), session]),
+        );
+        assert!(phone.read_line(&mut process).unwrap().starts_with("enrol "));
+        (phone, process)
+    };
+    let mut phones: Vec<_> = (1..=MEMBER_PHONE_COUNT).map(launch_phone).collect();
+    let mut sum = runtime.block_on(submit_other_members(
+        &client,
+        &phones[0].0.enroller,
+        &schema,
+    ));
+
+    for (phone, process) in &mut phones {
+        let line = phone.read_line(process);
+        assert_eq!(line.as_deref(), Some("verified members=1000 included=true"));
+        let (tensor, file) = (
+            generate_tensor(ELEMENT_COUNT, phone.weight),
+            phone.open_device(),
+        );
+        add_update(
+            &mut sum,
+            &encode_tensor(&schema, &tensor, phone.weight, file.device()),
+        );
+    }
+    let expected = schema.decode(&sum).unwrap().tensors.remove(0).values;
+    for (phone, _) in &phones {
+        assert!(phone.read_output::<u8>("mean.bin") == expected.as_bytes());
+    }
+}

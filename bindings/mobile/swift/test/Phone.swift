@@ -1,0 +1,66 @@
+// The rest of an app around the sample of docs/mobile.md, which scripts/build-swift-test extracts.
+//
+// Usage: phone DIRECTORY WEIGHT foreground|background. It prints its verified result, and writes the mean.
+import Foundation
+import FoundationNetworking
+
+let directory = URL(fileURLWithPath: CommandLine.arguments[1])
+let exampleCount = UInt32(CommandLine.arguments[2])!
+
+@main
+enum Phone {
+    static func main() throws {
+        let config = ParticipantConfig(
+            directory: directory.appendingPathComponent("state").path,
+            trustToml: try readText("trust.toml"),
+            urls: try readText("urls.txt").components(separatedBy: "\n"),
+            schemaJson: try readText("schema.json")
+        )
+        let participant = try Participant(config: config)
+        if try participant.getDeviceId() == nil {
+            // Standard input and output stand in for the app's enrolment service.
+            printLine("enrol \(try participant.getPublicKey())")
+            try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
+        }
+        let transfers = launchTransfers(participant: participant)
+        transfers.start(participant.findRound())
+        while true {
+            Thread.sleep(forTimeInterval: 0.005)
+            if CommandLine.arguments[3] == "background" { transfers.moveToBackground() }
+        }
+    }
+}
+
+/// The test has a silent URL.
+@Sendable func configureSession(_ configuration: URLSessionConfiguration) {
+    configuration.timeoutIntervalForRequest = 4
+}
+
+func loadTrainedTensors() throws -> TensorSet {
+    let (elements, tensors) = (try Data(contentsOf: directory.appendingPathComponent("tensor.bin")), TensorSet())
+    try tensors.addTensor(name: "weights", dataType: .float32, shape: [UInt32(elements.count / 4)], elements: elements)
+    return tensors
+}
+
+func loadModelDigest() throws -> String? { try readText("model.txt") }
+
+func loadTrainingToken() -> String? { nil }
+
+func applyResult(_ result: RoundResult) throws {
+    var mean = try Data(count: Data(contentsOf: directory.appendingPathComponent("tensor.bin")).count)
+    try result.decodeMean().copyTensor(name: "weights", output: &mean)
+    try mean.write(to: directory.appendingPathComponent("mean.bin"))
+    printLine("verified members=\(result.getMemberCount()) included=\(result.isReceiptIncluded())")
+    exit(0)
+}
+
+func report(_ error: Error) {
+    printLine("error \(error)")
+    exit(1)
+}
+
+private func readText(_ name: String) throws -> String {
+    try String(contentsOf: directory.appendingPathComponent(name), encoding: .utf8)
+}
+
+private func printLine(_ line: String) { FileHandle.standardOutput.write(Data("\(line)\n".utf8)) }
