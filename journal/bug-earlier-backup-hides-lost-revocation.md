@@ -1,12 +1,11 @@
-# Earlier backup hides lost revocation
+# A backup from before a recovery hid the loss of a later revocation
 
-**Found by.** A model-run test of an earlier fix. It is open, and no fix has been tried.
+**Found by.** A model-run test of an earlier fix, on real processes.
 
-**Symptom.** A backup from before a recovery can hide the loss of a later revocation.
+**How it showed.** A task was recovered from an empty ledger, and a device was revoked. The ledger was lost again. `restore` of the older backup succeeded, and the device got a receipt.
 
-**Cause.** `restore` raises the count of commands to the backup's before it compares it with the replicas' mark, although they count different
-commands.
+**Cause.** `restore` raised the ledger's count of commands to the backup's before it compared that with the replicas' mark, although they counted different commands.
 
-**Fix to try.** Make counts of different epochs incomparable, for example by starting each at a multiple of 2^32.
+**Fix and cost.** The mark holds [the last command of each epoch](revocation-versions.md).
 
-**Test.** The expected failure in `reproductions/recovery/earlier-backup-hides-lost-revocation.py`.
+**Test.** `a_backup_from_before_a_recovery_hides_no_later_loss` in the aggregator's `tests/revocation_model.rs`.

@@ -1,11 +1,11 @@
-# Second recovery undoes revocation
+# After two recoveries, an earlier `revoke --undo` cancelled a later revocation
 
-**Found by.** A model-run test of an earlier fix. It is open, and no fix has been tried.
+**Found by.** A model-run test of an earlier fix, on real processes.
 
-**Symptom.** After two recoveries without a restore between them, an earlier `revoke --undo` cancels a later revocation.
+**How it showed.** A device was reinstated and backed up. After a recovery from an empty ledger it was revoked. After another recovery, `restore` reinstated it.
 
-**Cause.** The restored count and the set of changed devices are relative to the latest epoch, not to the backup's.
+**Cause.** The restored count and the set of changed devices were relative to the latest epoch, not to the backup's.
 
-**Fix to try.** Record the epoch with each count, revocation and reinstatement.
+**Fix and cost.** Each decision carries [its own version](revocation-versions.md).
 
-**Test.** The expected failure in `reproductions/recovery/second-recovery-undoes-revocation.py`.
+**Test.** `a_reinstatement_two_recoveries_ago_undoes_no_later_revocation` in the aggregator's `tests/revocation_model.rs`.

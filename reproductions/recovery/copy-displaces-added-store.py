@@ -36,10 +36,8 @@ def test_copy():
         ignored = shutil.ignore_patterns(".staging-*", *(["binding"] if IS_CONTROL else []))
         shutil.copytree(directories[3], directories[0], dirs_exist_ok=True, ignore=ignored)
         deployment.start_nodes("etcd", "store")
-        wait_until(
-            lambda: deployment.run_admin("revoke", "--list", quiet=True).returncode == 0,
-            60,
-            "etcd does not answer",
+        deployment.run_etcdctl(
+            "--dial-timeout", "25s", "--command-timeout", "25s", "endpoint", "health"
         )
         if deployment.run_admin("restore", deployment.backup).returncode == 0:
             deployment.start_nodes()

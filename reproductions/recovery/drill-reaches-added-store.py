@@ -51,11 +51,7 @@ def test_drill():
         if IS_SITE_LOST:
             live.stop_nodes()
         drill.start_nodes("etcd", "store", "enclave")
-        wait_until(
-            lambda: drill.run_admin("revoke", "--list", quiet=True).returncode == 0,
-            60,
-            "the drill's etcd does not answer",
-        )
+        drill.run_etcdctl("--dial-timeout", "25s", "--command-timeout", "25s", "endpoint", "health")
         drill.run_admin("restore", live.backup)
         drill.run("recover", drill.directory, check=True)
         drill.start_nodes()

@@ -44,10 +44,8 @@ def test_restore():
         for path in deployment.list_configs():
             path.write_text(re.sub(r"\[\[stores\]\]\n(?:\w.*\n)+", "", path.read_text()) + tables)
         deployment.start_nodes("etcd", *(node["name"] for node in stores))
-        wait_until(
-            lambda: deployment.run_admin("revoke", "--list", quiet=True).returncode == 0,
-            60,
-            "etcd does not answer",
+        deployment.run_etcdctl(
+            "--dial-timeout", "25s", "--command-timeout", "25s", "endpoint", "health"
         )
         if deployment.run_admin("restore", deployment.backup).returncode:
             result = deployment.run_admin("restore", deployment.backup, "--take-over-stores")

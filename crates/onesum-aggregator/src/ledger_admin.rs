@@ -8,11 +8,11 @@ use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
 use onesum_quorum::{Quorum, QuorumError, ReplicaError};
 use onesum_storage::{BlobStore, CommitStatus, Ledger};
 
-use crate::config::AggregatorConfig;
-use crate::error::{AggregatorError, Result};
+use crate::config::{AggregatorConfig, WallClock};
+use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
-    Clock, Head, Lineage, SavedRevocations, build_epoch_start, merge_revocations,
-    read_revoked_devices, record_reinstatements, write_revocations,
+    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_epoch_start, merge_decisions,
+    read_latest_version, read_revoked_devices, write_command,
 };
 use crate::recovery::{History, LedgerMarks, LostRevocations};
 
@@ -22,6 +22,7 @@ pub struct LedgerAdmin {
     trust: Trust,
     quorum: Quorum,
     marks: LedgerMarks,
+    wall_clock: WallClock,
 }
 
 impl LedgerAdmin {
@@ -35,6 +36,7 @@ impl LedgerAdmin {
             dependencies.quorum,
             trust,
             receipt_key,
+            dependencies.wall_clock,
         ))
     }
 
@@ -44,12 +46,14 @@ impl LedgerAdmin {
         quorum: Quorum,
         trust: Trust,
         receipt_key: SigningKey,
+        wall_clock: WallClock,
     ) -> Self {
         Self {
             marks: LedgerMarks::new(trust.clone(), receipt_key, quorum.clone(), ledger.clone()),
             quorum,
             ledger,
             trust,
+            wall_clock,
         }
     }
 
@@ -72,6 +76,18 @@ impl LedgerAdmin {
         self.set_revoked(device_ids, false).await
     }
 
+    /// Fails if a replica that answers shows that the ledger is not the task's, or has lost records.
+    pub async fn check_ledger(&self) -> Result<()> {
+        let states = self.quorum.probe_replicas().await;
+        if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
+            return Err(LedgerMismatch::LostEpoch.into());
+        }
+        let marks = ((0..).zip(states))
+            .filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark)))
+            .collect();
+        (self.marks.find_mismatch(&marks).await?).map_or(Ok(()), |mismatch| Err(mismatch.into()))
+    }
+
     /// Makes this ledger the task's, and returns whether it was not. Aggregators on it become ready,
     /// and those on any other stop. An empty ledger's first round lasts `round_duration`.
     pub async fn adopt_ledger(
@@ -80,55 +96,52 @@ impl LedgerAdmin {
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
         self.restore_ledger(
-            SavedRevocations::default(),
+            &Decisions::default(),
+            &CommandHistory::default(),
             round_duration,
             lost_revocations,
         )
         .await
     }
 
-    /// Like [`Self::adopt_ledger`], after merging `saved` into the ledger.
+    /// Like [`Self::adopt_ledger`], after merging a backup's decisions and their commands into the ledger.
     pub(crate) async fn restore_ledger(
         &self,
-        saved: SavedRevocations<'_>,
+        saved_decisions: &Decisions,
+        saved_commands: &CommandHistory,
         round_duration: Duration,
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
         self.initialize_ledger(round_duration).await?;
-        let head = self
-            .read_head()
-            .await?
-            .ok_or(AggregatorError::EmptyLedger)?;
-        let old_count = head.get_lineage().revocation_count;
-        let old_devices = read_revoked_devices(&*self.ledger, "").await?;
-        let (saved_count, saved_devices) = (saved.revocation_count, saved.revoked_devices);
-        merge_revocations(&*self.ledger, old_count, saved).await?;
-        self.raise_revocation_count(saved_count).await?;
-        let is_adopted = self.marks.adopt_ledger(lost_revocations).await?;
+        let (old_decisions, decisions) = merge_decisions(&*self.ledger, saved_decisions).await?;
+        let (old_commands, commands) = self.merge_commands(saved_commands).await?;
+        let adoption = (self.marks).adopt_ledger(saved_commands.uncounted_digest, lost_revocations);
+        let is_adopted = adoption.await?;
 
-        // No count may stand for two sets of devices, or a later restore would take one for the other.
-        let count = self.raise_revocation_count(saved_count).await?;
-        let devices = read_revoked_devices(&*self.ledger, "").await?;
-        let is_count_reused = match count == saved_count {
-            true => devices != saved_devices,
-            false => count == old_count && devices != old_devices,
-        };
-        while is_count_reused && !self.confirm_revocations(&[], true).await? {}
+        // No history may stand for two sets of devices, or a later restore would take one for the other.
+        let devices = decisions.list_revoked_devices();
+        let adopted_commands = self.require_head().await?.get_lineage().commands;
+        let is_history_reused = (lost_revocations == LostRevocations::Accept
+            && commands.count_lost_commands(&adopted_commands) > 0)
+            || (commands == old_commands && devices != old_decisions.list_revoked_devices())
+            || (commands == *saved_commands && devices != saved_decisions.list_revoked_devices());
+        while is_history_reused && !self.confirm_revocations(&[], true).await? {}
         Ok(is_adopted)
     }
 
-    /// Returns the ledger's count of revoke commands, after raising it to `min_count`. A count of 0 gets
-    /// the digest of the devices that an old backup has revoked.
-    async fn raise_revocation_count(&self, min_count: u64) -> Result<u64> {
+    /// Adds `saved` to the ledger's commands, and returns those before and after that.
+    async fn merge_commands(
+        &self,
+        saved: &CommandHistory,
+    ) -> Result<(CommandHistory, CommandHistory)> {
         loop {
-            let head = (self.read_head().await?).ok_or(AggregatorError::EmptyLedger)?;
-            let mut lineage = head.get_lineage();
-            lineage.revocation_count = lineage.revocation_count.max(min_count);
-            let lineage = lineage.include_uncounted_revocations(&*self.ledger).await?;
-            if lineage == head.get_lineage() {
-                return Ok(lineage.revocation_count);
+            let head = self.require_head().await?;
+            let (old, mut lineage) = (head.get_lineage(), head.get_lineage());
+            lineage.commands.merge(saved);
+            let change = head.build_lineage_change(lineage.clone());
+            if lineage == old || self.ledger.commit(change).await? != CommitStatus::Conflict {
+                return Ok((old.commands, lineage.commands));
             }
-            let _read_back = (self.ledger.commit(head.build_lineage_change(lineage))).await?;
         }
     }
 
@@ -179,21 +192,33 @@ impl LedgerAdmin {
     }
 
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {
-        self.read_head().await?;
         // A command that changes nothing must not count, or a restore would report it as lost.
         if device_ids.is_empty() {
-            return Ok(());
+            return self.read_head().await.map(drop);
         }
         loop {
-            if !is_revoked {
-                record_reinstatements(&*self.ledger, device_ids).await?;
-            }
-            write_revocations(&*self.ledger, device_ids, is_revoked).await?;
+            let lineage = self.read_head().await?.map(|head| head.get_lineage());
+            let commands = lineage.unwrap_or_default().commands;
+            write_command(&*self.ledger, device_ids, is_revoked, |latest| {
+                self.choose_version(latest, &commands)
+            })
+            .await?;
             let confirmation = self.confirm_revocations(device_ids, is_revoked).await;
             if confirmation.map_err(|error| AggregatorError::RevocationUnconfirmed(error.into()))? {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns a version that is later than `latest` and than all `commands`, which include any that
+    /// the ledger has lost for good.
+    fn choose_version(
+        &self,
+        latest: DecisionVersion,
+        commands: &CommandHistory,
+    ) -> DecisionVersion {
+        (latest.max(commands.find_last_version()))
+            .advance_to(self.trust.task.recovery_count(), (self.wall_clock)())
     }
 
     /// Counts one more command, in the ledger and then at the replicas. Returns `false` if another
@@ -206,24 +231,28 @@ impl LedgerAdmin {
         if (device_ids.iter()).any(|id| revoked.binary_search(id).is_ok() != is_revoked) {
             return Ok(false);
         }
-        let lineage = Lineage {
-            revocation_count: head.get_lineage().revocation_count.saturating_add(1),
-            ..head.get_lineage()
-        };
-        if self
-            .ledger
-            .commit(head.build_lineage_change(lineage))
-            .await?
-            == CommitStatus::Conflict
-        {
+        let (mut lineage, latest) = (
+            head.get_lineage(),
+            read_latest_version(&*self.ledger).await?,
+        );
+        let version = self.choose_version(latest, &lineage.commands);
+        lineage.commands.add_command(version);
+        let change = head.build_lineage_change(lineage.clone());
+        if self.ledger.commit(change).await? == CommitStatus::Conflict {
             return Ok(false);
         }
         match self.read_head().await? {
-            Some(head) if head.get_lineage().revocation_count >= lineage.revocation_count => {
+            Some(head)
+                if (head.get_lineage().commands).count_lost_commands(&lineage.commands) == 0 =>
+            {
                 self.marks.persist_head(&head).await.map(|()| true)
             }
             _ => Ok(false),
         }
+    }
+
+    async fn require_head(&self) -> Result<Head> {
+        self.read_head().await?.ok_or(AggregatorError::EmptyLedger)
     }
 
     /// Fails if the ledger belongs to another task.

@@ -12,7 +12,7 @@ use onesum_storage::{BlobStore, CommitStatus};
 use crate::admin::Admin;
 use crate::blobs::parse_round;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Clock, Head, Lineage, build_epoch_start, load_epochs};
+use crate::ledger::{Clock, Head, build_epoch_start, load_epochs, migrate_decisions};
 
 /// The blob directory in which release 0.1.0 kept its watermarks.
 const WATERMARKS: &str = "watermarks";
@@ -123,27 +123,6 @@ impl Admin {
         }))
     }
 
-    /// Returns the head after the write, or `None` if the ledger has changed since `head`.
-    async fn record_uncounted_revocations(
-        &self,
-        head: &Head,
-        trust: &Trust,
-    ) -> Result<Option<Head>> {
-        // The old release may have revoked more devices since an interrupted migration.
-        let lineage = Lineage {
-            uncounted_digest: None,
-            ..head.get_lineage()
-        };
-        let lineage = lineage.include_uncounted_revocations(&*self.ledger).await?;
-        if lineage != head.get_lineage() {
-            let change = head.require_same_clock(head.build_lineage_change(lineage));
-            if self.ledger.commit(change).await? == CommitStatus::Conflict {
-                return Ok(None);
-            }
-        }
-        Ok((self.read_snapshot(trust).await?).map(|snapshot| snapshot.head))
-    }
-
     /// Gives the ledger of `snapshot` to this release; every earlier one refuses it from then on. A
     /// version 1 ledger moves to the task of `trust`, whose first round lasts `round_duration`.
     ///
@@ -154,17 +133,15 @@ impl Admin {
         trust: &Trust,
         round_duration: Duration,
     ) -> Result<Option<Self>> {
-        let Some(head) = self
-            .record_uncounted_revocations(&snapshot.head, trust)
-            .await?
-        else {
+        let head = &snapshot.head;
+        let Some(lineage) = migrate_decisions(&*self.ledger, head).await? else {
             return Ok(None);
         };
-        let head = &head;
         let change = match snapshot.is_version_1 {
             true => build_epoch_start(Some(head), &trust.task, Clock::start(round_duration)),
             false => head.build_migration(),
         };
+        let change = head.put_lineage(change, &lineage);
         let status = self
             .ledger
             .commit(snapshot.head.require_same_clock(change))

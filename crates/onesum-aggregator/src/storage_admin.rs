@@ -77,6 +77,7 @@ impl StorageAdmin {
                 dependencies.quorum,
                 trust.clone(),
                 receipt_key,
+                dependencies.wall_clock,
             ),
             round_duration,
             blobs: dependencies.blobs,

@@ -117,7 +117,7 @@ impl Contents {
         BackupReport {
             last_round: self.list_outcomes(task).map(Outcome::round).max(),
             copied_count: self.copied_count,
-            revoked_count: manifest.revoked_devices.len(),
+            revoked_count: manifest.decisions.list_revoked_devices().len(),
             unreadable,
             incomplete_rounds: group_rounds(incomplete_rounds),
             lost_rounds: manifest.lost_rounds.clone(),

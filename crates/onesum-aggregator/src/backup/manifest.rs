@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
+    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber,
 };
 use onesum_storage::{BlobName, StoreChanges, StoreId};
 
 use crate::blobs::{RESULTS, parse_round};
-use crate::ledger::{Retention, SavedRevocations};
+use crate::ledger::{CommandHistory, Decision, DecisionVersion, Decisions, Retention};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BackupManifest {
@@ -18,11 +18,9 @@ pub(crate) struct BackupManifest {
     pub task_digest: Digest,
     /// The first round without an outcome when the backup began.
     pub pending_round: RoundNumber,
-    pub revoked_devices: Vec<DeviceId>,
-    /// How many revoke commands `revoked_devices` includes. Version 1 lacks it and all below.
-    pub revocation_count: u64,
-    /// The devices whose latest revoke command was an undo. Version 2 lacks it and all below.
-    pub reinstated_devices: Vec<DeviceId>,
+    pub decisions: Decisions,
+    /// The revoke commands that `decisions` includes.
+    pub commands: CommandHistory,
     pub epochs: EpochChain,
     /// The ledger's latest outcome. Unlike its blob, it is in every partial copy of the backup.
     pub last_certificate: Option<Certificate<Outcome>>,
@@ -34,17 +32,15 @@ pub(crate) struct BackupManifest {
     pub blobs: BTreeSet<BlobName>,
     /// The finished rounds of which both the backup and every store lacked a file.
     pub lost_rounds: Vec<Range<RoundNumber>>,
-    /// Whether the file has version 1 or 2.
-    #[borsh(skip)]
-    pub is_earlier_version: bool,
 }
 
 impl Document for BackupManifest {
     const NAME: &'static str = "backup manifest";
     const MAGIC: [u8; 4] = *b"1SBK";
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
+/// The task, the pending round and the revoked devices.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct BackupManifestV1(Digest, RoundNumber, Vec<DeviceId>);
 
@@ -53,6 +49,7 @@ impl Document for BackupManifestV1 {
     const MAGIC: [u8; 4] = BackupManifest::MAGIC;
 }
 
+/// Adds the count of revoke commands.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct BackupManifestV2(BackupManifestV1, u64);
 
@@ -62,15 +59,48 @@ impl Document for BackupManifestV2 {
     const VERSION: u8 = 2;
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct BackupManifestV3 {
+    version_2: BackupManifestV2,
+    reinstated_devices: Vec<DeviceId>,
+    epochs: EpochChain,
+    last_certificate: Option<Certificate<Outcome>>,
+    store_changes: StoreChanges,
+    store_locations: BTreeMap<String, StoreId>,
+    retention: Retention,
+    blobs: BTreeSet<BlobName>,
+    lost_rounds: Vec<Range<RoundNumber>>,
+}
+
+impl Document for BackupManifestV3 {
+    const NAME: &'static str = BackupManifest::NAME;
+    const MAGIC: [u8; 4] = BackupManifest::MAGIC;
+    const VERSION: u8 = 3;
+}
+
+impl From<BackupManifestV3> for BackupManifest {
+    fn from(old: BackupManifestV3) -> Self {
+        Self {
+            epochs: old.epochs,
+            last_certificate: old.last_certificate,
+            store_changes: old.store_changes,
+            store_locations: old.store_locations,
+            retention: old.retention,
+            blobs: old.blobs,
+            lost_rounds: old.lost_rounds,
+            ..Self::from_version_2(old.version_2, old.reinstated_devices)
+        }
+    }
+}
+
 impl BackupManifest {
     /// Returns the manifest of a backup without content.
     pub fn new(task_digest: Digest) -> Self {
         Self {
             task_digest,
             pending_round: RoundNumber::FIRST,
-            revoked_devices: Vec::new(),
-            revocation_count: 0,
-            reinstated_devices: Vec::new(),
+            decisions: Decisions::default(),
+            commands: CommandHistory::default(),
             epochs: EpochChain::default(),
             last_certificate: None,
             store_changes: StoreChanges::default(),
@@ -78,7 +108,6 @@ impl BackupManifest {
             retention: Retention::default(),
             blobs: BTreeSet::new(),
             lost_rounds: Vec::new(),
-            is_earlier_version: false,
         }
     }
 
@@ -93,35 +122,38 @@ impl BackupManifest {
     pub fn decode_file(bytes: &[u8]) -> Result<Self, DecodeError> {
         let old = (BackupManifestV1::from_bytes(bytes).map(|fields| BackupManifestV2(fields, 0)))
             .or_else(|_| BackupManifestV2::from_bytes(bytes));
-        let Ok(BackupManifestV2(fields, revocation_count)) = old else {
-            let (document, digest) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
-            let manifest = Self::from_bytes(document)?;
-            return (Digest::hash_bytes(document).0 == *digest)
-                .then_some(manifest)
-                .ok_or_else(|| DecodeError::Malformed {
-                    name: Self::NAME,
-                    reason: "its content does not match its digest".into(),
-                });
-        };
-        let BackupManifestV1(task_digest, pending_round, revoked_devices) = fields;
-        Ok(Self {
-            pending_round,
-            revoked_devices,
-            revocation_count,
-            is_earlier_version: true,
-            ..Self::new(task_digest)
-        })
+        if let Ok(old) = old {
+            return Ok(Self::from_version_2(old, Vec::new()));
+        }
+        let (document, digest) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
+        let manifest = (BackupManifestV3::from_bytes(document).map(Self::from))
+            .or_else(|_| Self::from_bytes(document))?;
+        (Digest::hash_bytes(document).0 == *digest)
+            .then_some(manifest)
+            .ok_or_else(|| DecodeError::Malformed {
+                name: Self::NAME,
+                reason: "its content does not match its digest".into(),
+            })
     }
 
-    /// Returns the revocations, for a ledger in the epoch of `task`.
-    pub fn to_revocations(&self, task: &Task) -> SavedRevocations<'_> {
-        SavedRevocations {
-            revoked_devices: &self.revoked_devices,
-            reinstated_devices: &self.reinstated_devices,
-            revocation_count: self.revocation_count,
-            is_of_earlier_epoch: self.pending_round < task.parameters().first_round
-                && task.epoch().is_some(),
+    fn from_version_2(old: BackupManifestV2, reinstated_devices: Vec<DeviceId>) -> Self {
+        let BackupManifestV2(fields, command_count) = old;
+        let BackupManifestV1(task_digest, pending_round, revoked_devices) = fields;
+        let version = DecisionVersion::from_command_count(pending_round, command_count);
+        let mut manifest = Self {
+            pending_round,
+            commands: CommandHistory::from_count(command_count, None),
+            ..Self::new(task_digest)
+        };
+        for (device_ids, is_revoked) in [(reinstated_devices, false), (revoked_devices, true)] {
+            let decision = Decision {
+                version,
+                is_revoked,
+            };
+            (manifest.decisions.devices).extend(device_ids.into_iter().map(|id| (id, decision)));
         }
+        (manifest.commands).record_uncounted_devices(&manifest.decisions);
+        manifest
     }
 
     /// Whether `name` is a result that has passed `retained_rounds`.
@@ -132,9 +164,12 @@ impl BackupManifest {
 
     /// Names the records that would be lost if this manifest replaced `previous`.
     pub fn find_regression(&self, previous: &Self) -> Option<&'static str> {
+        // The digests of two lists have no order, so the caller compares the devices.
+        let mut commands = previous.commands.clone();
+        commands.uncounted_digest = None;
         if previous.epochs.check_successor(&self.epochs).is_err() {
             Some("an epoch")
-        } else if previous.revocation_count > self.revocation_count {
+        } else if self.commands.count_lost_commands(&commands) > 0 {
             Some("revocations")
         } else {
             (previous.pending_round > self.pending_round).then_some("rounds")
@@ -157,7 +192,7 @@ mod tests {
     fn no_format_changes_without_its_version() {
         assert_eq!(
             fingerprint_layout::<BackupManifest>(),
-            "backup manifest 3: 9a27f5bb"
+            "backup manifest 4: 7e47b318"
         );
     }
 
@@ -178,7 +213,16 @@ mod tests {
         let fields = (*b"1SBK", 2_u8, [7_u8; 32], 5_u64, vec![[1_u8; 16]], 3_u64);
         let manifest = BackupManifest::decode_file(&borsh::to_vec(&fields).unwrap()).unwrap();
         assert_eq!(manifest.pending_round, RoundNumber(5));
-        assert_eq!(manifest.revoked_devices, [DeviceId([1; 16])]);
-        assert_eq!(manifest.revocation_count, 3);
+        assert_eq!(
+            manifest.decisions.list_revoked_devices(),
+            [DeviceId([1; 16])]
+        );
+        assert_eq!(manifest.commands.migrated_count, 3);
+    }
+
+    #[test]
+    fn version_3_keeps_its_layout() {
+        let actual = fingerprint_layout::<BackupManifestV3>();
+        assert_eq!(actual, "backup manifest 3: 9a27f5bb");
     }
 }

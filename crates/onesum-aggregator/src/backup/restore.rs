@@ -78,7 +78,8 @@ impl StorageAdmin {
             report = Some(contents.build_report(&task, &manifest));
         }
         let adoption = self.ledger_admin.restore_ledger(
-            manifest.to_revocations(&self.task),
+            &manifest.decisions,
+            &manifest.commands,
             self.round_duration,
             lost_revocations,
         );

@@ -10,9 +10,7 @@ use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
 use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
 use crate::error::Result;
-use crate::ledger::{
-    Head, Retention, read_reinstated_devices, read_revoked_devices, read_store_locations,
-};
+use crate::ledger::{Decisions, Head, Retention, read_decisions, read_store_locations};
 use crate::storage_admin::StorageAdmin;
 
 /// Which sums and member lists [`StorageAdmin::write_backup`] leaves in a backup.
@@ -109,28 +107,20 @@ impl StorageAdmin {
         let mut manifest = BackupManifest {
             pending_round: head.pending_round(),
             // Read after the head, so that it includes every command that the head counts.
-            revoked_devices: read_revoked_devices(&*self.admin.ledger, "").await?,
-            revocation_count: head.get_lineage().revocation_count,
+            decisions: read_decisions(&*self.admin.ledger).await?,
+            commands: head.get_lineage().commands,
             epochs: task.to_chain(),
             last_certificate: head.last_certificate().cloned(),
             store_changes: head.get_store_changes(),
             retention: self.select_retention(&head),
             ..BackupManifest::new(task_digest)
         };
-        manifest.reinstated_devices = read_reinstated_devices(&*self.admin.ledger).await?;
-        (manifest.reinstated_devices)
-            .retain(|id| manifest.revoked_devices.binary_search(id).is_err());
-        let lacks_revocations = has_lost_revocations(&head, &manifest, &previous)
-            || (previous
-                .to_revocations(task)
-                .has_unrestored_commands(&*self.admin.ledger))
-            .await?;
-        let regression =
-            (manifest.find_regression(&previous)).or(lacks_revocations.then_some("revocations"));
-        if let Some(records) = regression {
+        if let Some(records) = manifest.find_regression(&previous) {
             let reason = format!("it has {records} that the ledger lost; restore it first");
             return Err(backup.describe_error(reason));
         }
+        manifest.decisions = merge_unchanged(&manifest.decisions, &previous.decisions)
+            .map_err(|reason| backup.describe_error(reason))?;
         let stores = self.blobs.stores();
         if stores.has_configured_order(&previous.store_locations) {
             manifest.store_changes.merge(&previous.store_changes);
@@ -156,14 +146,17 @@ impl StorageAdmin {
     }
 }
 
-/// Whether `manifest` has no record of a device that `previous` revokes. Equal counts can be those of
-/// different commands.
-fn has_lost_revocations(head: &Head, manifest: &BackupManifest, previous: &BackupManifest) -> bool {
-    // A reinstatement by an earlier release left only this version.
-    if previous.is_earlier_version && head.revocations_version.is_some() {
-        return false;
-    }
-    let lists = [&manifest.revoked_devices, &manifest.reinstated_devices];
-    (previous.revoked_devices.iter())
-        .any(|id| lists.iter().all(|ids| ids.binary_search(id).is_err()))
+/// Merges the decisions of a ledger and of its backup, unless that would change a device of the ledger.
+fn merge_unchanged(current: &Decisions, previous: &Decisions) -> Result<Decisions, String> {
+    let merged = current.merge(previous);
+    let mut changed_ids = (merged.devices.keys().copied())
+        .filter(|&device_id| merged.is_revoked(device_id) != current.is_revoked(device_id));
+    let Some(first_id) = changed_ids.next() else {
+        return Ok(merged);
+    };
+    Err(format!(
+        "it has revocations that the ledger lost, of {} device(s) such as {first_id}; restore it first or, \
+         if an earlier release reinstated a device, repeat `onesum revoke --undo` for it",
+        1 + changed_ids.count()
+    ))
 }

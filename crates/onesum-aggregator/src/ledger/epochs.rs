@@ -5,8 +5,7 @@ use onesum_storage::{Ledger, Transaction};
 
 use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
-use super::records::{Clock, Lineage};
-use super::reinstatements::put_restored_count;
+use super::records::Clock;
 use super::versioned::{Versioned, read_epoch_chain};
 use crate::error::Result;
 
@@ -32,15 +31,12 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
             unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
         }
         // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
-        let lineage = Lineage {
-            generation: 0,
-            ..head.get_lineage()
+        let mut lineage = head.get_lineage();
+        unchanged = match std::mem::take(&mut lineage.generation) {
+            0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
+            _ => head.put_lineage(unchanged, &lineage),
         };
-        unchanged = require_unchanged(unchanged, keys::LINEAGE, &head.lineage)
-            .put(keys::LINEAGE, lineage.to_bytes());
     }
-    let revocation_count = head.map_or(0, |head| head.get_lineage().revocation_count);
-    unchanged = put_restored_count(unchanged, revocation_count);
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,

@@ -2,6 +2,8 @@
 
 use onesum_protocol::testing::fingerprint_layout;
 
+use super::decision_records::DecisionClock;
+use super::decisions::DecisionVersion;
 use super::records::*;
 use super::replica_records::UnconfirmedStart;
 use super::retention::Retention;
@@ -19,6 +21,8 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<CoveredPrefix>(),
         fingerprint_layout::<RoundModel>(),
         fingerprint_layout::<Lineage>(),
+        fingerprint_layout::<DecisionVersion>(),
+        fingerprint_layout::<DecisionClock>(),
         fingerprint_layout::<LeaseRecord>(),
         fingerprint_layout::<StoreRecord>(),
         fingerprint_layout::<Retention>(),
@@ -35,7 +39,9 @@ fn no_format_changes_without_its_version() {
             "batch record 2: 1f47c98a",
             "coverage record 1: d9f08d18",
             "model record 1: 18f8d967",
-            "lineage record 2: b5b5e61d",
+            "lineage record 3: 0b8e5794",
+            "decision version 1: 25725bca",
+            "decision clock 1: 82909d23",
             "lease record 1: 40a2f3a8",
             "store record 1: edd04330",
             "retention record 1: dd5a70d1",

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Digest, Document, Entry, RoundNumber};
 
+use super::decisions::CommandHistory;
 use super::records::{
     Batch, Checkpoint, Clock, Lineage, NewMembers, NodeRecord, ProcessId, Schedule,
 };
@@ -172,8 +173,26 @@ impl From<LineageV1> for Lineage {
     fn from(old: LineageV1) -> Self {
         Self {
             generation: old.generation,
-            revocation_count: old.revocation_count,
-            uncounted_digest: None,
+            commands: CommandHistory::from_count(old.revocation_count, None),
+        }
+    }
+}
+
+/// Version 1, and the digest of the devices that a release before 0.3 revoked.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct LineageV2(LineageV1, Option<Digest>);
+
+impl Document for LineageV2 {
+    const NAME: &'static str = Lineage::NAME;
+    const MAGIC: [u8; 4] = Lineage::MAGIC;
+    const VERSION: u8 = 2;
+}
+
+impl From<LineageV2> for Lineage {
+    fn from(LineageV2(old, uncounted_digest): LineageV2) -> Self {
+        Self {
+            generation: old.generation,
+            commands: CommandHistory::from_count(old.revocation_count, uncounted_digest),
         }
     }
 }

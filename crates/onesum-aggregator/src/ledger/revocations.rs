@@ -13,13 +13,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_protocol::{DeviceId, Digest};
-use onesum_storage::{Ledger, MAX_TRANSACTION_OPERATIONS, Transaction, Version};
+use onesum_protocol::DeviceId;
+use onesum_storage::{Ledger, Transaction, Version};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::timeout;
 
 use super::keys;
-use super::records::Lineage;
 use super::view::LedgerView;
 use crate::error::Result;
 use crate::retry::FailureLog;
@@ -119,7 +118,7 @@ impl Revocations {
 
     /// Reads every change that finished before this call. Calls must not overlap.
     pub async fn load_changes(&self) -> Result<()> {
-        let versions = self.read_shard_versions().await?;
+        let versions = read_shard_versions(&*self.ledger).await?;
         let known_versions = self.shard_versions.lock().clone();
         if let Some(known_versions) = known_versions {
             // A restore of the ledger can remove a shard.
@@ -144,15 +143,15 @@ impl Revocations {
         self.shards.write().insert(first_byte, shard);
         Ok(())
     }
+}
 
-    async fn read_shard_versions(&self) -> Result<BTreeMap<u8, Version>> {
-        let records = self.ledger.scan(keys::REVOCATION_SHARD_PREFIX, "").await?;
-        let versions = records.iter().filter_map(|record| {
-            let digits = record.key.strip_prefix(keys::REVOCATION_SHARD_PREFIX)?;
-            Some((u8::from_str_radix(digits, 16).ok()?, record.version))
-        });
-        Ok(versions.collect())
-    }
+pub(super) async fn read_shard_versions(ledger: &dyn Ledger) -> Result<BTreeMap<u8, Version>> {
+    let records = ledger.scan(keys::REVOCATION_SHARD_PREFIX, "").await?;
+    let versions = records.iter().filter_map(|record| {
+        let digits = record.key.strip_prefix(keys::REVOCATION_SHARD_PREFIX)?;
+        Some((u8::from_str_radix(digits, 16).ok()?, record.version))
+    });
+    Ok(versions.collect())
 }
 
 /// Reads the revoked devices whose hexadecimal id begins with `id_prefix`, in ascending order.
@@ -169,52 +168,7 @@ pub(crate) async fn read_revoked_devices(
     Ok(device_ids.collect())
 }
 
-/// Returns the digest of the revoked devices, or `None` if there are none.
-pub(crate) async fn hash_revoked_devices(ledger: &dyn Ledger) -> Result<Option<Digest>> {
-    let device_ids = read_revoked_devices(ledger, "").await?;
-    Ok((!device_ids.is_empty())
-        .then(|| Digest::hash_in_context("onesum v2 revoked devices", &device_ids)))
-}
-
-impl Lineage {
-    /// Adds the revocations in `ledger`, if this lineage has no evidence of any.
-    pub async fn include_uncounted_revocations(mut self, ledger: &dyn Ledger) -> Result<Self> {
-        if self.revocation_count == 0 && self.uncounted_digest.is_none() {
-            self.uncounted_digest = hash_revoked_devices(ledger).await?;
-        }
-        Ok(self)
-    }
-}
-
-/// Revokes or reinstates the devices, in several transactions if they are many.
-pub(crate) async fn write_revocations(
-    ledger: &dyn Ledger,
-    device_ids: &[DeviceId],
-    is_revoked: bool,
-) -> Result<()> {
-    // A transaction may not write a key twice.
-    let mut device_ids = device_ids.to_vec();
-    device_ids.sort_unstable();
-    device_ids.dedup();
-    let put = |transaction: Transaction, key: String| transaction.put(key, Bytes::new());
-    // Each device takes up to two operations: its own key and its shard's.
-    for group in device_ids.chunks((MAX_TRANSACTION_OPERATIONS - 1) / 2) {
-        let version_keys: BTreeSet<_> = (group.iter().copied())
-            .map(keys::build_revocation_shard_key)
-            .chain([keys::REVOCATIONS.into()])
-            .collect();
-        let notification = version_keys.into_iter().fold(Transaction::new(), put);
-        let device_keys = group.iter().copied().map(keys::build_revocation_key);
-        let transaction = match is_revoked {
-            true => device_keys.fold(notification, put),
-            false => device_keys.fold(notification, Transaction::delete),
-        };
-        let _unconditional = ledger.commit(transaction).await?;
-    }
-    write_fence(ledger).await
-}
-
-async fn write_fence(ledger: &dyn Ledger) -> Result<()> {
+pub(super) async fn write_fence(ledger: &dyn Ledger) -> Result<()> {
     let fence = Transaction::new().put(keys::REVOCATION_FENCE, Bytes::new());
     let _unconditional = ledger.commit(fence).await?;
     Ok(())

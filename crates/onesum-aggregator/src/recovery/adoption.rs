@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::marks::{LedgerMarks, describe_replica_error};
 use super::summary::LedgerSummary;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Head, Lineage, hash_revoked_devices};
+use crate::ledger::{CommandHistory, Head, Lineage, hash_revoked_devices, read_revoked_devices};
 use crate::retry::RETRY_INTERVAL;
 
 /// A running aggregator clears a contested mark within this time, also if one replica hangs: the rest
@@ -28,8 +28,12 @@ pub enum LostRevocations {
 
 impl LedgerMarks {
     /// Makes this ledger the task's, unless it is that already, and thereby excludes every other.
-    /// Returns whether it changed.
-    pub async fn adopt_ledger(&self, lost_revocations: LostRevocations) -> Result<bool> {
+    /// Returns whether it changed. `saved_digest` is the `uncounted_digest` of a backup that it includes.
+    pub async fn adopt_ledger(
+        &self,
+        saved_digest: Option<Digest>,
+        lost_revocations: LostRevocations,
+    ) -> Result<bool> {
         let (mut is_adopted, mut is_other_ledger_idle) = (false, false);
         loop {
             let mut marks = self.fetch_marks().await?;
@@ -48,11 +52,12 @@ impl LedgerMarks {
                 .filter_map(|held| self.open_mark(held).transpose())
                 .collect::<Result<Vec<_>, _>>()?;
             let head = self.read_head().await?;
+            let list_digest = hash_revoked_devices(&read_revoked_devices(&*self.ledger, "").await?);
             let lineage = plan_lineage(
                 &head,
                 &summaries,
                 &self.list_earlier_lineages(&marks),
-                hash_revoked_devices(&*self.ledger).await?,
+                [saved_digest, list_digest],
                 lost_revocations,
             )?;
             if !is_other_ledger_idle {
@@ -147,35 +152,29 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
 }
 
 /// Returns the lineage that begins a generation above those of `head` and `summaries`. The marks of earlier
-/// epochs hold `earlier_lineages`, and `list_digest` covers the devices that the ledger lists as revoked.
+/// epochs hold `earlier_lineages`, and the ledger includes the lists of revoked devices with `list_digests`.
 fn plan_lineage(
     head: &Head,
     summaries: &[LedgerSummary],
     earlier_lineages: &[Lineage],
-    list_digest: Option<Digest>,
+    list_digests: [Option<Digest>; 2],
     lost_revocations: LostRevocations,
 ) -> Result<Lineage> {
-    let own = head.get_lineage();
-    let lineages = || summaries.iter().map(|marked| marked.lineage);
-    let generation = lineages().fold(own.generation, |max, next| max.max(next.generation));
-    let lineages = || lineages().chain(earlier_lineages.iter().copied());
-    let is_digest_marked = lineages().any(|marked| marked.uncounted_digest == own.uncounted_digest);
-    let held = Lineage {
-        uncounted_digest: own
-            .uncounted_digest
-            .filter(|_| is_digest_marked)
-            .or(list_digest),
-        ..own
-    };
-    let lost_count = lineages().fold(0, |max, marked| held.count_lost_commands(&marked).max(max));
+    let mut own = head.get_lineage();
+    let lineages = summaries.iter().map(|marked| &marked.lineage);
+    let generation = (lineages.clone()).fold(own.generation, |max, next| max.max(next.generation));
+    let mut marked = CommandHistory::default();
+    (lineages.chain(earlier_lineages)).for_each(|lineage| marked.merge(&lineage.commands));
+    if marked.uncounted_digest.is_some() && list_digests.contains(&marked.uncounted_digest) {
+        own.commands.uncounted_digest = marked.uncounted_digest;
+    }
+    let lost_count = own.commands.count_lost_commands(&marked);
     if lost_count > 0 && lost_revocations == LostRevocations::Refuse {
         return Err(AggregatorError::RevocationsLost(lost_count));
     }
+    marked.merge(&own.commands);
     Ok(Lineage {
         generation: generation.saturating_add(1),
-        revocation_count: lineages().fold(own.revocation_count, |max, next| {
-            max.max(next.revocation_count)
-        }),
-        ..held
+        commands: marked,
     })
 }

@@ -294,7 +294,7 @@ impl LedgerMarks {
         let earlier_lineages = self.list_earlier_lineages(marks);
         match (earlier_lineages
             .iter()
-            .map(|marked| summary.lineage.count_lost_commands(marked)))
+            .map(|marked| (summary.lineage.commands).count_lost_commands(&marked.commands)))
         .max()
         {
             Some(lost_count @ 1..) => Err(LedgerMismatch::LostRevocations(lost_count)),

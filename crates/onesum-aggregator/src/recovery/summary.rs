@@ -7,7 +7,7 @@ use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
 use onesum_storage::LedgerId;
 
 use crate::error::LedgerMismatch;
-use crate::ledger::{Head, Lineage, LineageV1};
+use crate::ledger::{Head, Lineage, LineageV1, LineageV2};
 
 /// Only the keys that were in use during an unfinished round matter.
 pub(super) const MAX_EARLIER_KEY_COUNT: usize = 4;
@@ -32,7 +32,39 @@ pub(super) struct LedgerSummary {
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
+    const VERSION: u8 = 3;
+}
+
+/// The fields of [`LedgerSummary`], with an earlier lineage.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LedgerSummaryV2 {
+    ledger_id: LedgerId,
+    lineage: LineageV2,
+    pending_round: RoundNumber,
+    models: BTreeMap<RoundNumber, ModelDigest>,
+    halt: Option<Witness>,
+    is_contested: bool,
+    earlier_keys: Vec<PublicKey>,
+}
+
+impl Document for LedgerSummaryV2 {
+    const NAME: &'static str = LedgerSummary::NAME;
+    const MAGIC: [u8; 4] = LedgerSummary::MAGIC;
     const VERSION: u8 = 2;
+}
+
+impl From<LedgerSummaryV2> for LedgerSummary {
+    fn from(old: LedgerSummaryV2) -> Self {
+        Self {
+            ledger_id: old.ledger_id,
+            lineage: old.lineage.into(),
+            pending_round: old.pending_round,
+            models: old.models,
+            halt: old.halt,
+            is_contested: old.is_contested,
+            earlier_keys: old.earlier_keys,
+        }
+    }
 }
 
 /// The fields of [`LedgerSummary`] before `halt`.
@@ -90,9 +122,10 @@ impl LedgerSummary {
         }
     }
 
-    /// Decodes either version.
+    /// Decodes any version.
     pub fn decode(content: &[u8]) -> Result<Self, LedgerMismatch> {
         (LedgerSummaryV1::from_bytes(content).map(Self::from))
+            .or_else(|_| LedgerSummaryV2::from_bytes(content).map(Self::from))
             .or_else(|_| Self::from_bytes(content))
             .map_err(|_| LedgerMismatch::UnknownFormat)
     }
@@ -128,7 +161,7 @@ impl LedgerSummary {
         {
             return Err(LedgerMismatch::OtherLedger);
         }
-        let lost_count = self.lineage.count_lost_commands(&marked.lineage);
+        let lost_count = (self.lineage.commands).count_lost_commands(&marked.lineage.commands);
         if lost_count > 0 {
             return Err(LedgerMismatch::LostRevocations(lost_count));
         }
@@ -164,6 +197,7 @@ mod tests {
     use onesum_quorum::MAX_LEDGER_MARK_BYTES;
 
     use super::*;
+    use crate::ledger::{CommandHistory, DecisionVersion};
     use crate::models::MAX_LEAD_ROUND_COUNT;
 
     /// More than a published outcome exceeds an aborted one by.
@@ -176,14 +210,19 @@ mod tests {
         let round = fixture.derive_round(RoundNumber::FIRST);
         let outcome =
             fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+        // The epochs of the task, and as many of a fork.
+        let mut commands = CommandHistory::from_count(0, Some(Digest::default()));
+        (0..130).for_each(|epoch| {
+            commands.add_command(DecisionVersion::Command { epoch, sequence: 1 })
+        });
         let summary = LedgerSummary {
             ledger_id: LedgerId::Etcd {
                 cluster_id: 0,
                 key_prefix: "k".repeat(257),
             },
             lineage: Lineage {
-                uncounted_digest: Some(Digest::default()),
-                ..Lineage::default()
+                generation: 0,
+                commands,
             },
             pending_round: RoundNumber::FIRST,
             models: (rounds.map(|round| (RoundNumber(round), ModelDigest::NONE))).collect(),
@@ -200,11 +239,13 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
+        assert_eq!(actual, "ledger summary 3: ccd29d0c");
+        let actual = fingerprint_layout::<LedgerSummaryV2>();
         assert_eq!(actual, "ledger summary 2: 30a68b50");
     }
 
     #[test]
-    fn version_1_is_decoded_and_a_later_version_is_refused() {
+    fn earlier_versions_are_decoded_and_a_later_version_is_refused() {
         let ledger_id = LedgerId::Etcd {
             cluster_id: 7,
             key_prefix: "k".into(),
@@ -214,7 +255,25 @@ mod tests {
         let mut content = [b"1SLU\x01", &encoded_id[..], &counters, &[0; 4]].concat();
         let summary = LedgerSummary::decode(&content).unwrap();
         assert_eq!(summary.ledger_id, ledger_id);
-        assert_eq!(summary.lineage.revocation_count, 3);
+        assert_eq!(summary.lineage.commands.migrated_count, 3);
+
+        let lineage = (2_u64, 0_u64, Some([9_u8; 32]));
+        let fields = (
+            *b"1SLU\x02",
+            &ledger_id,
+            lineage,
+            4_u64,
+            0_u32,
+            0_u8,
+            true,
+            0_u32,
+        );
+        let summary = LedgerSummary::decode(&borsh::to_vec(&fields).unwrap()).unwrap();
+        assert_eq!(
+            summary.lineage.commands.uncounted_digest,
+            Some(Digest([9; 32]))
+        );
+        assert!(summary.is_contested);
 
         content[4] = LedgerSummary::VERSION + 1;
         let error = LedgerSummary::decode(&content).unwrap_err();

@@ -10,7 +10,7 @@ use onesum_storage::{BlobName, CommitStatus, Ledger, StoreAccess, StoreHandle, S
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
 use crate::error::{Result, StoreMismatch};
-use crate::ledger::{Lineage, StoreIdentity, StoredIdentity};
+use crate::ledger::{StoreIdentity, StoredIdentity};
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
@@ -93,7 +93,7 @@ impl StoreBinder {
     pub(super) async fn inspect_store(
         &self,
         store: &StoreHandle,
-        lineage: Lineage,
+        generation: u64,
     ) -> Result<Inspection> {
         // The reverse of the order of writes, so a record implies that its binding is listed.
         let identity = StoredIdentity::read(&*self.ledger, store.id()).await?;
@@ -112,7 +112,7 @@ impl StoreBinder {
                 task_digest: self.task.root().digest(),
                 epoch_digest: self.task.digest(),
                 ledger_id: self.ledger.read_id().await?,
-                generation: lineage.generation,
+                generation,
             },
             store_id: store.id(),
             first_location: match identity.value() {

@@ -90,7 +90,7 @@ impl StoreBinder {
     /// Inspects every store under the id in its binding. Only a store's own failure is an inner error.
     async fn inspect_stores(&self) -> Result<Vec<(StoreHandle, Result<Inspection>)>> {
         let head = Head::read(&*self.ledger, &self.task).await?;
-        let lineage = head.as_ref().map(Head::get_lineage).unwrap_or_default();
+        let generation = (head.as_ref()).map_or(0, |head| head.get_lineage().generation);
         let changes = head
             .as_ref()
             .map(Head::get_store_changes)
@@ -101,7 +101,7 @@ impl StoreBinder {
             let reads = join_all(
                 stores
                     .iter()
-                    .map(|store| self.inspect_store(store, lineage)),
+                    .map(|store| self.inspect_store(store, generation)),
             )
             .await;
             let (mut inspections, mut is_renumbered) = (Vec::new(), false);

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::binder::{BINDING_DIRECTORY, StoreBinder};
 use crate::error::{AggregatorError, Result, StoreMismatch};
-use crate::ledger::{Head, LedgerView, Lineage, assign_recorded_ids};
+use crate::ledger::{Head, LedgerView, assign_recorded_ids};
 use crate::lifecycle::Lifecycle;
 use crate::retry::FailureLog;
 
@@ -94,7 +94,7 @@ impl StoreMonitor {
         loop {
             let handles = stores.list_handles();
             let checks = (handles.iter())
-                .map(|store| Box::pin(self.follow_store(store, head.get_lineage())));
+                .map(|store| Box::pin(self.follow_store(store, head.get_lineage().generation)));
             select_all(checks).await.0?;
             if let Err(error) = stores.apply_changes(&head.get_store_changes()) {
                 return self.failures.back_off("change stores", error.into()).await;
@@ -103,9 +103,9 @@ impl StoreMonitor {
     }
 
     /// Returns when `store` has another id.
-    async fn follow_store(&self, store: &StoreHandle, lineage: Lineage) -> Result<()> {
+    async fn follow_store(&self, store: &StoreHandle, generation: u64) -> Result<()> {
         loop {
-            match self.check_store(store, lineage).await {
+            match self.check_store(store, generation).await {
                 Ok(NextStep::Recheck) => {}
                 Ok(NextStep::Renumber) => return Ok(()),
                 Ok(NextStep::WaitForChange(names)) => self.wait_for_change(store, &names).await,
@@ -120,8 +120,8 @@ impl StoreMonitor {
         }
     }
 
-    async fn check_store(&self, store: &StoreHandle, lineage: Lineage) -> Result<NextStep> {
-        let inspection = self.binder.inspect_store(store, lineage).await?;
+    async fn check_store(&self, store: &StoreHandle, generation: u64) -> Result<NextStep> {
+        let inspection = self.binder.inspect_store(store, generation).await?;
         if self.binder.adopt_bound_id(store, &inspection) {
             return Ok(NextStep::Renumber);
         }

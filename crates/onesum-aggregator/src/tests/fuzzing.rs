@@ -9,8 +9,8 @@ use onesum_storage::{Ledger, Transaction};
 use crate::AggregatorError;
 use crate::backup::BackupManifest;
 use crate::ledger::{
-    Batch, Checkpoint, Clock, Head, LeaseRecord, NewMembers, NodeRecord, ProcessId, RoundLog,
-    build_epoch_start, keys, load_epochs,
+    Batch, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
+    NodeRecord, ProcessId, RoundLog, build_epoch_start, keys, load_epochs,
 };
 
 const MUTANT_COUNT: usize = 3_000;
@@ -57,10 +57,19 @@ fn mutated_documents_are_refused_or_round_trip() {
     fuzz_document(&LeaseRecord {
         holder: ProcessId(1),
     });
+    let decision = Decision {
+        version: Default::default(),
+        is_revoked: true,
+    };
     fuzz_document(&BackupManifest {
-        revocation_count: 2,
+        commands: CommandHistory::from_count(2, None),
         pending_round: ROUND,
-        revoked_devices: vec![DeviceId([1; 16]); 3],
+        decisions: Decisions {
+            devices: [1, 2, 3]
+                .map(|byte| (DeviceId([byte; 16]), decision))
+                .into(),
+            baseline: None,
+        },
         ..BackupManifest::new(fixture.trust.task.digest())
     });
 }
@@ -87,7 +96,6 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
             let read = async {
                 let head = Head::read(&ledger, task).await?.unwrap();
                 load_epochs(&ledger, &fixture.trust).await?;
-                crate::ledger::read_restored_count(&ledger).await?;
                 assert!(head.pending_round() >= RoundNumber::FIRST);
                 RoundLog::read(&ledger, ROUND, max_clients).await.map(drop)
             };

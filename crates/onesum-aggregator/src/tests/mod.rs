@@ -29,6 +29,7 @@ mod restored_ledger;
 mod results;
 mod retention;
 mod retries;
+mod revocation_model;
 mod staging;
 mod staging_memory;
 mod stale_view;

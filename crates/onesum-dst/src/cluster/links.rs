@@ -41,9 +41,19 @@ const FULL_DISK_MESSAGE: &str = "no space left on device";
 pub fn connect_ledger_admin(cluster: &Arc<Cluster>) -> LedgerAdmin {
     let process = Process::new(cluster.network.clone(), Host::Operator);
     let trust = (*cluster.get_trust()).clone();
-    let Dependencies { ledger, quorum, .. } =
-        connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
-    LedgerAdmin::new(ledger, quorum, trust, cluster.receipt_key.clone())
+    let Dependencies {
+        ledger,
+        quorum,
+        wall_clock,
+        ..
+    } = connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
+    LedgerAdmin::new(
+        ledger,
+        quorum,
+        trust,
+        cluster.receipt_key.clone(),
+        wall_clock,
+    )
 }
 
 /// Like [`connect_ledger_admin`], with the stores, and in the ledger's epoch.

@@ -48,7 +48,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 .await?
                 .list_revoked_devices()
                 .await?;
-            return revoked.into_iter().try_for_each(print_line);
+            revoked.into_iter().try_for_each(print_line)?;
+            let check = async { LedgerAdmin::connect(&config).await?.check_ledger().await };
+            return check.await.context("this list may be incomplete");
         }
         let admin = LedgerAdmin::connect(&config).await?;
         if arguments.undo {

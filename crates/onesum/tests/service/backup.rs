@@ -53,6 +53,7 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
     wait_until_unready(&service, 0, "onesum restore").await;
     service.expect_operator_failure("backup saved", "restore it first");
     service.expect_operator_failure("restore", "--accept-lost-revocations");
+    service.expect_operator_failure("revoke --list", "may be incomplete");
     service.expect_operator_failure("restore missing", "cannot use the backup");
     let saved = service.workspace.resolve("saved");
     Workspace::with_deployment("").expect_failure(

@@ -273,7 +273,6 @@ async fn check_migrated_deployment(workspace: Workspace, round_1_sum: Sum) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup dropped a revocation")]
 fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
     let workspace = extract_deployment(&["v2/local"], "task");
     let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
@@ -283,7 +282,7 @@ fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
     let mut backup =
         workspace.build_command("backup backup --config task/aggregator-0/config.toml");
     let is_refused = !backup.output().unwrap().status.success();
-    assert!(is_refused, "known issue: the backup dropped a revocation");
+    assert!(is_refused, "the backup dropped a revocation");
 }
 
 /// Returns the open round after the migration of a ledger that has lost the members of round 2.

@@ -1,0 +1,344 @@
+//! Seeded sequences of commands, backups, losses and recoveries, against a model that keeps every
+//! command in one list.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
+use onesum_storage::{Ledger, Transaction};
+use onesum_testing::wait_for_value;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use super::harness::Cluster;
+use crate::ledger::{Clock, build_epoch_start, keys, read_decisions};
+use crate::{AggregatorError, ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
+
+const SEED_COUNT: u64 = 15;
+const STEP_COUNT: usize = 30;
+const DEVICE_COUNT: u8 = 3;
+
+/// Indexes of [`Model::commands`].
+type CommandSet = BTreeSet<usize>;
+
+struct Model {
+    cluster: Cluster,
+    random: StdRng,
+    /// Every acknowledged command: its device, and whether it revokes that.
+    commands: Vec<(DeviceId, bool)>,
+    /// How many of them release 0.3.0 ran.
+    old_count: usize,
+    in_ledger: CommandSet,
+    /// What the replicas can show to have been acknowledged.
+    required: CommandSet,
+    /// The commands whose loss the operator has accepted.
+    waived: CommandSet,
+    snapshots: Vec<(MemoryLedger, CommandSet)>,
+    backups: [(TempDir, Option<CommandSet>); 2],
+    is_adopted: bool,
+    has_lost_ledger: bool,
+    steps: Vec<String>,
+}
+
+impl Model {
+    async fn new(seed: u64) -> Self {
+        let cluster = Cluster::new(1);
+        let start = build_epoch_start(None, &cluster.trust().task, Clock::default());
+        let _applied = cluster.ledger.commit(start).await.unwrap();
+        Self {
+            cluster,
+            random: StdRng::seed_from_u64(seed),
+            commands: Vec::new(),
+            old_count: 0,
+            in_ledger: CommandSet::new(),
+            required: CommandSet::new(),
+            waived: CommandSet::new(),
+            snapshots: vec![(MemoryLedger::new(), CommandSet::new())],
+            backups: [(); 2].map(|()| (TempDir::new().unwrap(), None)),
+            is_adopted: false,
+            has_lost_ledger: false,
+            steps: vec![format!("seed {seed}")],
+        }
+    }
+
+    /// Its clock is random, so no result may depend on that.
+    fn connect_admin(&mut self) -> StorageAdmin {
+        let mut dependencies = self.cluster.open_dependencies(&FaultInjector::new());
+        let unix_time = Duration::from_secs(self.random.random_range(0..3));
+        dependencies.wall_clock = Arc::new(move || unix_time);
+        let settings = self.cluster.settings.clone();
+        let (trust, key) = (settings.trust, settings.receipt_key);
+        StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100)
+    }
+
+    fn choose_command(&mut self) -> (u8, bool) {
+        let device_index = self.random.random_range(0..DEVICE_COUNT);
+        (device_index, self.random.random_bool(0.6))
+    }
+
+    fn record_command(&mut self, (device_index, is_revoked): (u8, bool)) -> (DeviceId, bool) {
+        self.steps.push(format!("set {device_index} {is_revoked}"));
+        self.in_ledger.insert(self.commands.len());
+        self.commands
+            .push((DeviceId([device_index; 16]), is_revoked));
+        (DeviceId([device_index; 16]), is_revoked)
+    }
+
+    fn save_snapshot(&mut self) {
+        self.steps
+            .push(format!("snapshot {}", self.snapshots.len()));
+        let snapshot = self.cluster.ledger.create_snapshot();
+        self.snapshots.push((snapshot, self.in_ledger.clone()));
+    }
+
+    /// Writes commands, snapshots and backups as release 0.3.0 did. Each command has the index of the
+    /// backup that follows it, if that exists.
+    async fn run_old_release(&mut self, commands: &[((u8, bool), usize)]) {
+        let ledger = self.cluster.ledger.clone();
+        let mut schedule = (ledger.get(keys::SCHEDULE).await.unwrap().unwrap().value).to_vec();
+        schedule[4] = 2;
+        for (count, &(command, backup_index)) in (1_u64..).zip(commands) {
+            let (device_id, is_revoked) = self.record_command(command);
+            let lineage = borsh::to_vec(&(*b"1SLG\x01", 0_u64, count)).unwrap();
+            let change = (Transaction::new().put(keys::SCHEDULE, schedule.clone()))
+                .put(keys::LINEAGE, lineage)
+                .put(keys::build_revocation_shard_key(device_id), "");
+            let key = keys::build_revocation_key(device_id);
+            let change = match is_revoked {
+                true => change.put(key, ""),
+                false => change.delete(key),
+            };
+            let _applied = ledger.commit(change).await.unwrap();
+            self.save_snapshot();
+            if let Some((directory, saved)) = self.backups.get_mut(backup_index) {
+                let revoked = crate::ledger::read_revoked_devices(&ledger, "").await;
+                let digest = self.cluster.trust().task.digest();
+                let fields = (*b"1SBK\x02", digest, 1_u64, revoked.unwrap(), count);
+                let bytes = borsh::to_vec(&fields).unwrap();
+                std::fs::write(directory.path().join("backup.bin"), bytes).unwrap();
+                *saved = Some(self.in_ledger.clone());
+                self.steps.push(format!("old backup {saved:?}"));
+            }
+        }
+        self.old_count = self.commands.len();
+    }
+
+    /// Does what `onesum migrate` does, and what `onesum restore` does first.
+    async fn update_ledger(&self) {
+        let (admin, settings) = (self.cluster.connect_admin(), &self.cluster.settings);
+        let (trust, duration) = (&settings.trust, settings.round_duration);
+        if let Some(snapshot) = admin.read_snapshot(trust).await.unwrap()
+            && !snapshot.is_migrated
+        {
+            let migration = admin.migrate_ledger(&snapshot, trust, duration);
+            assert!(migration.await.unwrap().is_some());
+        }
+        let chain = trust.task.to_chain();
+        admin.begin_epoch(&chain, duration).await.unwrap();
+    }
+
+    async fn run_command(&mut self, command: (u8, bool)) {
+        let ((device_id, is_revoked), admin) = (self.record_command(command), self.connect_admin());
+        match is_revoked {
+            true => admin.ledger_admin.revoke_devices(&[device_id]).await,
+            false => admin.ledger_admin.reinstate_devices(&[device_id]).await,
+        }
+        .unwrap_or_else(|error| panic!("{error}: {:?}", self.steps));
+        self.required = self.in_ledger.clone();
+    }
+
+    async fn write_backup(&mut self, index: usize) {
+        self.steps.push(format!("backup {index}"));
+        let (admin, (directory, saved)) = (self.connect_admin(), &mut self.backups[index]);
+        let result = (admin.write_backup(directory.path(), ResultRetention::All)).await;
+        let lost = saved.iter().flatten();
+        let lost = CommandSet::from_iter(lost.filter(|one| !self.in_ledger.contains(one)).copied());
+        let context = (&result, &self.steps);
+        if result.is_ok() {
+            assert!(lost.is_subset(&self.waived), "{context:?}");
+            *saved = Some(&self.in_ledger | &lost);
+        } else {
+            assert!(self.has_lost_ledger, "{context:?}");
+            let is_exact = self.waived.is_empty() && self.old_count == 0;
+            assert!(
+                !lost.is_empty() || !is_exact || !self.is_adopted,
+                "{context:?}"
+            );
+        }
+    }
+
+    async fn restore_backup(&mut self, index: usize, lost_revocations: LostRevocations) {
+        self.steps
+            .push(format!("restore {index} {lost_revocations:?}"));
+        let admin = self.connect_admin();
+        let backup = (self.backups.get(index))
+            .and_then(|(directory, saved)| Some((directory.path(), saved.as_ref()?)));
+        let directory = backup.map(|(directory, _)| directory);
+        let result = admin.restore_storage(directory, lost_revocations, ForeignStores::Refuse);
+        let result = result.await;
+        (self.in_ledger).extend(backup.into_iter().flat_map(|(_, saved)| saved));
+        let (lost, context) = (&self.required - &self.in_ledger, (&result, &self.steps));
+        self.is_adopted = result.is_ok();
+        if let Err(error) = &result {
+            assert!(
+                matches!(error, AggregatorError::RevocationsLost(_)),
+                "{context:?}"
+            );
+            let is_exact = self.waived.is_empty() && self.old_count == 0;
+            assert!(!lost.is_empty() || !is_exact, "{context:?}");
+            return;
+        }
+        if lost_revocations == LostRevocations::Accept {
+            self.waived.extend(&lost);
+        }
+        assert!(lost.is_subset(&self.waived), "{context:?}");
+        self.required = self.in_ledger.clone();
+    }
+
+    async fn roll_back_ledger(&mut self, index: usize) {
+        self.steps.push(format!("rollback {index}"));
+        let (snapshot, saved) = &self.snapshots[index];
+        self.cluster.ledger.restore_snapshot(snapshot);
+        (self.in_ledger, self.is_adopted, self.has_lost_ledger) = (saved.clone(), false, true);
+        self.update_ledger().await;
+    }
+
+    async fn recover_task(&mut self, is_state_lost: bool) {
+        self.steps.push(format!("recover {is_state_lost}"));
+        let enclave = &mut self.cluster.enclave;
+        if is_state_lost {
+            enclave.replicas.iter().for_each(|replica| replica.wipe());
+            self.required.clear();
+        }
+        let epoch = enclave.fixture.trust.task.recovery_count() + 1;
+        enclave.fixture = (enclave.fixture).recover(None, RoundNumber(epoch * 1_000_000 + 1));
+        let quorum = enclave.connect();
+        quorum.generate_ratchet().await.unwrap();
+        wait_for_value(async || quorum.fetch_replica_states(REPLICA_COUNT).await.ok()).await;
+        self.cluster.settings.trust.task = enclave.fixture.trust.task.clone();
+        self.update_ledger().await;
+        self.restore_backup(usize::MAX, LostRevocations::Refuse)
+            .await;
+    }
+
+    async fn assert_devices(&self) {
+        let decisions = read_decisions(&self.cluster.ledger).await.unwrap();
+        for device_id in (0..DEVICE_COUNT).map(|byte| DeviceId([byte; 16])) {
+            let latest = (self.in_ledger.iter()).rfind(|&&one| self.commands[one].0 == device_id);
+            let expected = latest.is_some_and(|&one| self.commands[one].1);
+            // Only the ledger that release 0.3.0 used shows its reinstatements.
+            let may_stay_revoked =
+                self.has_lost_ledger && latest.is_some_and(|&one| one < self.old_count);
+            let actual = decisions.is_revoked(device_id);
+            assert!(
+                actual == expected || (actual && may_stay_revoked),
+                "{device_id}: {:?}",
+                self.steps
+            );
+        }
+    }
+
+    async fn run_step(&mut self) {
+        let index = self.random.random_range(0..self.backups.len());
+        let snapshot_index = self.random.random_range(0..self.snapshots.len());
+        let command = self.choose_command();
+        match self.random.random_range(0..20) {
+            0..6 if self.is_adopted => self.run_command(command).await,
+            6..9 => self.write_backup(index).await,
+            9..11 => self.save_snapshot(),
+            11..14 => self.roll_back_ledger(snapshot_index).await,
+            14 => self.recover_task(false).await,
+            15..17 => self.recover_task(true).await,
+            0 => self.restore_backup(index, LostRevocations::Accept).await,
+            _ => self.restore_backup(index, LostRevocations::Refuse).await,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ledger_has_the_latest_command_of_each_device_and_no_loss_is_unnoticed() {
+    for seed in 0..SEED_COUNT {
+        let mut model = Model::new(seed).await;
+        if seed % 3 == 0 {
+            let commands =
+                [(); 4].map(|()| (model.choose_command(), model.random.random_range(0..4)));
+            model.run_old_release(&commands).await;
+        }
+        model.update_ledger().await;
+        (model.restore_backup(0, LostRevocations::Refuse)).await;
+        for _ in 0..STEP_COUNT {
+            model.assert_devices().await;
+            model.run_step().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_a_recovery_hides_no_later_loss() {
+    let mut model = Model::new(0).await;
+    model.run_command((1, true)).await;
+    model.run_command((2, true)).await;
+    model.write_backup(0).await;
+    model.roll_back_ledger(0).await;
+    model.recover_task(true).await;
+    model.run_command((0, true)).await;
+    model.roll_back_ledger(0).await;
+    model.restore_backup(0, LostRevocations::Refuse).await;
+    assert!(!model.is_adopted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reinstatement_two_recoveries_ago_undoes_no_later_revocation() {
+    let mut model = Model::new(0).await;
+    model.run_command((0, true)).await;
+    model.run_command((0, false)).await;
+    model.write_backup(0).await;
+    model.roll_back_ledger(0).await;
+    model.recover_task(true).await;
+    model.run_command((0, true)).await;
+    model.recover_task(true).await;
+    model.restore_backup(0, LostRevocations::Refuse).await;
+    model.assert_devices().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reinstatement_by_release_0_3_outlasts_an_earlier_backup() {
+    let mut model = Model::new(0).await;
+    (model.run_old_release(&[((0, true), 0), ((0, false), usize::MAX)])).await;
+    model.update_ledger().await;
+    model.restore_backup(0, LostRevocations::Refuse).await;
+    model.assert_devices().await;
+    model.write_backup(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_another_interrupts_writes_later_versions() {
+    let mut model = Model::new(0).await;
+    let device_ids = Vec::from_iter((0..=200).map(|byte| DeviceId([byte; 16])));
+    let (faults, last_id) = (FaultInjector::new(), device_ids[200]);
+    let key = keys::build_revocation_key(last_id);
+    let fault = faults.inject_once(Fault::BlockBefore, move |call| {
+        call.matches(CallKind::Commit, &key)
+    });
+    let settings = model.cluster.settings.clone();
+    let (trust, key) = (settings.trust, settings.receipt_key);
+    let dependencies = model.cluster.open_dependencies(&faults);
+    let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100);
+    let interrupt = async {
+        fault.wait_until_triggered().await;
+        let other = model.connect_admin();
+        other.ledger_admin.revoke_devices(&[last_id]).await.unwrap();
+        model.write_backup(0).await;
+        fault.release().await;
+    };
+    let (result, ()) = tokio::join!(admin.ledger_admin.reinstate_devices(&device_ids), interrupt);
+    result.unwrap();
+
+    model.restore_backup(0, LostRevocations::Refuse).await;
+    let decisions = read_decisions(&model.cluster.ledger).await.unwrap();
+    assert_eq!(decisions.devices.len(), device_ids.len());
+    assert_eq!(decisions.list_revoked_devices(), []);
+}
