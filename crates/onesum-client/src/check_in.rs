@@ -59,11 +59,12 @@ impl Client {
     }
 
     /// Sleeps until the upload time of `selection`, however long training took. It checks in again, so
-    /// it follows a round that has moved. Then submit with `SubmitOptions::round` set.
+    /// it follows a round that has moved, also through an outage of up to `outage_timeout`. Then submit
+    /// with `SubmitOptions::round` set.
     pub async fn wait_for_upload_time(&self, selection: &Selection) -> Result<(), ClientError> {
         let round = selection.round;
         loop {
-            let schedule = self.fetch_cached_schedule().await?;
+            let schedule = (self.retry_during_outage(|| self.fetch_cached_schedule())).await?;
             let is_open = schedule.open_round() >= round;
             let remaining = schedule.compute_upload_delay(selection);
             let delay = match is_open {

@@ -1,16 +1,21 @@
 //! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode};
 use onesum_protocol::{Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
+use tokio::time::{Instant, sleep};
 use url::Url;
 
 use crate::network::{KnownProgress, LatestTrust};
 use crate::{
     Aggregators, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport, record_progress,
 };
+
+/// The least time between two runs of an operation during an outage.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 /// A client of one task, for any number of devices. It needs a tokio runtime and a version 2
 /// trust file.
@@ -131,8 +136,9 @@ impl Client {
 
     /// Runs `fetch` on the download URLs, and on `aggregators` if there are none or all fail.
     ///
-    /// A cache's refusal is never final. Only an aggregator's temporary error that a cache passed on
-    /// is returned, or every outage of the service would send the whole fleet past the caches.
+    /// A cache's refusal is never final. If a cache passes on its origin's temporary error, each
+    /// aggregator is asked only once, or every outage of the service would send the whole fleet past
+    /// the caches.
     pub(crate) async fn fetch_cacheable<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         aggregators: Aggregators,
@@ -141,10 +147,30 @@ impl Client {
         if let Some(caches) = &self.caches {
             match fetch(aggregators.redirect_to(caches)).await {
                 Err(error) if !error.code().is_some_and(ErrorCode::is_retryable) => {}
+                Err(ClientError::RequestsFailed(_)) => {
+                    return fetch(aggregators.without_retries()).await;
+                }
                 result => return result,
             }
         }
         fetch(aggregators).await
+    }
+
+    /// Repeats `operation` for `outage_timeout` while no URL gives it a usable reply. It is for a
+    /// caller that would lose an update or end a wait by giving up.
+    pub async fn retry_during_outage<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        operation: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        let (started_at, timeout) = (Instant::now(), self.aggregators.options.outage_timeout);
+        loop {
+            match operation().await {
+                Err(error) if error.is_outage() && started_at.elapsed() < timeout => {
+                    sleep(OUTAGE_PAUSE.mul_f64(1.0 + rand::random::<f64>())).await;
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Returns a client that asks only the aggregators, unless this one has no download URL either.

@@ -159,6 +159,13 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Whether no URL gave a usable reply in time, but one may do so later.
+    #[cfg(feature = "network")]
+    pub(crate) fn is_outage(&self) -> bool {
+        matches!(self, Self::RequestsFailed(failures)
+            if failures.iter().any(|failure| failure.error.is_retryable()))
+    }
+
     /// The API's error code, if aggregators answered with one or did not announce the update's model.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {

@@ -118,7 +118,16 @@ impl Client {
     ) -> Result<VerifiedOutcome, ClientError> {
         let fetch = |witness: Witness| async move {
             let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
-            (self.fetch_cacheable(self.with_witness(witness.clone()), poll)).await
+            let fetch = || self.fetch_cacheable(self.with_witness(witness.clone()), poll);
+            let mut result = fetch().await;
+            while wait == Wait::UntilFinal
+                && (result.as_ref())
+                    .is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending))
+            {
+                sleep(MIN_POLL_INTERVAL).await;
+                result = self.retry_during_outage(fetch).await;
+            }
+            result
         };
         self.fetch_and_witness_outcome(round, fetch).await
     }
@@ -223,6 +232,8 @@ impl Client {
         }
     }
 
+    /// Also a wait fails with `outcome_pending` once some of the URLs have failed, so that the caller
+    /// starts again with all of them.
     async fn poll_outcome(
         &self,
         aggregators: Aggregators,
@@ -235,7 +246,7 @@ impl Client {
         let long_poll_path = &format!("{path}?wait_ms={}", LONG_POLL_WAIT.as_millis());
         let poll_until_final = |half: Aggregators| async move {
             loop {
-                let (started_at, timeout) = (Instant::now(), half.options.outage_timeout);
+                let (started_at, timeout) = (Instant::now(), half.options.retry_timeout);
                 if let Ok(outcome) = half
                     .poll(long_poll_path, LONG_POLL_WAIT, timeout, parse)
                     .await?
@@ -246,22 +257,15 @@ impl Client {
                 sleep_until(started_at + MIN_POLL_INTERVAL).await;
             }
         };
-        loop {
-            match aggregators.fetch(path, parse).await? {
-                Ok(outcome) => return Ok(outcome),
-                Err(pending) if wait == Wait::NonBlocking => {
-                    return Err(ClientError::Refused(pending));
-                }
-                Err(_) => aggregators.report_progress(Progress::WaitingForOutcome { round }),
-            }
-            match aggregators.race_halves(poll_until_final).await {
-                // Only half of the URLs were asked.
-                Err(ClientError::RoundInGap(_) | ClientError::Refused(_)) => {
-                    sleep(MIN_POLL_INTERVAL).await
-                }
-                result => return result,
-            }
+        let pending = match aggregators.fetch(path, parse).await? {
+            Ok(outcome) => return Ok(outcome),
+            Err(pending) => ClientError::Refused(pending),
+        };
+        if wait == Wait::NonBlocking {
+            return Err(pending);
         }
+        aggregators.report_progress(Progress::WaitingForOutcome { round });
+        (aggregators.race_halves(poll_until_final).await).ok_or(pending)
     }
 
     /// Fetches the sum of a published round, and checks its range and opening.

@@ -17,8 +17,8 @@ pub type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
 pub struct ClientOptions {
     /// How long to retry without progress when giving up loses nothing. Default: 15 s.
     pub retry_timeout: Duration,
-    /// How long an upload, or a wait for an outcome, retries without progress. An abandoned update
-    /// cannot join another round, so this outlasts a typical outage. Default: 5 minutes.
+    /// How long an upload, a submission to a named round or any wait retries without progress. An
+    /// abandoned update cannot join another round, so this outlasts a typical outage. Default: 5 minutes.
     pub outage_timeout: Duration,
     /// Whether to try the URLs in a random order. That spreads a cohort evenly, and also a failed
     /// aggregator's share of it. Default: true.

@@ -145,7 +145,7 @@ impl Client {
                 });
             }
             Some(first) => {
-                let open = self.fetch_open_round().await?;
+                let open = self.retry_during_outage(|| self.fetch_open_round()).await?;
                 let requested_round = options.round.unwrap_or(open.round.number());
                 if !first.is_in_round(open.round.descriptor_digest())
                     || requested_round != first.round
@@ -168,7 +168,9 @@ impl Client {
 
         // Asking first saves an upload, and leaves a conflicting update unused for the next round.
         if history.has_attempt_in(round.task().digest(), round.number())
-            && let Some(receipt) = self.fetch_receipt(round.number(), device_id).await?
+            && let Some(receipt) = self
+                .retry_during_outage(|| self.fetch_receipt(round.number(), device_id))
+                .await?
         {
             let history = run_blocking(move || store.load_history()).await?;
             return match history.is_receipt_for(&receipt.statement, identity) {
@@ -177,6 +179,10 @@ impl Client {
             };
         }
 
+        let path = build_update_path(round.number(), device_id);
+        let upload_size = round.task().layout().upload_size();
+        (self.retry_during_outage(|| self.aggregators.check_body_limit(&path, upload_size)))
+            .await?;
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
@@ -303,7 +309,7 @@ impl Client {
         round: RoundNumber,
         device_id: DeviceId,
     ) -> Result<Option<Receipt>, ClientError> {
-        match self.fetch_receipt(round, device_id).await {
+        match (self.retry_during_outage(|| self.fetch_receipt(round, device_id))).await {
             Err(error)
                 if matches!(
                     error.code(),
@@ -331,8 +337,13 @@ impl Client {
         }
         let mut must_pace = options.pace;
         let mut model_wait = Duration::ZERO;
+        // An update for a named round can join no other, and a caller that has waited expects to wait.
+        let mut outlasts_outage = options.round.is_some();
         loop {
-            let open = self.fetch_open_round().await?;
+            let open = match std::mem::replace(&mut outlasts_outage, true) {
+                true => self.retry_during_outage(|| self.fetch_open_round()).await?,
+                false => self.fetch_open_round().await?,
+            };
             let (round, is_selected) = (open.round.number(), open.round.is_selected(device_id));
             let is_usable = match options.round {
                 Some(requested) if requested < round => {

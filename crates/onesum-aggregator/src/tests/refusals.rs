@@ -9,6 +9,25 @@ use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, get_code, send};
 
+fn build_chunked_body(bytes: bytes::Bytes) -> reqwest::Body {
+    reqwest::Body::wrap_stream(futures::stream::iter([std::io::Result::Ok(bytes)]))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunked_body_gets_a_receipt_once_it_is_complete() {
+    let cluster = Cluster::new(7);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let [phone] = cluster.prepare_phones(&round, 1).try_into().ok().unwrap();
+    let send_chunked = |bytes| send(node.build_upload(&phone).body(build_chunked_body(bytes)));
+    let prefix = phone.body.slice(..phone.body.len() - 1);
+    assert_eq!(
+        get_code(send_chunked(prefix).await),
+        Some(ErrorCode::IncompleteBody)
+    );
+    send_chunked(phone.body.clone()).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn bad_input_gets_a_specific_error_and_changes_nothing() {
     let cluster = Cluster::new(7);
@@ -35,9 +54,6 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             .put(format!("{}{path}", node.url))
             .body(phone.body.clone())
     };
-    let chunked_body = reqwest::Body::wrap_stream(futures::stream::iter([std::io::Result::Ok(
-        phone.body.clone(),
-    )]));
 
     let cases = [
         (
@@ -49,8 +65,8 @@ async fn bad_input_gets_a_specific_error_and_changes_nothing() {
             ErrorCode::WrongLength,
         ),
         (
-            node.build_upload(&phone).body(chunked_body),
-            ErrorCode::WrongLength,
+            (node.build_upload(&phone)).body(build_chunked_body(other.body.clone())),
+            ErrorCode::WrongDigest,
         ),
         (
             node.build_upload(&phone).body(other.body.clone()),

@@ -1,6 +1,6 @@
 //! The aggregators' URLs, and bounded exchanges with one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use http::header::{CONTENT_LENGTH, RETRY_AFTER};
+use http::header::{CONTENT_LENGTH, RETRY_AFTER, SERVER, VIA};
 use http::{Method, Request, Response};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use parking_lot::Mutex;
@@ -40,10 +40,14 @@ pub struct Aggregators {
     preferred_index: Arc<AtomicUsize>,
     /// When each URL last answered, unless it has failed to since.
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
+    /// The URLs that have replied with a header that no aggregator sends.
+    proxied_urls: Arc<Mutex<BTreeSet<Url>>>,
     /// Set for requests whose replies depend on the epoch.
     pub(super) known_progress: Option<Arc<KnownProgress>>,
     /// Whether the URLs are download URLs, which get no witness and decide no refusal.
     pub(super) is_cache: bool,
+    /// That of [`Self::fetch`] and of a download.
+    pub(super) retry_timeout: Duration,
     pub(crate) options: ClientOptions,
 }
 
@@ -72,8 +76,10 @@ impl Aggregators {
             transport,
             preferred_index: Arc::default(),
             reply_times: Arc::default(),
+            proxied_urls: Arc::default(),
             known_progress: None,
             is_cache: false,
+            retry_timeout: options.retry_timeout,
             options,
         })
     }
@@ -88,6 +94,14 @@ impl Aggregators {
     pub(crate) fn with_max_reply_bytes(&self, max_reply_bytes: usize) -> Self {
         Self {
             max_reply_bytes,
+            ..self.clone()
+        }
+    }
+
+    /// Returns these aggregators for an operation that fails as soon as each has failed once.
+    pub(crate) fn without_retries(&self) -> Self {
+        Self {
+            retry_timeout: Duration::ZERO,
             ..self.clone()
         }
     }
@@ -128,7 +142,7 @@ impl Aggregators {
         path: &str,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
-        self.poll(path, Duration::ZERO, self.options.retry_timeout, parse)
+        self.poll(path, Duration::ZERO, self.retry_timeout, parse)
             .await
     }
 
@@ -141,7 +155,7 @@ impl Aggregators {
         is_provisional: impl Fn(&T) -> bool,
     ) -> Result<T, ClientError> {
         let exchange = |url_index, timeout| self.get(url_index, path, &[], timeout);
-        let retry_timeout = self.options.retry_timeout;
+        let retry_timeout = self.retry_timeout;
         (self.retry_for_best(
             Duration::ZERO,
             retry_timeout,
@@ -229,10 +243,10 @@ impl Aggregators {
 
     /// Runs `operation` on two disjoint halves of the URLs at once, and returns the first success.
     /// A silent aggregator then cannot delay it, which matters where silence is normal.
-    pub(crate) async fn race_halves<T, F>(
-        &self,
-        operation: impl Fn(Self) -> F,
-    ) -> Result<T, ClientError>
+    ///
+    /// Returns `None` once both halves have failed, or one has in a way that may pass. Only an
+    /// operation on all URLs can tell what such a failure means.
+    pub(crate) async fn race_halves<T, F>(&self, operation: impl Fn(Self) -> F) -> Option<T>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
@@ -249,21 +263,20 @@ impl Aggregators {
                 ..self.clone()
             };
             let (running, indexes) = (operation(half.clone()), indexes.to_vec());
-            async move { Ok((running.await?, indexes[half.get_preferred_index()])) }
+            async move { Ok::<_, ClientError>((running.await?, indexes[half.get_preferred_index()])) }
         };
         let mut operations: FuturesUnordered<_> = halves.map(run_half).collect();
-        let mut failures = Vec::new();
         while let Some(result) = operations.next().await {
             match result {
                 Ok((value, url_index)) => {
                     self.set_preferred_index(url_index);
-                    return Ok(value);
+                    return Some(value);
                 }
-                Err(ClientError::RequestsFailed(half_failures)) => failures.extend(half_failures),
-                Err(error) => return Err(error),
+                Err(error @ ClientError::RequestsFailed(_)) if !error.is_outage() => {}
+                Err(_) => break,
             }
         }
-        Err(ClientError::RequestsFailed(failures))
+        None
     }
 
     /// Makes the next operation start at the next URL, so that one aggregator which keeps saying
@@ -289,6 +302,10 @@ impl Aggregators {
     pub(super) fn has_recent_reply(&self, url_index: usize) -> bool {
         (self.reply_times.lock().get(&self.urls[url_index]))
             .is_some_and(|replied_at| replied_at.elapsed() < MAX_REPLY_AGE)
+    }
+
+    pub(super) fn is_proxied(&self, url_index: usize) -> bool {
+        self.proxied_urls.lock().contains(&self.urls[url_index])
     }
 
     pub(super) fn forget_reply(&self, url_index: usize) {
@@ -353,6 +370,9 @@ impl Aggregators {
             .map_err(|error| RequestError::Connection(error.to_string()))?;
         let response = self.transport.send(request).await?;
         (self.reply_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
+        if response.headers().contains_key(SERVER) || response.headers().contains_key(VIA) {
+            (self.proxied_urls.lock()).insert(self.urls[url_index].clone());
+        }
         Ok(response)
     }
 

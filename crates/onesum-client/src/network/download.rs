@@ -33,7 +33,7 @@ impl Aggregators {
         max_bytes: usize,
         verify: impl Fn(Bytes) -> Option<T> + Copy + Send + 'static,
     ) -> Result<T, ClientError> {
-        let mut failover = Failover::new(self, self.options.retry_timeout);
+        let mut failover = Failover::new(self, self.retry_timeout);
         let mut download = Download {
             max_bytes,
             ..Download::default()

@@ -1,6 +1,7 @@
 //! Requests to a set of interchangeable aggregators: timeouts, retries, failover and resumption.
 
 mod aggregators;
+mod body_limit;
 mod buffered_socket;
 mod connector;
 mod download;

@@ -52,7 +52,7 @@ pub trait Transport: Send + Sync + 'static {
 
 /// HTTP/1.1 with rustls. Clones share one connection pool.
 ///
-/// The body of a `PUT` waits for `100 Continue`, so a refused upload sends only its headers.
+/// Any body but that of a `POST` waits for `100 Continue`, so a refused upload sends only its headers.
 #[derive(Clone, Debug)]
 pub struct HttpTransport(Client<Connector, RequestBody>);
 
@@ -98,7 +98,7 @@ impl Transport for HttpTransport {
         &self,
         mut request: Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError> {
-        if request.method() == Method::PUT {
+        if request.method() != Method::POST {
             defer_body(&mut request);
         }
         let mut request = request.map(|body| match body {

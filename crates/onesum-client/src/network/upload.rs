@@ -17,6 +17,7 @@ use http::header::CONTENT_LENGTH;
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode};
 use onesum_protocol::{Receipt, Witness};
 use onesum_runtime::run_blocking;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -120,6 +121,20 @@ enum Interruption {
 struct SendProgress {
     sent_bytes: AtomicU64,
     advanced: Notify,
+    /// The times of the first and the latest sign of progress.
+    advance_times: Mutex<Option<(Instant, Instant)>>,
+}
+
+impl SendProgress {
+    fn record_advance(&self) {
+        let now = Instant::now();
+        self.advance_times.lock().get_or_insert((now, now)).1 = now;
+    }
+
+    /// Buffers take their share of a body at once, so only a later advance shows that the link carries it.
+    fn is_sustained(&self) -> bool {
+        (self.advance_times.lock()).is_some_and(|(first, latest)| latest - first >= PROBE_DELAY)
+    }
 }
 
 impl Uploader<'_> {
@@ -330,6 +345,9 @@ impl Uploader<'_> {
             self.routes[url_index] += 1;
         } else {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
+            if progress.is_sustained() {
+                self.failover.record_progress();
+            }
         }
         match result {
             Ok(reply) => Ok(reply),
@@ -353,6 +371,7 @@ impl Uploader<'_> {
         let take_chunk = move |start: usize| {
             let end = body.len().min(start + CHUNK_BYTES);
             progress.sent_bytes.store(end as u64, Ordering::Relaxed);
+            progress.record_advance();
             progress.advanced.notify_one();
             aggregators.report_progress(Progress::Uploading {
                 sent_bytes: end as u64,
@@ -395,6 +414,7 @@ impl Uploader<'_> {
                 Probe::Decided(reply) => return Ok(reply),
                 Probe::Received(byte_count) if byte_count > confirmed_bytes => {
                     (advanced_at, confirmed_bytes) = (Instant::now(), byte_count);
+                    progress.record_advance();
                     // Probes reach the right aggregator, so nothing has to be estimated.
                     drain_time = Duration::ZERO;
                 }

@@ -10,6 +10,7 @@ mod epochs;
 mod mock;
 mod model;
 mod npy;
+mod outages;
 mod privacy;
 mod repeats;
 mod restore;

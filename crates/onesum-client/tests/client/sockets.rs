@@ -7,10 +7,15 @@ use std::{fs, io};
 
 use axum::Router;
 use axum::extract::Request;
+use axum::routing::get;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
-use onesum_client::{Client, ClientError, HttpTransport, RequestError, SubmitOptions, Transport};
+use http::header::SERVER;
+use onesum_client::{
+    Client, ClientError, ClientOptions, HttpTransport, RequestError, SubmitOptions, Transport,
+};
 use onesum_protocol::Trust;
+use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_transport::pki::{Authority, CertificateUsage};
 use onesum_transport::{Server, ServerConfig, ServerTls};
 use tempfile::TempDir;
@@ -229,4 +234,39 @@ async fn a_body_is_sent_only_when_the_server_asks_for_it() {
 #[tokio::test]
 async fn a_body_is_sent_to_a_server_that_ignores_the_expect_header() {
     assert_eq!(send_put("").await, (StatusCode::OK, true));
+}
+
+#[tokio::test]
+async fn a_proxy_s_body_limit_leaves_the_update_unused() {
+    let mock = Mock::new(DIMENSION as u32);
+    let direct_url = format!("http://{}/onesum", start_server(&mock, None).await);
+    let base_path = mock.fixture.trust.build_base_path().unwrap();
+    let origin = Arc::clone(&mock);
+    let proxy_header = [(SERVER, "nginx")];
+    let too_large = (StatusCode::PAYLOAD_TOO_LARGE, proxy_header.clone());
+    let router = Router::new()
+        .route(
+            &format!("{base_path}{CURRENT_ROUND_PATH}"),
+            get(async move || (proxy_header, origin.describe_open_round())),
+        )
+        .fallback(too_large);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let device = mock.build_device();
+    let submit_at = async |urls: &[&String]| {
+        let urls = urls.iter().map(|url| url.parse().unwrap()).collect();
+        let options = ClientOptions {
+            shuffle_urls: false,
+            ..ClientOptions::default()
+        };
+        let client = Client::with_options(mock.fixture.trust.clone(), urls, options).unwrap();
+        let options = SubmitOptions::default();
+        (client.submit(device.clone(), vec![3; DIMENSION], &options)).await
+    };
+    let error = submit_at(&[&proxy_url]).await.unwrap_err();
+    assert!(error.to_string().contains("a proxy limits"), "{error}");
+    mock.close_round();
+    submit_at(&[&proxy_url, &direct_url]).await.unwrap();
 }

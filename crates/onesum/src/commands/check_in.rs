@@ -51,8 +51,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
     };
     runtime::block_on_current_thread(async {
+        let mut is_waiting = false;
         loop {
-            let delay = match client.check_in(device.clone(), &options).await? {
+            let check_in = || client.check_in(device.clone(), &options);
+            let result = match std::mem::replace(&mut is_waiting, true) {
+                true => client.retry_during_outage(check_in).await,
+                false => check_in().await,
+            };
+            let delay = match result? {
                 CheckIn::Selected(selection) => {
                     return accept_selection(&client, &selection, &arguments, &display).await;
                 }

@@ -52,8 +52,8 @@ pub struct UrlArguments {
     /// An aggregator's base URL; repeat it for failover
     #[arg(long = "url", value_name = "URL", required = true, value_parser = parse_url)]
     pub urls: Vec<Url>,
-    /// Give up after retrying this long without progress [default: 15, or 300 once an upload or a
-    /// wait has begun]
+    /// Give up after retrying this long without progress [default: 15, or 300 for `submit --round`
+    /// and once an upload or a wait has begun]
     #[arg(long, value_name = "SECONDS")]
     pub retry_seconds: Option<u32>,
 }

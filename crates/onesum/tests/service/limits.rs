@@ -85,26 +85,36 @@ async fn send_endless_request(address: &str, head: &str, filler: &[u8]) -> Strin
 async fn endless_requests_are_refused_under_a_memory_cap() {
     let service = start_small_service(1_000).await;
     let mut cohort = service.wait_for_round(1).await;
-    let phones = service.prepare_phones(&cohort.round, 1);
-    let oversized_head =
-        format_upload_head(service.cluster.get_trust(), &phones[0], OVERSIZED_BYTES);
+    // A chunked body is read, and one device's requests would supersede each other.
+    let phones = service.prepare_phones(&cohort.round, 20);
+    let oversized_heads: Vec<_> = (phones.iter())
+        .map(|phone| format_upload_head(service.cluster.get_trust(), phone, OVERSIZED_BYTES))
+        .collect();
     let length_header = format!("Content-Length: {OVERSIZED_BYTES}");
-    let chunked_head = oversized_head.replace(&length_header, "Transfer-Encoding: chunked");
+    let chunked_heads = (oversized_heads.iter())
+        .map(|head| head.replace(&length_header, "Transfer-Encoding: chunked"))
+        .collect();
+    let repeat_head = |head: &str| vec![head.to_owned(); 20];
     let text = vec![b'a'; 1 << 16];
     let chunk = [b"10000\r\n", &text[..], b"\r\n"].concat();
     let headers = b"a: b\r\n".repeat(1_000);
-    let cases: [(&str, &[u8], &str); 5] = [
-        (&oversized_head, &text, "400"),
-        (&chunked_head, &chunk, "400"),
-        ("GET /", &text, "431"),
-        ("GET / HTTP/1.1\r\nOnesum-Entry: ", &text, "431"),
-        ("GET / HTTP/1.1\r\n", &headers, "431"),
+    let cases: [(Vec<String>, &[u8], &str); 5] = [
+        (oversized_heads, &text, "400"),
+        (chunked_heads, &chunk, "400"),
+        (repeat_head("GET /"), &text, "431"),
+        (
+            repeat_head("GET / HTTP/1.1\r\nOnesum-Entry: "),
+            &text,
+            "431",
+        ),
+        (repeat_head("GET / HTTP/1.1\r\n"), &headers, "431"),
     ];
     let url = service.get_url();
-    for (head, filler, expected) in cases {
-        let requests = (0..20).map(|_| send_endless_request(url.authority(), head, filler));
+    for (heads, filler, expected) in cases {
+        let requests =
+            (heads.iter()).map(|head| send_endless_request(url.authority(), head, filler));
         let statuses = apply_timeout(join_all(requests)).await;
-        assert_eq!(statuses, [expected; 20], "{head}");
+        assert_eq!(statuses, [expected; 20], "{}", heads[0]);
     }
     assert_eq!(
         service

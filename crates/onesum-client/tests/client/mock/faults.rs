@@ -48,6 +48,11 @@ pub enum Fault {
         buffer_chunk_count: usize,
         bytes_per_second: u32,
     },
+    /// Delivers some chunks slowly, then breaks the connection.
+    ThrottleAndCutUpload {
+        chunk_count: usize,
+        bytes_per_second: u32,
+    },
     CutReplyAfter {
         byte_count: usize,
     },
@@ -180,7 +185,11 @@ impl Transport for Mock {
         let mut response = Response::builder().status(status);
         let mut tail = stream::empty().boxed();
         match fault {
-            Some(Fault::LoseReply | Fault::CutUploadAfter { .. }) => {
+            Some(
+                Fault::LoseReply
+                | Fault::CutUploadAfter { .. }
+                | Fault::ThrottleAndCutUpload { .. },
+            ) => {
                 return Err(RequestError::Connection("connection reset".into()));
             }
             Some(Fault::WithholdReply) => pending().await,
@@ -231,6 +240,16 @@ fn disturb_upload(body: BodyStream, fault: &Option<Fault>) -> BodyStream {
             let (sender, buffer) = futures::channel::mpsc::channel(buffer_chunk_count);
             tokio::spawn(body.map(Ok).forward(sender));
             buffer.then(deliver).boxed()
+        }
+        Some(Fault::ThrottleAndCutUpload {
+            chunk_count,
+            bytes_per_second,
+        }) => {
+            let throttle = Fault::ThrottleUpload {
+                buffer_chunk_count: 0,
+                bytes_per_second,
+            };
+            (disturb_upload(body, &Some(throttle)).take(chunk_count)).boxed()
         }
         _ => body,
     }
