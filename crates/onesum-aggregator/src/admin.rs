@@ -11,6 +11,7 @@ use onesum_protocol::{
 use onesum_quorum::{Quorum, ReplicaError, SharedMembers};
 use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
 use onesum_transport::ClientTls;
+use tokio::time::Instant;
 use url::Url;
 
 use crate::config::AggregatorConfig;
@@ -19,9 +20,16 @@ use crate::ledger::{
     Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices, write_permit,
 };
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
+use crate::retry::RETRY_INTERVAL;
 
 /// A task that takes uploads writes its clock within this time, also while its leader changes.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A replica that answers none of this many probes counts as unreachable.
+const MAX_PROBE_COUNT: usize = 5;
+
+/// Outlasts the restart of a replica.
+const GENERATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An operator's connection to the ledger. Every command can be repeated after an error.
 pub struct Admin {
@@ -151,7 +159,7 @@ impl Admin {
         enclave_urls: &[Url; REPLICA_COUNT],
         tls: &ClientTls,
     ) -> Result<Option<LedgerMismatch>, AggregatorError> {
-        let quorum = Quorum::connect(self.read_trust().await?, enclave_urls, tls)?;
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
         let states = quorum.probe_replicas().await;
         let (trust, head) = self.read_epoch_and_head().await?;
         if let Some((head, last)) = head.zip(quorum.get_last_outcome())
@@ -232,6 +240,56 @@ impl Admin {
     /// that has had none, and before [`Self::begin_epoch`].
     pub async fn permit_generation(&self, task: &Task) -> Result<(), AggregatorError> {
         write_permit(&*self.ledger, task).await
+    }
+
+    /// Lists the indexes of the replicas at `enclave_urls` that answer none of several probes.
+    pub async fn list_unreachable_replicas(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<Vec<u8>, AggregatorError> {
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        let mut indexes = Vec::from_iter(0..REPLICA_COUNT as u8);
+        for _ in 0..MAX_PROBE_COUNT {
+            let states = quorum.probe_replicas().await;
+            indexes
+                .retain(|&index| matches!(states[usize::from(index)], Err(ReplicaError::Link(_))));
+            if indexes.is_empty() {
+                break;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(indexes)
+    }
+
+    /// Has the replicas at `enclave_urls` generate the ratchet of the ledger's epoch. Unlike
+    /// [`Self::permit_generation`], it stores no permission that a copy of the ledger would carry.
+    /// Call it only for an epoch that this process has signed.
+    pub async fn generate_ratchet(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<(), AggregatorError> {
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        let deadline = Instant::now() + GENERATION_TIMEOUT;
+        loop {
+            match quorum.generate_ratchet().await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(RETRY_INTERVAL).await,
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    async fn connect_replicas(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<Quorum, AggregatorError> {
+        Ok(Quorum::connect(
+            self.read_trust().await?,
+            enclave_urls,
+            tls,
+        )?)
     }
 
     /// Moves the ledger to the last epoch of `chain`, whose first round lasts `round_duration`.

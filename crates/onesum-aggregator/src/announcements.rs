@@ -285,7 +285,8 @@ impl Announcer {
 
     fn find_unannounced_round(&self, head: &Head) -> Option<RoundNumber> {
         let end = head.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD);
-        (head.open_round().0..end.0)
+        // `onesum close` can pass the lookahead, and only an announcement begins the generation.
+        (head.open_round().0.min(end.0 - 1)..end.0)
             .map(RoundNumber)
             .find(|&round| self.announcements.get(round).is_none())
     }

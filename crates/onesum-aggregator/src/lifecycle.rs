@@ -64,6 +64,10 @@ pub(crate) enum Unready {
     )]
     ReplicasNotAdmitted(usize),
     #[error(
+        "the task is halted: {0} enclave replicas run on states that other hosts have since replaced; start the replicas on their latest hosts, or run `onesum recover`"
+    )]
+    ReplicasReplaced(usize),
+    #[error(
         "the enclave replicas have yet to generate their ratchet, which needs all of them up once"
     )]
     AwaitingRatchet,

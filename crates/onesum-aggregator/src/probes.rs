@@ -220,6 +220,7 @@ impl ReplicaReport {
                     ReplicaError::Empty
                     | ReplicaError::AwaitsGeneration
                     | ReplicaError::NotAdmitted
+                    | ReplicaError::Replaced
                     | ReplicaError::Refused(Refusal::OtherRatchet | Refusal::OtherReplica(_)) => {
                         error.to_string()
                     }

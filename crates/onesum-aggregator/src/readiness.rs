@@ -85,8 +85,12 @@ impl Readiness {
         if is_blocking(replicas.count_replicas_with(&Refusal::OtherRatchet.into())) {
             return Err(Unready::OtherRatchet);
         }
-        // While a replica is unreachable, its return may admit the others.
+        let replaced_count = replicas.count_replicas_with(&ReplicaError::Replaced);
         let unadmitted_count = replicas.count_replicas_with(&ReplicaError::NotAdmitted);
+        if replaced_count > 0 && is_blocking(replaced_count + unadmitted_count) {
+            return Err(Unready::ReplicasReplaced(replaced_count));
+        }
+        // While a replica is unreachable, its return may admit the others.
         let unregistered_count = replicas.count_replicas_with(&Refusal::NotRegistered.into());
         if is_blocking(unadmitted_count)
             && unadmitted_count + unregistered_count == replicas.list_errors().count()

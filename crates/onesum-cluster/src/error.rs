@@ -39,6 +39,14 @@ pub enum ClusterError {
         "{0}; on separate hosts, run `onesum etcd --config etcd-N/etcd.yaml` for each member, and let this machine reach their client ports"
     )]
     EtcdUnavailable(onesum_storage::LedgerError),
+    #[error(
+        "enclave replica {index} does not answer at {url}, and nothing was changed. On separate hosts this command has the replicas generate the new keys: start them and let this machine reach their ports, or pass --without-replica for one of them"
+    )]
+    ReplicaUnreachable { index: u8, url: String },
+    #[error(
+        "the new epoch has begun, but the replicas did not generate its keys: {0}. Run `onesum recover` again once they are up"
+    )]
+    GenerationFailed(Box<onesum_aggregator::AggregatorError>),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error(

@@ -2,13 +2,17 @@
 //!
 //! The owners sign an epoch, and the ledger's change to it commits the recovery. No node's file
 //! changes: aggregators and replicas follow the signed chain, as devices do.
+//!
+//! The permission to generate the epoch's ratchet must be in no copy. On one host it is bound to files
+//! of the replicas. On separate hosts it is never stored, and the command relays the generation itself.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use onesum_aggregator::Admin;
-use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, SigningKey, Task};
+use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, REPLICA_COUNT, SigningKey, Task};
+use url::Url;
 
 use crate::files::{self, Mode};
 use crate::ledger_connection::LedgerConnection;
@@ -27,7 +31,7 @@ pub struct RecoveryOptions {
 }
 
 impl Deployment {
-    /// Begins a new epoch, and returns its task. The nodes may be running or stopped. `program` is
+    /// Begins a new epoch, and returns its task. On one host the nodes may be stopped. `program` is
     /// the `onesum` binary. A call after an error or a crash is safe, and begins another epoch.
     pub async fn recover(
         &self,
@@ -47,10 +51,26 @@ impl Deployment {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
         self.check_ledger(&connection, options.is_forced).await?;
-        (self.begin_epoch(&connection.admin, &owner_keys, options.absent_replica)).await
+        let LedgerConnection { admin, tls, .. } = &connection;
+        let begin_epoch = || self.begin_epoch(admin, &owner_keys, options.absent_replica);
+        if !self.spec.topology.has_separate_hosts() {
+            return begin_epoch().await;
+        }
+        let urls = self.list_replica_urls()?;
+        let mut indexes = (admin.list_unreachable_replicas(&urls, tls).await).map_err(Box::new)?;
+        indexes.retain(|&index| Some(index) != options.absent_replica);
+        if let Some(&index) = indexes.first() {
+            let url = urls[usize::from(index)].to_string();
+            return Err(ClusterError::ReplicaUnreachable { index, url });
+        }
+        let task = begin_epoch().await?;
+        (admin.generate_ratchet(&urls, tls).await)
+            .map_err(|error| ClusterError::GenerationFailed(error.into()))?;
+        Ok(task)
     }
 
-    /// Signs the epoch after the ledger's and after every one that this authority has signed.
+    /// Signs the epoch after the ledger's and after every one that this authority has signed. On
+    /// separate hosts, it permits no aggregator to generate the epoch's ratchet.
     pub(crate) async fn begin_epoch(
         &self,
         admin: &Admin,
@@ -66,9 +86,9 @@ impl Deployment {
         files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
         let round_duration =
             self.choose_round_duration(admin.read_round_duration().await.map_err(Box::new)?)?;
-        admin.permit_generation(&task).await.map_err(Box::new)?;
-        // A file copy of an etcd cluster keeps its id, so the ledger's permit does not reveal it.
+        // A file copy of an etcd cluster keeps its id, so the ledger's permit alone does not reveal it.
         if !self.spec.topology.has_separate_hosts() {
+            admin.permit_generation(&task).await.map_err(Box::new)?;
             self.write_permits(&task)?;
         }
         (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
@@ -113,31 +133,30 @@ impl Deployment {
         connection: &LedgerConnection,
         is_forced: bool,
     ) -> Result<(), ClusterError> {
-        let (admin, topology) = (&connection.admin, &self.spec.topology);
-        let urls = if topology.has_separate_hosts() {
-            if admin
-                .read_round_duration()
-                .await
-                .map_err(Box::new)?
-                .is_none()
-            {
-                return Err(ClusterError::LedgerMissing(
-                    self.spec.aggregator.resolve_key_prefix(),
-                ));
-            }
-            let urls = (topology.select_nodes(Role::Enclave))
-                .map(|replica| Ok(self.spec.describe_node(replica)?.url))
-                .collect::<Result<Vec<_>, ClusterError>>()?;
-            let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
-            (urls.try_into())
-                .map_err(|_| ClusterError::from_contents(&path, "it does not list four replicas"))?
-        } else {
-            self.read_aggregator_config()?.0.enclave_urls
-        };
+        let admin = &connection.admin;
+        if self.spec.topology.has_separate_hosts()
+            && (admin.read_round_duration().await.map_err(Box::new)?).is_none()
+        {
+            let key_prefix = self.spec.aggregator.resolve_key_prefix();
+            return Err(ClusterError::LedgerMissing(key_prefix));
+        }
+        let urls = self.list_replica_urls()?;
         match (admin.compare_with_replicas(&urls, &connection.tls).await).map_err(Box::new)? {
             Some(_) if !is_forced => Err(ClusterError::RestoreRequired("this deployment".into())),
             _ => Ok(()),
         }
+    }
+
+    fn list_replica_urls(&self) -> Result<[Url; REPLICA_COUNT], ClusterError> {
+        if !self.spec.topology.has_separate_hosts() {
+            return Ok(self.read_aggregator_config()?.0.enclave_urls);
+        }
+        let urls = (self.spec.topology.select_nodes(Role::Enclave))
+            .map(|replica| Ok(self.spec.describe_node(replica)?.url))
+            .collect::<Result<Vec<_>, ClusterError>>()?;
+        let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
+        (urls.try_into())
+            .map_err(|_| ClusterError::from_contents(&path, "it does not list four replicas"))
     }
 
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {

@@ -23,7 +23,7 @@ use onesum_protocol::{Digest, Hashable, REPLICA_COUNT, Signed, Task};
     BorshDeserialize,
 )]
 pub struct Incarnation {
-    /// Rises when a start has neither the state nor the host of the latest one, which may still run.
+    /// Rises when a start has neither the state nor the host of the latest one.
     pub generation: u64,
     /// Rises at each later start of that generation.
     pub restart_count: u64,
@@ -87,6 +87,13 @@ impl Registry {
         self.to_vector()[usize::from(replica_index)] > incarnation
     }
 
+    /// Whether this is an admitted state of `own_index`, of which a later generation is registered.
+    pub fn is_replaced(&self, own_index: u8) -> bool {
+        let latest = self.to_vector().get(usize::from(own_index)).copied();
+        self.is_admitted
+            && latest.is_some_and(|latest| latest.generation > self.own_incarnation.generation)
+    }
+
     /// Keeps an authentic `registration` if it is the greatest. The first of two equal claims
     /// stays, so the withheld registration of a dead process cannot displace its successor's.
     pub(crate) fn record_registration(&mut self, registration: &Signed<Registration>) {
@@ -108,11 +115,13 @@ impl Registry {
             generation,
             restart_count,
         } = self.to_vector()[index];
-        self.is_admitted &= generation <= self.own_incarnation.generation;
+        // The peers of a replaced state may have been replaced after it, and know nothing of that.
+        let is_replaced = self.is_replaced(own_index);
+        self.is_admitted &= !is_replaced;
         // Only a generation that has had a voter can have restarted.
         let has_voter_host = restart_count > 0
             && (self.registrations[index].iter()).any(|latest| latest.statement.host_id == host_id);
-        self.own_incarnation = if self.is_admitted || has_voter_host || is_predecessor_stopped {
+        self.own_incarnation = if self.is_admitted || has_voter_host {
             Incarnation {
                 generation,
                 restart_count: restart_count + 1,
@@ -120,7 +129,8 @@ impl Registry {
         } else {
             Incarnation {
                 generation: generation + 1,
-                restart_count: 0,
+                // A restart needs only two peers.
+                restart_count: (is_predecessor_stopped && !is_replaced).into(),
             }
         };
     }

@@ -109,9 +109,9 @@ impl StateStore {
             StoredState::Missing => None,
         };
         let sequence = version.map_or(0, |version| version.sequence);
-        // No earlier release left a version in memory, so the operator's upgrade confirms its state.
+        // An earlier release left no version, so nothing tells its last state from a reverted one.
         let is_unconfirmed =
-            version.is_some_and(|version| version.memory_id != self.version.memory_id);
+            version.is_none_or(|version| version.memory_id != self.version.memory_id);
         let path = self.file.path.display();
         match state {
             StoredState::Current(contents) if sequence < self.version.sequence => {

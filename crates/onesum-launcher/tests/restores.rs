@@ -78,7 +78,6 @@ async fn reverted_state_counts_as_empty_after_the_platform_secret_was_rewritten(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a state without a version counts as confirmed")]
 async fn state_from_before_an_upgrade_is_unconfirmed_after_a_reboot() {
     /// The document that precedes the sealed state from release 0.4.0 on.
     const STATE_VERSION_BYTES: usize = 45;
@@ -100,10 +99,7 @@ async fn state_from_before_an_upgrade_is_unconfirmed_after_a_reboot() {
     start_replicas(&mut cluster).await;
     cluster.wait_until_ready().await;
     let state = cluster.connect().fetch_replica_state(0).await.unwrap();
-    assert!(
-        state.unconfirmed_start.is_some(),
-        "known issue: a state without a version counts as confirmed"
-    );
+    assert!(state.unconfirmed_start.is_some());
 }
 
 /// A deployment that is created twice from one image must not repeat a round's key. The second

@@ -12,9 +12,9 @@ use onesum_protocol::{Certificate, Digest, Outcome, REPLICA_COUNT, RoundNumber};
 use crate::quorum::list_replicas;
 use crate::{Quorum, ReplicaError};
 
-/// A start takes two exchanges: one to claim an incarnation, and one to register it. A new host, a
-/// competing claim, or a peer that starts at the same time, takes another.
-const MAX_EXCHANGE_COUNT: usize = 7;
+/// A start takes two exchanges: one to claim an incarnation, and one to register it. An empty disk, a
+/// new host, a competing claim, or a peer that starts at the same time, takes another.
+const MAX_EXCHANGE_COUNT: usize = 8;
 
 impl Quorum {
     /// Keeps `certificate` if it is valid and the latest. Later probes and calls send it to the
@@ -87,24 +87,22 @@ impl Quorum {
 
     /// Brings the replica up to date from its peers, and makes it a voter if enough of them answer.
     pub(crate) async fn catch_up(&self, replica_index: u8) -> Result<(), ReplicaError> {
+        let mut has_active_peer = false;
         for _ in 0..MAX_EXCHANGE_COUNT {
-            let own = self.fetch_status(replica_index, Digest::default()).await?;
+            let mut own = self.fetch_status(replica_index, Digest::default()).await?;
             // It needs no export of the ratchet if a peer has activated its candidate.
-            if (own.participant.iter()).any(|own| own.statement.has_candidate)
-                && self.relay_contributions(replica_index, &own).await.is_ok()
-                && self
-                    .fetch_status(replica_index, Digest::default())
-                    .await?
-                    .status
-                    .is_some()
-            {
-                continue;
+            if (own.participant.iter()).any(|own| own.statement.has_candidate) {
+                // Another aggregator's relay makes this one fail, so only the next status counts.
+                let _ = self.relay_contributions(replica_index, &own).await;
+                own = self.fetch_status(replica_index, Digest::default()).await?;
             }
-            if self
-                .exchange_statuses(replica_index, &own)
-                .await?
-                .is_break()
-            {
+            // Every participant has the candidate before any activates it. So only a replica that is
+            // empty after a peer's activation has lost its state.
+            let needs_export =
+                own.status.is_none() && (has_active_peer || own.participant.is_none());
+            let exchange =
+                self.exchange_statuses(replica_index, &own, needs_export, &mut has_active_peer);
+            if exchange.await?.is_break() {
                 break;
             }
         }
@@ -113,16 +111,19 @@ impl Quorum {
 
     /// Gives the replica its peers' statuses as they arrive, in every combination, since it rejects
     /// any with a false ratchet or registration. Breaks if another exchange would change nothing.
+    /// Sets `has_active_peer` once a peer shows the ratchet.
     async fn exchange_statuses(
         &self,
         replica_index: u8,
         own: &StatusReply,
+        needs_export: bool,
+        has_active_peer: &mut bool,
     ) -> Result<ControlFlow<()>, ReplicaError> {
         let request = match &own.role {
             Role::Candidate(claim) => Request::Register((**claim).clone()),
             _ => Request::GetStatus {
                 challenge: own.boot_nonce,
-                recipient: own.status.is_none().then(|| own.identity.clone()),
+                recipient: needs_export.then(|| own.identity.clone()),
             },
         };
         let mut pending: FuturesUnordered<_> = list_replicas()
@@ -147,6 +148,10 @@ impl Quorum {
                 }
                 Ok(None) | Err(_) => continue,
             };
+            *has_active_peer = true;
+            if own.status.is_none() && !needs_export {
+                return Ok(ControlFlow::Continue(()));
+            }
             for mut statuses in subsets.clone() {
                 statuses.push(status.clone());
                 subsets.push(statuses.clone());

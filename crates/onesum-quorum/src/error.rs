@@ -60,6 +60,10 @@ pub enum ReplicaError {
         "the replica started without its state, and votes once two voting peers have registered it, or on a new host all three"
     )]
     NotAdmitted,
+    #[error(
+        "another host has replaced the replica's state, so it votes only once three current peers have registered it"
+    )]
+    Replaced,
     #[error("the replica is in a later epoch than the ledger, after {} recoveries", .0.0.len())]
     LaterEpoch(EpochChain),
     #[error("the reply is invalid: {0}")]

@@ -22,6 +22,8 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a voting replica reports about itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaState {
+    /// The id of its ratchet.
+    pub ratchet_id: Digest,
     /// The first round whose outcome it does not hold.
     pub next_round: RoundNumber,
     /// Whether it holds a lock in that round's release decision.
@@ -81,6 +83,7 @@ impl Quorum {
     fn describe_state(&self, status: Status) -> ReplicaState {
         let connection = &self.0.connections[usize::from(status.replica_index)];
         ReplicaState {
+            ratchet_id: status.ratchet_id,
             ratchet_export_count: status.ratchet_export_count,
             unconfirmed_start: status.unconfirmed_start,
             next_round: status.next_round(),
@@ -207,6 +210,9 @@ impl Quorum {
             Some(signed) if reply.role == Role::Voter => signed.statement,
             Some(signed) if !signed.statement.registry.is_admitted => {
                 return Err(ReplicaError::NotAdmitted);
+            }
+            Some(signed) if signed.statement.registry.is_replaced(replica_index) => {
+                return Err(ReplicaError::Replaced);
             }
             _ => return Err(Refusal::NotRegistered.into()),
         };

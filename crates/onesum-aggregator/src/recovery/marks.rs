@@ -18,6 +18,7 @@ use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS,
 use tokio::sync::OnceCell;
 
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
+use super::unmarked_keys::UnmarkedKeys;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{Head, Lineage, build_halt};
 
@@ -36,6 +37,7 @@ pub(crate) struct LedgerMarks {
     pub(super) quorum: Quorum,
     pub(super) ledger: Arc<dyn Ledger>,
     ledger_id: OnceCell<LedgerId>,
+    unmarked_keys: UnmarkedKeys,
 }
 
 impl LedgerMarks {
@@ -51,6 +53,7 @@ impl LedgerMarks {
             quorum,
             ledger,
             ledger_id: OnceCell::new(),
+            unmarked_keys: UnmarkedKeys::default(),
         }
     }
 
@@ -157,9 +160,16 @@ impl LedgerMarks {
 
     pub async fn fetch_marks(&self) -> Result<HeldMarks> {
         let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
-        Ok(collect_marks(
-            states.iter().map(|(index, state)| (*index, state)),
-        ))
+        Ok(self.collect_marks(states.iter().map(|(index, state)| (*index, state))))
+    }
+
+    /// Also learns the keys that the marks of an earlier release do not list.
+    pub(super) fn collect_marks<'a>(
+        &self,
+        states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
+    ) -> HeldMarks {
+        (self.unmarked_keys).observe_states(states.clone().map(|(_, state)| state));
+        (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
     }
 
     async fn fetch_mark(&self, replica_index: u8) -> Result<Option<Signed<LedgerMark>>> {
@@ -243,6 +253,9 @@ impl LedgerMarks {
             }
             named_keys.extend(keys);
         }
+        let mut unmarked_keys = self.unmarked_keys.list_keys();
+        unmarked_keys.retain(|key| !used_keys.contains(key));
+        used_keys.extend(unmarked_keys);
         used_keys
     }
 
@@ -343,10 +356,6 @@ impl LedgerMarks {
     pub(super) async fn read_head(&self) -> Result<Head> {
         (Head::read(&*self.ledger, &self.trust.task).await?).ok_or(AggregatorError::EmptyLedger)
     }
-}
-
-pub(super) fn collect_marks<'a>(states: impl Iterator<Item = (u8, &'a ReplicaState)>) -> HeldMarks {
-    (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
 }
 
 /// Runs `call_replica` for every replica, and returns the first [`QUORUM_SIZE`] results.

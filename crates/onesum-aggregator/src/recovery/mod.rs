@@ -11,6 +11,7 @@ mod marks;
 mod plan;
 mod reconciler;
 mod summary;
+mod unmarked_keys;
 mod witnesses;
 
 pub use adoption::LostRevocations;

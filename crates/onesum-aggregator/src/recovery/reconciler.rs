@@ -8,7 +8,7 @@ use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::marks::{HeldMarks, LedgerMarks, collect_marks};
+use super::marks::{HeldMarks, LedgerMarks};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
@@ -94,7 +94,7 @@ impl Reconciler {
         let mut report = self.replica_probe.wait_for_report(None).await;
         while !self.lifecycle.is_started() {
             let states = (0..).zip(&report.states);
-            let marks = collect_marks(
+            let marks = self.marks.collect_marks(
                 states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
             );
             if self.marks.has_contested_mark(&marks)
@@ -161,7 +161,7 @@ impl Reconciler {
         &self,
         states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
     ) -> Evidence {
-        let marks = collect_marks(states.clone());
+        let marks = self.marks.collect_marks(states.clone());
         let keys = [
             self.marks.list_used_keys(&marks),
             self.trust.receipt_keys.clone(),

@@ -81,6 +81,22 @@ async fn replicas_generate_a_ratchet_only_before_the_first_announcement() {
     assert!(!(replicas.iter()).any(|replica| replica.has_ratchet_or_candidate()));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_generate_a_ratchet_after_every_round_of_the_lookahead_has_closed() {
+    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
+    cluster.enclave.replicas[3].stop();
+    let node = cluster.spawn_node().await;
+    wait_for_unready_reason(&node, "have yet to generate their ratchet").await;
+    for _ in 0..=DESCRIPTOR_LOOKAHEAD {
+        cluster.close_round().await;
+    }
+    crash(node).await;
+    cluster.enclave.replicas[3].restart();
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    assert_eq!(round.number(), RoundNumber(DESCRIPTOR_LOOKAHEAD + 2));
+}
+
 async fn wait_for_unready_reason(node: &TestNode, expected: &str) {
     wait_for_value(async || {
         let problem = node.get(CURRENT_ROUND_PATH).await.err()?;

@@ -53,6 +53,8 @@ pub struct MigrationReport {
     pub had_old_ledger: bool,
     /// Whether the deployment has never run, or has lost its ledger.
     pub has_empty_ledger: bool,
+    /// Whether the call began an epoch on separate hosts, for which only `onesum recover` can have keys generated.
+    pub needs_recovery: bool,
 }
 
 /// The release that last wrote a deployment.
@@ -140,6 +142,7 @@ impl Deployment {
         self.update_deployment_file()?;
         let task = self.update_ledger(&connection.admin, snapshot, has_gap);
         Ok(MigrationReport {
+            needs_recovery: has_gap && self.spec.topology.has_separate_hosts(),
             trust: Trust {
                 task: task.await?,
                 ..self.trust

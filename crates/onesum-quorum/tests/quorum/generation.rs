@@ -173,3 +173,27 @@ fn connect_until(enclave: &TestReplicas, request_limit: usize) -> Quorum {
         .map(|replica| Arc::new(Link(replica, request_count.clone(), request_limit)) as _);
     Quorum::with_links(enclave.fixture.trust.clone(), links)
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_first_start_without_faults_exports_no_ratchet() {
+    for seed in 0..100 {
+        let enclave = TestReplicas::without_ratchet(|_| {});
+        let run_aggregator = async |aggregator_index| {
+            let mut links = enclave.to_links();
+            for (replica_index, link) in (0..).zip(&mut links) {
+                *link = delay_link(link.clone(), [seed, aggregator_index, replica_index]);
+            }
+            let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
+            let probing =
+                async { while quorum.probe_replicas().await.iter().any(Result::is_err) {} };
+            tokio::join!(quorum.generate_ratchet(), probing).0.unwrap();
+        };
+        join_all((0..3).map(run_aggregator)).await;
+        assert_all_vote(&enclave).await;
+        assert_eq!(
+            (enclave.replicas).map(|replica| fetch_status(&replica).unwrap().ratchet_export_count),
+            [0; 4],
+            "seed {seed}"
+        );
+    }
+}

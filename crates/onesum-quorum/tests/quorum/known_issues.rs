@@ -1,6 +1,5 @@
 //! Promises that the README's known issues break. Each test panics at its promise's assertion.
 
-use futures::future::join_all;
 use onesum_crypto::testing::MemoryUpload;
 use onesum_crypto::{RunningSum, check_batch};
 use onesum_enclave::{Sealer, Secret};
@@ -8,35 +7,9 @@ use onesum_protocol::testing::prepare_oversized_submission;
 use onesum_protocol::{
     MaskedSum, Round, RoundChallenge, RoundSecretKey, Submission, encode_sum, sum_commitments,
 };
-use onesum_quorum::Quorum;
 use onesum_quorum::testing::{TestReplicas, share_members};
 
 use crate::harness::*;
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a first start exports the ratchet")]
-async fn a_first_start_without_faults_exports_no_ratchet() {
-    for seed in 0..100 {
-        let enclave = TestReplicas::without_ratchet(|_| {});
-        let run_aggregator = async |aggregator_index| {
-            let mut links = enclave.to_links();
-            for (replica_index, link) in (0..).zip(&mut links) {
-                *link = delay_link(link.clone(), [seed, aggregator_index, replica_index]);
-            }
-            let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
-            let probing =
-                async { while quorum.probe_replicas().await.iter().any(Result::is_err) {} };
-            tokio::join!(quorum.generate_ratchet(), probing).0.unwrap();
-        };
-        join_all((0..3).map(run_aggregator)).await;
-        assert_all_vote(&enclave).await;
-        assert_eq!(
-            (enclave.replicas).map(|replica| fetch_status(&replica).unwrap().ratchet_export_count),
-            [0; 4],
-            "known issue: a first start exports the ratchet, with seed {seed}"
-        );
-    }
-}
 
 /// Adds `submissions` as a hostile aggregator can.
 fn sum_without_validation(round: &Round, submissions: &[Submission]) -> MaskedSum {

@@ -114,3 +114,54 @@ async fn replacement_that_cannot_become_a_voter_does_not_supersede_the_original(
     let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
     assert_eq!(decide_outcome(&quorum, &abort).await, abort);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_return_to_their_former_hosts_form_no_quorum() {
+    for replaced_at_once in [1, 2] {
+        let (enclave, _, round) = start_round().await;
+        let mut replicas = enclave.replicas.clone();
+        for first_index in (0..4).step_by(replaced_at_once) {
+            for replica in &mut replicas[first_index..][..replaced_at_once] {
+                replica.stop();
+                *replica = replica.start_replacement();
+            }
+            if replaced_at_once == 2 {
+                replicas[first_index + 1].declare_predecessor_stopped();
+            }
+            let quorum = connect_to(&enclave, &replicas);
+            quorum.probe_replicas().await;
+            assert!(quorum.probe_replicas().await.iter().all(Result::is_ok));
+        }
+        let abort = build_abort(&round, AbortReason::TooFewMembers, 0);
+        decide_outcome(&connect_to(&enclave, &replicas), &abort).await;
+
+        for start_process in [
+            TestReplica::restart,
+            TestReplica::reboot,
+            TestReplica::declare_predecessor_stopped,
+        ] {
+            (enclave.replicas.iter()).for_each(|replica| start_process(replica));
+            let quorum = enclave.connect();
+            quorum.probe_replicas().await;
+            let states = quorum.probe_replicas().await;
+            assert!(states.iter().flatten().count() < 3, "{states:?}");
+            assert_eq!(states[..2], [const { Err(ReplicaError::Replaced) }; 2]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_can_return_to_its_former_host() {
+    let (enclave, quorum, _) = start_round().await;
+    let mut replicas = enclave.replicas.clone();
+    replicas[0] = replicas[0].start_replacement();
+    replicas[0].declare_predecessor_stopped();
+    assert!(
+        connect_without(&enclave, &replicas, 3)
+            .probe_replicas()
+            .await[0]
+            .is_ok()
+    );
+    enclave.replicas[0].restart();
+    assert!(quorum.probe_replicas().await[0].is_ok());
+}

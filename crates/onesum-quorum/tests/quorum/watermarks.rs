@@ -97,6 +97,25 @@ async fn replacement_inherits_the_watermarks_up_to_its_registration() {
     assert_eq!(states.swap_remove(0).unwrap().watermarks, [high]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn reverted_replica_adopts_the_watermarks_of_the_peers_that_confirm_it() {
+    let (enclave, quorum, _) = start_round().await;
+    let [low, high] = [5, 9].map(|count| sign_watermark(ROUND, count));
+    let mut snapshots = Vec::new();
+    for (expected, new) in [(None, &low), (Some(low.statement), &high)] {
+        for index in 0..3 {
+            let swap = quorum.swap_watermark(index, expected, new.clone());
+            swap.await.unwrap();
+        }
+        snapshots.push(enclave.replicas[0].take_snapshot());
+    }
+    enclave.replicas[0].roll_back(&snapshots[0]);
+    enclave.replicas[0].reboot();
+    let state = quorum.probe_replicas().await.swap_remove(0).unwrap();
+    assert_eq!(state.unconfirmed_start, None);
+    assert_eq!(state.watermarks, [high]);
+}
+
 fn sign_watermark(round: RoundNumber, count: u32) -> Signed<Watermark> {
     let watermark = Watermark {
         task_digest: Digest::default(),

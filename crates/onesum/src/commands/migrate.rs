@@ -69,6 +69,14 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
     }
     let show_path = |name| directory.join(name).display().to_string();
     let trust_path = show_path(layout::TRUST_FILE);
+    if matches!(report.old_release, Release::V0_2 | Release::V0_3) {
+        print_line(
+            "After the start, results wait for min_member_count devices, as after a reboot. If no replica's disk was reverted to a snapshot, `onesum confirm` ends that.",
+        )?;
+    }
+    if report.needs_recovery {
+        print_line("After the start, run `onesum recover`: the task takes no upload until then.")?;
+    }
     print_line(match report.old_release {
         Release::V0_1 => format!(
             "Uploads continue in round {}, once all four replicas are up. Start every node, and give {trust_path} to every device.\n\

@@ -12,7 +12,7 @@ use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory from `onesum init`; its nodes may be running
+    /// The directory from `onesum init`; on separate hosts, its etcd members and replicas must be running
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// An owner's key that is not in DIR/authority; two are needed in all

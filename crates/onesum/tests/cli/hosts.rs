@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use onesum_protocol::api::CURRENT_ROUND_PATH;
+use onesum_testing::wait_until;
+use rustix::process::Signal;
 
 use crate::support::{Workspace, list_files, probe_url};
 
@@ -221,4 +223,33 @@ fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
     let setting = "[aggregator]\nkey_prefix = \"other/\"\n";
     edit_file("task/authority/deployment.toml", "[aggregator]\n", setting);
     assert!((workspace.expect_success("recover task --force")).contains("Epoch 1"));
+}
+
+#[test]
+fn recovery_generates_the_keys_itself_and_leaves_no_permit_in_the_ledger() {
+    let workspace = create_hosts();
+    let start_host = |name: &str| workspace.start_supervisor(&format!("task/hosts/{name}"));
+    let mut supervisors = HOST_NAMES.map(start_host);
+    for supervisor in &mut supervisors {
+        supervisor.wait_until_ready();
+    }
+    supervisors[6].stop(Signal::TERM);
+    workspace.expect_failure("recover task --force", 1, "replica 3 does not answer");
+    let output = workspace.expect_success("recover task --force --without-replica 3");
+    assert!(output.contains("Epoch 1 "), "{output}");
+
+    let trust = workspace.read_trust();
+    let url = format!("https://127.0.1.1:{}", workspace.get_base_port());
+    let client = workspace.build_client(vec![url.parse().unwrap()]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until("the new epoch's first round opens", || {
+        (runtime.block_on(client.fetch_open_round()))
+            .is_ok_and(|open| open.round.task().digest() != trust.task.digest())
+    });
+    let etcd_directory = workspace.resolve("task/hosts/host-a/etcd-0");
+    let has_permit = |path| {
+        let contents = fs::read(path).unwrap_or_default();
+        contents.windows(13).any(|bytes| bytes == b"onesum/permit")
+    };
+    assert!(!list_files(&etcd_directory).into_iter().any(has_permit));
 }

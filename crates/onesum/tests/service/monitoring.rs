@@ -35,15 +35,6 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
     let mut service = Service::start(build_options(Backend::Cluster)).await;
     service.run_operator_command("close 1");
     service.expect_abort(1, AbortReason::TooFewMembers).await;
-    // A replica that missed the generation of the ratchet gets it from a peer. None does later.
-    let mut replicas = Vec::new();
-    wait_until_async("every replica votes", async || {
-        replicas = service.fetch_status().await.replicas;
-        (replicas.iter()).all(|replica| replica.error.is_none() && replica.next_round.is_some())
-    })
-    .await;
-    let export_count = replicas[0].ratchet_export_count.unwrap();
-    let export_sample = format!("onesum_replica_ratchet_exports{{replica=\"0\"}} {export_count}\n");
     service.kill_nodes(&["enclave-3", "store-1", "etcd-2"]);
     let mut metrics = String::new();
     for sample in [
@@ -53,7 +44,7 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
         r#"onesum_store_up{store="1"} 0"#,
         r#"onesum_ledger_member_up{member="2"} 0"#,
         r#"onesum_ledger_member_up{member="0"} 1"#,
-        &export_sample,
+        r#"onesum_replica_ratchet_exports{replica="0"} 0"#,
         r#"onesum_error_replies_total{code="overloaded"} 0"#,
         "process_start_time_seconds ",
         "onesum_ready 1",

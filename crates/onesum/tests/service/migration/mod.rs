@@ -76,6 +76,7 @@ fn open_service(workspace: Workspace) -> Service {
 async fn start_service(workspace: Workspace) -> Service {
     let mut service = open_service(workspace);
     service.start_nodes().await;
+    service.run_operator_command("confirm");
     service
 }
 

@@ -305,12 +305,7 @@ async fn start_on_restored_ledger(is_old_key_retired: bool) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a round that lost members stays open")]
 async fn retired_receipt_key_hides_no_restore_from_before_the_migration() {
     assert_eq!(start_on_restored_ledger(false).await, 3);
-    let open_round = start_on_restored_ledger(true).await;
-    assert_eq!(
-        open_round, 3,
-        "known issue: a round that lost members stays open"
-    );
+    assert_eq!(start_on_restored_ledger(true).await, 3);
 }

@@ -176,6 +176,8 @@ async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
         command.output().unwrap().status.success()
     });
     service.start_nodes().await;
+    assert!(service.fetch_status().await.delay_reason.is_some());
+    service.run_operator_command("confirm");
     let workspace = &service.workspace;
     workspace.expect_success(
         "verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",
