@@ -104,11 +104,8 @@ impl Deployment {
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
     }
 
-    /// Returns the directory of an aggregator whose config is in the deployment's directory.
     pub(crate) fn find_aggregator_directory(&self) -> Option<PathBuf> {
-        (self.spec.topology.select_nodes(Role::Aggregator))
-            .map(|node| node.resolve_directory(&self.directory))
-            .find(|directory| directory.join(layout::CONFIG_FILE).exists())
+        self.spec.find_aggregator_directory(&self.directory)
     }
 
     fn check_new_store(&self, location: &Location) -> Result<(), ClusterError> {
@@ -244,6 +241,13 @@ pub(crate) struct StagingLimits {
 }
 
 impl DeploymentSpec {
+    /// Returns the directory of an aggregator whose config is in the deployment's `directory`.
+    pub fn find_aggregator_directory(&self, directory: &Path) -> Option<PathBuf> {
+        (self.topology.select_nodes(Role::Aggregator))
+            .map(|node| node.resolve_directory(directory))
+            .find(|directory| directory.join(layout::CONFIG_FILE).exists())
+    }
+
     pub fn describe_node(&self, placement: &Placement) -> Result<Node, ClusterError> {
         let uses_tls = placement.role != Role::Aggregator || self.aggregator.tls;
         let ports = std::iter::once(placement.port).chain(placement.peer_port);

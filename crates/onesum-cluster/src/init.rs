@@ -115,6 +115,17 @@ impl InitOptions {
         let spec: DeploymentSpec = files::read_toml(&authority.join(layout::DEPLOYMENT_FILE))?;
         let trust = files::read_trust(directory)?;
         let task = trust.task.parameters();
+        // The operator may have edited a config. Those on separate hosts are out of reach.
+        let config_path = (spec.find_aggregator_directory(directory))
+            .map(|directory| directory.join(layout::CONFIG_FILE));
+        let settings = match config_path {
+            Some(path) => files::read_toml(&path)?,
+            None => RoundSettings {
+                round_seconds: spec.aggregator.round_seconds,
+                commit_interval_ms: Some(spec.aggregator.commit_interval_ms),
+                retained_rounds: Some(spec.aggregator.retained_rounds),
+            },
+        };
         Ok(Self {
             dimension: task.dimension,
             value_bits: task.value_bits,
@@ -124,9 +135,9 @@ impl InitOptions {
             selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
             schema_digest: task.schema_digest,
             has_models: trust.has_models,
-            round_seconds: spec.aggregator.round_seconds,
-            commit_interval_ms: spec.aggregator.commit_interval_ms,
-            retained_rounds: spec.aggregator.retained_rounds,
+            round_seconds: settings.round_seconds,
+            commit_interval_ms: (settings.commit_interval_ms).unwrap_or(DEFAULT_COMMIT_INTERVAL_MS),
+            retained_rounds: settings.retained_rounds.unwrap_or(DEFAULT_RETAINED_ROUNDS),
             tls: spec.aggregator.tls,
             enrolment_key: Some(authority.join(layout::ENROLMENT_KEY_FILE)),
             ..Self::DEFAULT
@@ -142,6 +153,14 @@ impl InitOptions {
             self.norm_bound,
         )?)
     }
+}
+
+/// The keys of an aggregator's config that a new task takes over. Every release has had them.
+#[derive(serde::Deserialize)]
+struct RoundSettings {
+    round_seconds: u32,
+    commit_interval_ms: Option<u64>,
+    retained_rounds: Option<u64>,
 }
 
 impl Default for InitOptions {

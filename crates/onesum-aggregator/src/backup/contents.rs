@@ -17,7 +17,7 @@ const CONCURRENT_COPY_COUNT: usize = 4;
 /// What a backup or a restore copied.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupReport {
-    /// The last round whose certificate the destination holds.
+    /// The last round that the backup covers. An unfinished backup may have added parts of later ones.
     pub last_round: Option<RoundNumber>,
     /// The blobs of which the destination had no intact copy.
     pub copied_count: usize,
@@ -115,7 +115,9 @@ impl Contents {
                 && !parse_round(name).is_some_and(|one| manifest.is_lost(one))
         });
         BackupReport {
-            last_round: self.list_outcomes(task).map(Outcome::round).max(),
+            last_round: (self.list_outcomes(task).map(Outcome::round))
+                .filter(|&round| round < manifest.pending_round)
+                .max(),
             copied_count: self.copied_count,
             revoked_count: manifest.decisions.list_revoked_devices().len(),
             unreadable,

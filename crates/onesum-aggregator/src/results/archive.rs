@@ -197,7 +197,7 @@ impl Archive {
         round: RoundNumber,
         digest: Digest,
     ) -> Result<Bytes> {
-        let read = async {
+        let read_file = || async {
             match self.blobs.get(&build_result_name(round, digest)).await {
                 Err(BlobError::NotFound(_)) => Err(self.explain_missing_result(round).await?),
                 result => Ok(result?),
@@ -206,27 +206,30 @@ impl Archive {
         if is_recent(head, round) {
             return Ok(self
                 .recent_files
-                .try_get_with::<_, AggregatorError>(digest, read)
+                .try_get_with::<_, AggregatorError>(digest, read_file())
                 .await?);
         }
-        let load = async {
+        let load_file = || async {
             // The cache evicts lazily, and a file that it has yet to evict still holds a permit.
             self.old_files.run_pending_tasks().await;
             let permit = Arc::clone(&self.old_file_permits)
                 .try_acquire_owned()
                 .map_err(|_| AggregatorError::TooManyOldDownloads)?;
             let bytes = Bytes::from_owner(OldFile {
-                bytes: read.await?,
+                bytes: read_file().await?,
                 _permit: permit,
             });
             Ok(OldFileSlot::new(Some(bytes).into()))
         };
-        let slot = self
-            .old_files
-            .try_get_with::<_, AggregatorError>(digest, load)
-            .await?;
-        // The slot is empty only if concurrent loads of other old files have already evicted it.
-        (slot.lock().clone()).ok_or(AggregatorError::TooManyOldDownloads)
+        // A hit can run the pending eviction of its own file. A file that was just loaded is evicted
+        // only by concurrent loads of other old files.
+        for _ in 0..2 {
+            let lookup = (self.old_files).try_get_with::<_, AggregatorError>(digest, load_file());
+            if let Some(bytes) = lookup.await?.lock().clone() {
+                return Ok(bytes);
+            }
+        }
+        Err(AggregatorError::TooManyOldDownloads)
     }
 
     /// Explains why every store lacks a file of `round`. The round may have expired since the request's

@@ -238,7 +238,17 @@ async fn an_auditor_that_reads_many_old_rounds_in_turn_is_never_refused() {
         cluster.close_round().await;
     }
     cluster.fetch_outcome(&node, RoundNumber(ROUND_COUNT)).await;
-    for round in (1..ROUND_COUNT).cycle().take(200).map(RoundNumber) {
-        node.get(&api::build_members_path(round)).await.unwrap();
+    let read_members = async |round| node.get(&api::build_members_path(RoundNumber(round))).await;
+    for round in (1..ROUND_COUNT).cycle().take(200) {
+        read_members(round).await.unwrap();
+    }
+    // One length is the cache's capacity plus one. After a pause, a hit runs the eviction of its own file.
+    for length in 2..=5 {
+        let rounds = 5 * length..6 * length;
+        for round in rounds.clone() {
+            read_members(round).await.unwrap();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        read_members(rounds.start).await.unwrap();
     }
 }

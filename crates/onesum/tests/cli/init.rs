@@ -237,6 +237,21 @@ fn task_from_an_earlier_deployment_keeps_every_setting_that_is_not_given() {
 }
 
 #[test]
+fn task_from_an_earlier_deployment_has_its_edited_round_settings() {
+    let workspace = Workspace::with_deployment("--round-seconds 77");
+    let path = "task/aggregator-0/config.toml";
+    let config = (workspace.read_text(path))
+        .replace("round_seconds = 77", "round_seconds = 600")
+        .replace("retained_rounds = 480", "retained_rounds = 10000");
+    workspace.write_file(path, config);
+    workspace.expect_success("init next --from task --base-port 7500");
+    let config = workspace.read_text("next/aggregator-0/config.toml");
+    for line in ["round_seconds = 600\n", "retained_rounds = 10000\n"] {
+        assert!(config.contains(line), "{config}");
+    }
+}
+
+#[test]
 fn task_from_a_deployment_with_a_schema_needs_a_schema() {
     let workspace = Workspace::new();
     onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));

@@ -83,6 +83,33 @@ async fn restore_names_the_rounds_that_a_partial_copy_lacks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_reports_no_round_of_a_failed_backup() {
+    let mut service = start_with_finished_rounds(1).await;
+    service.run_operator_command("backup saved");
+    for round in 2..=3 {
+        abort_empty_round(&service, round).await;
+    }
+    service.kill_nodes(&AGGREGATORS);
+    // A store whose `results` is a file fails the backup after it has saved the latest certificate.
+    for index in 0..3 {
+        let path = (service.workspace).resolve(format!("task/storage/blobs-{index}/results"));
+        fs::remove_dir_all(&path).unwrap();
+        fs::write(path, "").unwrap();
+    }
+    service.expect_operator_failure("backup saved", "");
+    assert!(
+        service
+            .workspace
+            .resolve("saved/blobs/outcomes/0/3")
+            .exists()
+    );
+
+    lose_storage(&mut service);
+    let output = service.run_operator_command("restore saved");
+    assert!(output.contains("last round: 1\n"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backup_reports_a_round_that_every_store_lost() {
     let mut service = start_with_finished_rounds(3).await;
     service.run_operator_command("repair");
