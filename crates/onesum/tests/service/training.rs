@@ -238,6 +238,35 @@ async fn requests_to_the_origin_of_a_cache_do_not_grow_with_the_phones() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
+    let service = Service::start(InitOptions {
+        tls: true,
+        ..build_options(Backend::Local)
+    })
+    .await;
+    let origin_port = service.cluster.get_aggregator_urls()[0].port().unwrap();
+    let cache = Cache::start(service.cluster.get_directory(), origin_port, 1).unwrap();
+    let trust = service.cluster.get_trust();
+    let url = (cache.url).join(&(trust.build_base_path().unwrap() + CHECK_IN_PATH));
+    let (http, url) = (build_http_client(trust), url.unwrap());
+    let fetch_status = async || http.get(url.clone()).send().await.unwrap().status();
+    wait_until_async("the cache has a check-in", async || {
+        fetch_status().await == 200
+    })
+    .await;
+
+    service.cluster.pause(AGGREGATORS[0]).unwrap();
+    let pause_time = Instant::now();
+    // Every request gets the expired reply until the one that refreshes it has failed.
+    wait_until_async("the refresh has failed", async || {
+        fetch_status().await != 200
+    })
+    .await;
+    // The default timeout of nginx is twice this.
+    assert!(pause_time.elapsed() < Duration::from_secs(30));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn server_that_sends_one_device_another_model_gets_no_sum_with_that_device() {
     let mut service = start_service(InitOptions {
         tls: true,
