@@ -37,7 +37,7 @@ async fn record_round() -> Vec<Exchange> {
 
     let query = build_query(&fixture, &round, &RoundChallenge::new(&round, &[2; 32]), 0);
     quorum
-        .fetch_validation_reply(&query, &[1, 2, 3])
+        .fetch_validation_reply(|_| &query, &[1, 2, 3])
         .await
         .unwrap();
     let members = share_members(&build_entries(&fixture, &round, 0..1_025));

@@ -32,11 +32,13 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
                 .map(|update| prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body))
         })?;
         cost.upload_bytes += body.len();
-        let mut validator = Validator::new(&challenge, UPLOAD_ID, &claim);
+        let mut validator = Validator::with_challenges([&challenge; 4], UPLOAD_ID, &claim);
         measure_cpu(&mut cost.server, || validator.update(&body));
         let header = validator.header().context("the header is damaged")?;
         let reply = measure_cpu(&mut cost.trusted, || {
             key_sum.add_seed(&seed);
+            // Two replicas answer.
+            RESPONDER.answer_query(&round, UPLOAD_ID, &seed, header, &CHALLENGE_SEED)?;
             RESPONDER.answer_query(&round, UPLOAD_ID, &seed, header, &CHALLENGE_SEED)
         })?;
         let proven = measure_cpu(&mut cost.server, || {

@@ -266,7 +266,14 @@ impl Participant {
                 {
                     return Ok(self.request_lookup(cursor, ticket));
                 }
-                ticket.interpret_reply(&trust, &*self.open_device()?, status, &body)
+                match ticket.interpret_reply(&trust, &*self.open_device()?, status, &body) {
+                    Err(ClientError::RoundInGap(gap))
+                        if (self.witnesses).has_witnessed_outcome(&trust.task, gap.round)? =>
+                    {
+                        Err(gap.to_lost_outcome().into())
+                    }
+                    step => step,
+                }
             }
             Err(error) => Err(ClientError::Reply(error)),
         };

@@ -94,7 +94,7 @@ async fn measure_validation(cluster: &Cluster, quorum: &Quorum, round: &Round) {
         .into_par_iter()
         .map(|device_index| build_query(fixture, round, &challenge, device_index))
         .collect();
-    let fetch_reply = |query| quorum.fetch_validation_reply(query, &[1, 2, 3]);
+    let fetch_reply = |query| quorum.fetch_validation_reply(move |_| query, &[1, 2, 3]);
     let start = Instant::now();
     fetch_reply(&queries[0]).await.unwrap();
     let first_time = start.elapsed();

@@ -42,7 +42,7 @@ async fn largest_task_runs_locked_under_the_default_limit() {
             let challenge = RoundChallenge::new(&round, &[seed_byte; 32]);
             build_query(&cluster.fixture, &round, &challenge, 0)
         });
-        let fetch_reply = |query| quorum.fetch_validation_reply(query, &[1, 2, 3]);
+        let fetch_reply = |query| quorum.fetch_validation_reply(move |_| query, &[1, 2, 3]);
         let burst = queries.iter().flat_map(|query| [query; 2 * WORKER_COUNT]);
         for result in join_all(burst.map(fetch_reply)).await {
             assert_ne!(result.unwrap().1, ValidationReply::InvalidTag);

@@ -125,7 +125,7 @@ async fn replica_that_cannot_store_its_state_answers_queries_but_does_not_vote()
         0,
     );
     let (replica_index, _) = quorum
-        .fetch_validation_reply(&query, &[1, 2, 3])
+        .fetch_validation_reply(|_| &query, &[1, 2, 3])
         .await
         .unwrap();
     assert_eq!(replica_index, 0);

@@ -1,6 +1,6 @@
-//! The exchange by which an aggregator and one enclave replica validate an upload.
+//! The exchange by which an aggregator and an enclave replica validate an upload.
 //!
-//! A device that learns a query or a reply can pass validation with any upload, so both are
+//! A device that learns a query or a reply can pass that replica's check with any upload, so both are
 //! zeroized on drop and never printed.
 
 use std::fmt;
@@ -13,7 +13,10 @@ use onesum_crypto::{
 use zeroize::ZeroizeOnDrop;
 
 use crate::encapsulation::build_upload_id;
-use crate::{DeviceId, Encapsulation, ModelDigest, Round, RoundNumber, RoundSecretKey, ValidEntry};
+use crate::{
+    DeviceId, Encapsulation, ModelDigest, REPLICA_COUNT, Round, RoundNumber, RoundSecretKey,
+    ValidEntry,
+};
 
 /// An aggregator's secret for one round. It does not depend on the round's model.
 #[derive(Clone)]
@@ -40,13 +43,7 @@ impl RoundChallenge {
 
     /// Creates the validator of the body that `valid_entry` signed.
     pub fn create_validator(&self, valid_entry: &ValidEntry) -> Validator {
-        let entry = valid_entry.entry();
-        let claim = UploadClaim {
-            body_digest: entry.body_digest.0,
-            commitment: valid_entry.commitment(),
-        };
-        let id = build_upload_id(entry.device_id(), &entry.encapsulation);
-        Validator::new(&self.challenge, &id, &claim)
+        create_validator([&self.challenge], valid_entry)
     }
 
     /// Builds the query for an upload, as soon as [`Validator::header`] returns its `header`.
@@ -61,18 +58,66 @@ impl RoundChallenge {
         }
     }
 
-    /// Checks the proof of `upload`. A faulty replica also causes a failure, so repeat the check
-    /// with a second replica's reply before refusing the device.
+    /// Checks the proof of `upload`. The verdict is only as good as the replica that replied.
     pub fn check_reply(
         &self,
         upload: &ReceivedUpload,
         reply: &ValidationReply,
     ) -> Result<ProvenUpload, InvalidUpload> {
+        upload.check_reply(&self.parse_reply(reply)?)
+    }
+
+    fn parse_reply(&self, reply: &ValidationReply) -> Result<Reply, InvalidUpload> {
         let ValidationReply::Share(bytes) = reply else {
             return Err(InvalidUpload::Proof);
         };
-        upload.check_reply(&Reply::from_bytes(&self.layout, bytes).ok_or(InvalidUpload::Proof)?)
+        Reply::from_bytes(&self.layout, bytes).ok_or(InvalidUpload::Proof)
     }
+}
+
+/// An independent challenge for each replica, by index. What one replica or its launcher sees then
+/// helps no device to pass the check of another.
+#[derive(Clone)]
+pub struct ReplicaChallenges(pub [RoundChallenge; REPLICA_COUNT]);
+
+impl ReplicaChallenges {
+    /// Creates a validator whose upload can be checked with any replica's reply.
+    pub fn create_validator(&self, valid_entry: &ValidEntry) -> Validator {
+        create_validator(self.0.each_ref().map(|own| &own.challenge), valid_entry)
+    }
+
+    /// Builds each replica's query. Never send it to another.
+    pub fn build_queries(
+        &self,
+        valid_entry: &ValidEntry,
+        header: &Header,
+    ) -> [ValidationQuery; REPLICA_COUNT] {
+        (self.0.each_ref()).map(|own| own.build_query(valid_entry, header))
+    }
+
+    /// Checks the proof of `upload`, from [`Self::create_validator`], with one replica's reply.
+    pub fn check_reply(
+        &self,
+        upload: &ReceivedUpload,
+        replica_index: u8,
+        reply: &ValidationReply,
+    ) -> Result<ProvenUpload, InvalidUpload> {
+        let index = usize::from(replica_index);
+        upload.check_reply_under(index, &self.0[index].parse_reply(reply)?)
+    }
+}
+
+fn create_validator<const COUNT: usize>(
+    challenges: [&Challenge; COUNT],
+    valid_entry: &ValidEntry,
+) -> Validator {
+    let entry = valid_entry.entry();
+    let claim = UploadClaim {
+        body_digest: entry.body_digest.0,
+        commitment: valid_entry.commitment(),
+    };
+    let id = build_upload_id(entry.device_id(), &entry.encapsulation);
+    Validator::with_challenges(challenges, &id, &claim)
 }
 
 /// Asks a replica for its share of the checks of one upload.
@@ -101,7 +146,7 @@ impl fmt::Debug for ValidationQuery {
     }
 }
 
-/// A replica's answer to a [`ValidationQuery`]. Honest replicas give identical answers.
+/// A replica's answer to a [`ValidationQuery`]. Honest replicas give identical answers to one query.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub enum ValidationReply {
     /// The encoded [`Reply`], of at most 33 kB.

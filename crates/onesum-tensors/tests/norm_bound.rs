@@ -191,6 +191,25 @@ fn one_weight_scales_the_mean_by_under_a_percent_if_typical_weights_are_small() 
     );
 }
 
+/// So no check of an upload can end the known issue above, and keep the weighted mean.
+#[test]
+fn a_permitted_update_scales_the_mean_as_far_as_any_accepted_weight() {
+    let schema = build_schema(32, 60_000, None, 4);
+    let honest = encode_update(&schema, &[0.01; 4], 0, 600);
+    let compute_factor = |update: Vec<i32>, scale: f64| {
+        let sum: Vec<_> = (honest.iter().zip(update))
+            .map(|(&a, b)| i64::from(HONEST_COUNT) * i64::from(a) + (scale * f64::from(b)) as i64)
+            .collect();
+        decode_sum(&schema, &sum).0[0] / 0.01
+    };
+    let hostile_factor = compute_factor(encode_update(&schema, &[0.0; 4], 0, 60_000), -4.21);
+    let permitted_factor = compute_factor(encode_update(&schema, &[0.1; 4], 0, 60_000), 1.0);
+    assert!(
+        1.7 < hostile_factor && hostile_factor < permitted_factor,
+        "{hostile_factor}, {permitted_factor}"
+    );
+}
+
 #[test]
 fn only_a_large_model_trades_precision_for_upload_size() {
     // The float count, `max_weight` and `clip_norm`; then the expected bits and units of 10 kB.

@@ -440,3 +440,24 @@ fn a_lost_outcome_removes_a_stored_gap() {
         "outcome"
     );
 }
+
+#[test]
+fn a_pending_upload_to_a_witnessed_round_in_a_gap_is_not_refused() {
+    let app = App::create();
+    app.prepare(ROUND, &generate_update(1)).unwrap();
+    let mut service = recover_with_certificates_in_gap(&app.fixture);
+    let mut original = Service::new(&app.fixture, ROUND.next(), &service.outcomes);
+    original.find_round(&app).unwrap();
+    service.outcomes.clear();
+
+    let step = app.launch().resume_upload(ROUND.0).unwrap();
+    assert_error!(
+        service.run_transfer(&app, step),
+        ResultExpired,
+        "certificate"
+    );
+    assert_eq!(
+        app.launch().list_uploads().unwrap()[0].status,
+        UploadStatus::Expired
+    );
+}

@@ -1,14 +1,15 @@
-//! Checks an upload's proof with the help of one replica.
+//! Checks an upload's proof with the help of two replicas.
 //!
-//! A faulty replica also fails the check, so an upload is refused only after two have answered.
+//! One replica may lie in either direction, or tell a device its challenge. So each has its own
+//! challenge, and no verdict rests on one reply.
 
 use std::sync::Arc;
 
 use onesum_crypto::{Header, InvalidUpload, ProvenUpload, ReceivedUpload, Validator};
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::{
-    DeviceId, REPLICA_COUNT, Round, RoundChallenge, RoundNumber, SigningKey, ValidEntry,
-    ValidationQuery, ValidationReply,
+    DeviceId, REPLICA_COUNT, ReplicaChallenges, Round, RoundChallenge, RoundNumber, SigningKey,
+    ValidEntry, ValidationQuery,
 };
 use onesum_quorum::{Quorum, QuorumError};
 use parking_lot::Mutex;
@@ -21,7 +22,13 @@ use super::staging::{IndexedReply, SharedQuery, StartedQuery};
 use crate::metered::{CallMeter, CallMetrics};
 use crate::retry::{FailureLog, RETRY_INTERVAL};
 
-const CHALLENGE_SEED_CONTEXT: &str = "onesum v2 aggregator challenge seed";
+const CHALLENGE_SEED_CONTEXT: &str = "onesum v3 aggregator challenge seed";
+
+/// The replicas whose replies must pass. One of them is honest, and has kept its challenge secret.
+const REQUIRED_PASS_COUNT: usize = 2;
+
+/// After more failing replies than this, too few replicas are left to pass.
+const MAX_FAILURE_COUNT: usize = REPLICA_COUNT - REQUIRED_PASS_COUNT;
 
 pub(crate) struct Validation {
     quorum: Quorum,
@@ -29,13 +36,13 @@ pub(crate) struct Validation {
     faulty_reply_counts: IntCounterVec,
     query_meter: CallMeter,
     failures: FailureLog,
-    last_challenge: Mutex<Option<(RoundNumber, RoundChallenge)>>,
+    last_challenge: Mutex<Option<(RoundNumber, ReplicaChallenges)>>,
 }
 
 /// The validation of one upload.
 pub(crate) struct ProofCheck {
     validation: Arc<Validation>,
-    challenge: RoundChallenge,
+    challenge: ReplicaChallenges,
     entry: ValidEntry,
     query: SharedQuery,
 }
@@ -75,34 +82,56 @@ impl Validation {
         }
     }
 
-    /// All nodes derive the same challenge, so that a replica prepares for only one per round.
-    fn derive_challenge(&self, round: &Round) -> RoundChallenge {
-        let input = Zeroizing::new([*self.challenge_key.to_seed(), round.descriptor_digest().0]);
-        let seed = Zeroizing::new(blake3::derive_key(
-            CHALLENGE_SEED_CONTEXT,
-            input.as_flattened(),
-        ));
-        RoundChallenge::new(round, &seed)
+    /// All nodes derive the same challenges, so that a replica prepares for only one per round.
+    fn derive_challenge(&self, round: &Round) -> ReplicaChallenges {
+        ReplicaChallenges(std::array::from_fn(|replica_index| {
+            let input = Zeroizing::new([
+                *self.challenge_key.to_seed(),
+                round.descriptor_digest().0,
+                [replica_index as u8; 32],
+            ]);
+            let seed = blake3::derive_key(CHALLENGE_SEED_CONTEXT, input.as_flattened());
+            RoundChallenge::new(round, &Zeroizing::new(seed))
+        }))
     }
 
     async fn fetch_reply(
         &self,
-        query: &ValidationQuery,
+        queries: &[ValidationQuery; REPLICA_COUNT],
         excluded_indexes: &[u8],
     ) -> Result<IndexedReply, QuorumError> {
-        let call = self.quorum.fetch_validation_reply(query, excluded_indexes);
+        let select_query = |replica_index| &queries[usize::from(replica_index)];
+        let call = (self.quorum).fetch_validation_reply(select_query, excluded_indexes);
         self.query_meter.measure_call(call).await
     }
 
-    /// Reports the replicas whose reply differs from `correct_reply`.
-    fn report_faulty_replies(&self, replies: &[IndexedReply], correct_reply: &ValidationReply) {
-        for (replica_index, _) in replies.iter().filter(|(_, reply)| reply != correct_reply) {
-            self.quorum.record_wrong_reply(*replica_index);
+    /// Fetches the replies that a valid upload needs, and stops at a failure.
+    async fn prefetch_replies(
+        &self,
+        queries: &[ValidationQuery; REPLICA_COUNT],
+    ) -> Vec<IndexedReply> {
+        let (mut replies, mut asked_indexes) = (Vec::new(), Vec::new());
+        while replies.len() < REQUIRED_PASS_COUNT
+            && let Ok(reply) = self.fetch_reply(queries, &asked_indexes).await
+        {
+            asked_indexes.push(reply.0);
+            replies.push(reply);
+        }
+        replies
+    }
+
+    /// Reports the replicas whose replies contradict the verdict.
+    fn report_faulty_replies(&self, replica_indexes: &[u8]) {
+        for &replica_index in replica_indexes {
+            self.quorum.record_wrong_reply(replica_index);
             self.faulty_reply_counts
                 .with_label_values(&[replica_index.to_string()])
                 .inc();
             if self.failures.should_log("faulty reply") {
-                tracing::warn!(replica_index, "a replica gave a wrong validation reply");
+                tracing::warn!(
+                    replica_index,
+                    "a replica gave a wrong validation reply, or a device knows its challenge"
+                );
             }
         }
     }
@@ -118,16 +147,16 @@ impl ProofCheck {
         self.query = query;
     }
 
-    /// Queries a replica in the background, unless that has begun. Call it near the end of the body:
-    /// the reply then delays no receipt, and an upload that is abandoned earlier costs no query.
+    /// Queries the replicas in the background, unless that has begun. Call it near the end of the body:
+    /// the replies then delay no receipt, and an upload that is abandoned earlier costs no query.
     pub fn start_query(&mut self, header: &Header) {
         self.query.lock().get_or_insert_with(|| {
-            let query = self.challenge.build_query(&self.entry, header);
-            let (validation, sent_query) = (self.validation.clone(), query.clone());
-            let fetch = async move { validation.fetch_reply(&sent_query, &[]).await };
+            let queries = Arc::new(self.challenge.build_queries(&self.entry, header));
+            let (validation, sent_queries) = (self.validation.clone(), queries.clone());
+            let fetch = async move { validation.prefetch_replies(&sent_queries).await };
             StartedQuery {
-                query,
-                reply: AbortOnDropHandle::new(tokio::spawn(fetch)),
+                queries,
+                replies: AbortOnDropHandle::new(tokio::spawn(fetch)),
             }
         });
     }
@@ -142,25 +171,34 @@ impl ProofCheck {
         let started = (self.query.lock().take())
             .expect("an intact body has passed its header to start_query");
         let validation = &self.validation;
-        let mut first_reply = started.reply.await.ok();
-        let mut failing_replies: Vec<IndexedReply> = Vec::new();
-        while failing_replies.len() < REPLICA_COUNT {
-            let asked: Vec<_> = failing_replies.iter().map(|(index, _)| *index).collect();
-            let result = match first_reply.take() {
-                Some(result) => result,
-                None => validation.fetch_reply(&started.query, &asked).await,
+        let mut prefetched_replies = started.replies.await.unwrap_or_default();
+        let (mut passing_indexes, mut failing_indexes) = (Vec::new(), Vec::new());
+        while failing_indexes.len() <= MAX_FAILURE_COUNT {
+            let asked_indexes = [&passing_indexes[..], &failing_indexes].concat();
+            let result = match prefetched_replies.pop() {
+                Some(reply) => Ok(reply),
+                None => {
+                    validation
+                        .fetch_reply(&started.queries, &asked_indexes)
+                        .await
+                }
             };
             match result {
-                Ok((replica_index, reply)) => {
-                    let verdict = self.challenge.check_reply(&received, &reply);
-                    if verdict.is_ok() || failing_replies.iter().any(|(_, other)| *other == reply) {
-                        validation.report_faulty_replies(&failing_replies, &reply);
-                        return verdict.map_err(refuse);
+                Ok((index, reply)) => match self.challenge.check_reply(&received, index, &reply) {
+                    Ok(proven) if passing_indexes.len() + 1 == REQUIRED_PASS_COUNT => {
+                        validation.report_faulty_replies(&failing_indexes);
+                        return Ok(proven);
                     }
-                    failing_replies.push((replica_index, reply));
-                }
+                    Ok(_) => passing_indexes.push(index),
+                    Err(_) => failing_indexes.push(index),
+                },
                 // At most one replica is faulty, so one of the two replies was correct.
-                Err(_) if failing_replies.len() >= 2 => break,
+                Err(_) if failing_indexes.len() >= 2 => {
+                    return Err(RefusedUpload {
+                        is_confirmed: false,
+                        ..refuse(InvalidUpload::Proof)
+                    });
+                }
                 Err(error) => {
                     validation
                         .failures
@@ -169,10 +207,8 @@ impl ProofCheck {
                 }
             }
         }
-        Err(RefusedUpload {
-            is_confirmed: false,
-            ..refuse(InvalidUpload::Proof)
-        })
+        validation.report_faulty_replies(&passing_indexes);
+        Err(refuse(InvalidUpload::Proof))
     }
 }
 

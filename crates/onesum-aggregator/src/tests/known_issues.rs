@@ -3,20 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use futures::future::join_all;
 use onesum_crypto::ClippedUpdate;
 use onesum_crypto::testing::{Part, prepare_altered_upload};
-use onesum_enclave::message::{Call, Reply, Request};
-use onesum_protocol::testing::{Fault as UploadFault, sign_custom_upload};
-use onesum_protocol::{Document, Round, RoundChallenge, RoundNumber, ValidationReply, api};
+use onesum_protocol::testing::sign_custom_upload;
+use onesum_protocol::{Round, RoundNumber, api};
 use onesum_quorum::testing::TestReplicas;
-use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
 use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
-use tokio_util::sync::CancellationToken;
 
 use super::harness::{Cluster, Phone, TestNode, crash};
 use crate::blobs::CHECKPOINTS;
@@ -28,85 +23,6 @@ async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
         result => Some(result.is_ok()),
     })
     .await
-}
-
-/// The lying replica has the body of `accomplice`, and answers its query before the others do.
-struct CollusionLink {
-    replica: Arc<dyn ReplicaLink>,
-    is_lying: bool,
-    round: Round,
-    accomplice: Phone,
-    has_lied: CancellationToken,
-}
-
-#[async_trait]
-impl ReplicaLink for CollusionLink {
-    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
-        let mut link_reply = self.replica.send_request(request.clone()).await?;
-        let query = match Call::from_bytes(&request).unwrap().request {
-            Request::ValidateUpload(query) if query.device_id == self.accomplice.device.id() => {
-                query
-            }
-            _ => return Ok(link_reply),
-        };
-        if !self.is_lying {
-            self.has_lied.cancelled().await;
-            return Ok(link_reply);
-        }
-        let mut reply = Reply::from_bytes(&link_reply.frame).unwrap();
-        if let Reply::Validation(ValidationReply::Share(bytes)) = &mut reply {
-            let challenge_seed = *borsh::to_vec(&query).unwrap().last_chunk().unwrap();
-            let entry = self.round.validate_entry(&self.accomplice.entry).unwrap();
-            let mut validator =
-                RoundChallenge::new(&self.round, &challenge_seed).create_validator(&entry);
-            validator.update(&self.accomplice.body);
-            let mut share =
-                onesum_crypto::Reply::from_bytes(self.round.task().layout(), bytes).unwrap();
-            validator.finalize().unwrap().forge_reply(&mut share);
-            *bytes = share.to_bytes().to_vec();
-            link_reply.frame = reply.to_bytes().into();
-            self.has_lied.cancel();
-        }
-        Ok(link_reply)
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a lying replica aborts the round")]
-async fn one_lying_replica_and_one_device_abort_no_round() {
-    let cluster = Cluster::new(2);
-    let announcement = cluster
-        .enclave
-        .connect()
-        .fetch_announcement(RoundNumber::FIRST)
-        .await;
-    let round = announcement.unwrap().verify(cluster.trust()).unwrap();
-    let device = cluster.enclave.fixture.derive_device(0);
-    let accomplice = Phone::prepare_faulty(&round, device, UploadFault::WrongKey);
-    let (mut links, has_lied) = (cluster.enclave.to_links(), CancellationToken::new());
-    for (index, link) in links.iter_mut().enumerate() {
-        *link = Arc::new(CollusionLink {
-            replica: link.clone(),
-            is_lying: index == 0,
-            round: round.clone(),
-            accomplice: accomplice.clone(),
-            has_lied: has_lied.clone(),
-        });
-    }
-    let quorum = Quorum::with_links(cluster.trust().clone(), links);
-    let node = cluster
-        .spawn_node_with(|dependencies| dependencies.quorum = quorum)
-        .await;
-    let is_member = upload_until_verdict(&node, &accomplice).await;
-    let honest = cluster.fill_round(&node, 1_000).await;
-    cluster.close_round().await;
-    let outcome = cluster.fetch_outcome(&node, round.number()).await;
-    let reason = outcome.outcome().verdict.abort_reason();
-    assert!(
-        !is_member || reason.is_none(),
-        "known issue: a lying replica aborts the round with {reason:?}"
-    );
-    cluster.assert_published(&node, &honest).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

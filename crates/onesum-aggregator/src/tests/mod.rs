@@ -3,6 +3,7 @@
 
 mod admission;
 mod announcements;
+mod collusion;
 mod commits;
 mod crash_points;
 mod deadline;

@@ -14,8 +14,8 @@ use crate::pedersen::commit_fields;
 use crate::projection::project_rows;
 use crate::prover::write_proof;
 use crate::{
-    ClippedUpdate, Commitment, Header, KeySum, Layout, ProvenUpload, Restart, RoundParameters,
-    RoundResult, Seed, StagedUpload, UploadClaim, prepare_upload,
+    Challenge, ClippedUpdate, Commitment, Header, KeySum, Layout, ProvenUpload, Restart,
+    RoundParameters, RoundResult, Seed, StagedUpload, UploadClaim, prepare_upload,
 };
 
 /// If set, it receives each value that derives from a secret at the moment that it becomes public.
@@ -201,6 +201,30 @@ pub fn prepare_altered_upload(
         body_digest: writer.write_header(&seed, masked_digest),
         commitment,
     })
+}
+
+/// An `alter_part` for a zero update. It hides values of up to 2^60 in three blocks, where they cancel under `challenge`.
+pub fn hide_values_from_challenge(challenge: &Challenge, part: Part) {
+    let layout = &challenge.round.layout;
+    assert!(layout.block_count >= 3 && layout.slot_count >= 2);
+    let get_weight = |pair_index, block_index: usize| {
+        i64::from(challenge.get_block_weights(pair_index)[block_index % 3])
+    };
+    match part {
+        Part::Slots(slots) => {
+            for block_index in 0..3 {
+                // The cross product of both pairs' weights.
+                let value = get_weight(0, block_index + 1) * get_weight(1, block_index + 2)
+                    - get_weight(0, block_index + 2) * get_weight(1, block_index + 1);
+                let high = (value + (1 << (layout.slot_bits - 1))) >> layout.slot_bits;
+                let index = block_index * layout.slot_count * layout.block_length;
+                slots[index] = value - (high << layout.slot_bits);
+                slots[index + layout.block_length] = high;
+            }
+        }
+        Part::Noise(values) | Part::Projections(values) => values.fill(0),
+        _ => {}
+    }
 }
 
 /// Returns a tagged header for a simulated device that will drop out, without preparing a body.

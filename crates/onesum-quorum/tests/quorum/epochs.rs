@@ -104,7 +104,7 @@ async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up
         let peers: Vec<_> = (0..4)
             .filter(|index| *index != absent_index as u8)
             .collect();
-        let reply = quorum.fetch_validation_reply(&query, &peers).await;
+        let reply = quorum.fetch_validation_reply(|_| &query, &peers).await;
         assert!(!matches!(reply, Ok((_, ValidationReply::InvalidTag))));
         let watermark = Watermark {
             task_digest: round.task().digest(),

@@ -39,7 +39,7 @@ async fn a_replica_that_gave_a_wrong_reply_is_asked_last_for_30_seconds() {
     let query = build_first_query(&enclave, &round);
     quorum.record_wrong_reply(1);
     assert_eq!(count_replies(&quorum, &query).await[1], 0);
-    let reply = quorum.fetch_validation_reply(&query, &[0, 2, 3]).await;
+    let reply = quorum.fetch_validation_reply(|_| &query, &[0, 2, 3]).await;
     assert_eq!(reply.unwrap().0, 1);
     sleep(Duration::from_secs(30)).await;
     assert_eq!(count_replies(&quorum, &query).await, [10; 4]);
@@ -61,7 +61,7 @@ async fn every_query_at_a_hung_replica_is_hedged_without_waiting_for_a_budget() 
     let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
     let (query, start) = (build_first_query(&enclave, &round), Instant::now());
     enclave.replicas[2].set_paused(true);
-    let replies = join_all((0..32).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
+    let replies = join_all((0..32).map(|_| quorum.fetch_validation_reply(|_| &query, &[]))).await;
     assert!(replies.iter().all(Result::is_ok));
     // Its eight queries hedge one after another, and a call takes under 16 ms.
     assert!(start.elapsed() < Duration::from_millis(250 + 8 * 16));
@@ -75,7 +75,7 @@ async fn excluded_replicas_are_not_asked_even_if_all_others_fail() {
     let mut replies = Vec::new();
     for (expected_index, excluded) in [(0, [1, 2, 3]), (1, [0, 2, 3]), (2, [0, 1, 3])] {
         let (index, reply) = quorum
-            .fetch_validation_reply(&query, &excluded)
+            .fetch_validation_reply(|_| &query, &excluded)
             .await
             .unwrap();
         assert_eq!(index, expected_index);
@@ -86,7 +86,7 @@ async fn excluded_replicas_are_not_asked_even_if_all_others_fail() {
     enclave.replicas[2].stop();
     enclave.replicas[3].set_paused(true);
     let error = quorum
-        .fetch_validation_reply(&query, &[0, 1])
+        .fetch_validation_reply(|_| &query, &[0, 1])
         .await
         .unwrap_err();
     assert!(
@@ -104,7 +104,7 @@ async fn burst_of_queries_is_queued_and_delays_no_decision() {
         let links = enclave.to_links().map(|link| delay_link(link, [1; 3]));
         let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
         let (query, start) = (build_first_query(&enclave, &round), Instant::now());
-        let queries = (0..query_count).map(|_| quorum.fetch_validation_reply(&query, &[]));
+        let queries = (0..query_count).map(|_| quorum.fetch_validation_reply(|_| &query, &[]));
         let decision = async {
             decide_outcome(&quorum, &build_abort(&round, StorageLost, 0)).await;
             start.elapsed()
@@ -124,7 +124,8 @@ async fn queued_queries_time_out_while_every_replica_hangs() {
     for replica in &enclave.replicas {
         replica.set_paused(true);
     }
-    let results = join_all((0..1_000).map(|_| quorum.fetch_validation_reply(&query, &[]))).await;
+    let results =
+        join_all((0..1_000).map(|_| quorum.fetch_validation_reply(|_| &query, &[]))).await;
     assert!(matches!(results[999], Err(QuorumError::QueryTimeout(_))));
     assert!(start.elapsed() < Duration::from_secs(41));
 }
@@ -140,12 +141,15 @@ async fn hedges_to_overloaded_replicas_have_one_budget_at_any_node_count() {
         let send_queries = async |query_count| {
             let quorums = quorums.iter().cycle().take(query_count);
             let replies =
-                join_all(quorums.map(|quorum| quorum.fetch_validation_reply(&query, &[])));
+                join_all(quorums.map(|quorum| quorum.fetch_validation_reply(|_| &query, &[])));
             assert!(replies.await.iter().all(Result::is_ok));
         };
         // A long period of light load, in which no aggregator may save up hedges.
         for quorum in quorums.iter().cycle().take(300 * aggregator_count) {
-            quorum.fetch_validation_reply(&query, &[]).await.unwrap();
+            quorum
+                .fetch_validation_reply(|_| &query, &[])
+                .await
+                .unwrap();
         }
         counts.sent.store(0, Ordering::Relaxed);
         counts.served.store(0, Ordering::Relaxed);
@@ -168,7 +172,7 @@ async fn abandoned_queries_are_withdrawn_from_the_replicas() {
     let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
     let links = counts.wrap_links(&enclave, &query).await;
     let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
-    let queries = join_all((0..32).map(|_| quorum.fetch_validation_reply(&query, &[])));
+    let queries = join_all((0..32).map(|_| quorum.fetch_validation_reply(|_| &query, &[])));
     assert!(timeout(SERVICE_TIME / 2, queries).await.is_err());
     sleep(Duration::from_secs(10)).await;
     assert_eq!(counts.served.load(Ordering::Relaxed), 4);
@@ -224,7 +228,10 @@ fn build_first_query(enclave: &TestReplicas, round: &Round) -> ValidationQuery {
 async fn count_replies(quorum: &Quorum, query: &ValidationQuery) -> [u32; 4] {
     let mut reply_counts = [0; 4];
     for _ in 0..40 {
-        let (index, _) = quorum.fetch_validation_reply(query, &[]).await.unwrap();
+        let (index, _) = quorum
+            .fetch_validation_reply(move |_| query, &[])
+            .await
+            .unwrap();
         reply_counts[usize::from(index)] += 1;
     }
     reply_counts

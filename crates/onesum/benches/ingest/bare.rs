@@ -173,7 +173,8 @@ async fn serve_connection(
     let idle_buffer = accumulator.borrow_mut().idle_buffers.pop();
     let mut body = idle_buffer.unwrap_or_else(|| Vec::with_capacity(upload_size));
     body.clear();
-    let mut validator = Validator::new(&sample.challenge, UPLOAD_ID, &sample.claim);
+    let mut validator =
+        Validator::with_challenges([&sample.challenge; 4], UPLOAD_ID, &sample.claim);
     let mut validated_size = 0;
     while body.len() < upload_size {
         let mut append_bytes = |bytes: &[u8]| {

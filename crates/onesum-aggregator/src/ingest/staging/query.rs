@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{ValidationQuery, ValidationReply};
-use onesum_quorum::QuorumError;
+use onesum_protocol::{REPLICA_COUNT, ValidationQuery, ValidationReply};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -14,6 +13,8 @@ pub(crate) type IndexedReply = (u8, ValidationReply);
 pub(crate) type SharedQuery = Arc<Mutex<Option<StartedQuery>>>;
 
 pub(crate) struct StartedQuery {
-    pub query: ValidationQuery,
-    pub reply: AbortOnDropHandle<Result<IndexedReply, QuorumError>>,
+    /// By replica index.
+    pub queries: Arc<[ValidationQuery; REPLICA_COUNT]>,
+    /// Those of different replicas, as many as an upload needs unless a query failed.
+    pub replies: AbortOnDropHandle<Vec<IndexedReply>>,
 }
