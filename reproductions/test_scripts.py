@@ -24,7 +24,7 @@ BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "16400")) + PORTS_PER_WORKER 
 TIMEOUT_SECONDS = 900
 # Some known issues are races, which one run can miss. The rarest shows in one run of four.
 DEFAULT_MAX_RUN_COUNT = 4
-MAX_RUN_COUNTS = {"service/full-disk-blocks-expiry.py": 16, "service/slow-ledger-link.py": 8}
+MAX_RUN_COUNTS = {"service/full-disk-blocks-expiry.py": 16}
 BUG_EXIT_CODE = 1
 
 

@@ -1,15 +1,15 @@
-"""A slow link to etcd delays and refuses uploads, but receipts continue. Needs the onesum package.
+"""Batches that were formed on a fast link to etcd get their receipts on a slow one. Needs the onesum package.
 
-Optional arguments: the link's bytes per second, the number of concurrent devices, and the seconds of load.
-With --control, the same link serves 24 concurrent devices.
-With --drop, nftables drops packets above the rate in a private network namespace, and no proxy queues them. That needs root.
+The stores are paused while each aggregator receives its uploads, so those form one batch. The link
+then carries 20 kB/s in each direction, at which the batches need 5 s to etcd and 15 s back.
+With --control, the link stays fast.
 """
 
-import itertools
+import http.client
 import os
-import sys
-import threading
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import onesum
@@ -19,99 +19,85 @@ from harness import (
     IS_CONTROL,
     Deployment,
     Link,
+    fetch_url,
+    read_metric,
     require,
-    run_command,
     run_test,
     wait_until,
-    write_npy,
 )
 
-numbers = [int(word) for word in sys.argv[1:] if word.isdigit()]
-BYTES_PER_SECOND, THREAD_COUNT, LOAD_SECONDS = numbers or (20_000, 24 if IS_CONTROL else 1500, 45)
-ETCD_PORTS = [BASE_PORT + offset for offset in (10, 12, 14)]
-DROPS_PACKETS = "--drop" in sys.argv
-if DROPS_PACKETS and "ONESUM_IN_NAMESPACE" not in os.environ:
-    os.execvpe(
-        "unshare",
-        ["unshare", "--net", sys.executable, *sys.argv],
-        os.environ | {"ONESUM_IN_NAMESPACE": "1"},
-    )
-
-
-def set_link_rate(link, bytes_per_second):
-    if not DROPS_PACKETS:
-        return link.set_conditions(bytes_per_second=bytes_per_second)
-    rules = "".join(
-        f"tcp {side} {set(ETCD_PORTS)} limit rate over {bytes_per_second} bytes/second drop;"
-        for side in ("sport", "dport")
-    )
-    table = f"table inet link {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n"
-    run_command("nft", "-f", "-", input=table if bytes_per_second else "delete table inet link\n")
+BYTES_PER_SECOND = 20_000
+UPLOADS_PER_NODE = 120
+TIMEOUT_SECONDS = 120
 
 
 def test(workspace):
-    if DROPS_PACKETS:
-        run_command("ip", "link", "set", "lo", "up", "mtu", 1500, "gso_max_segs", 1)
     deployment = Deployment(workspace, BINARY)
     deployment.initialize("--backend", "cluster")
-    link = None if DROPS_PACKETS else Link(deployment, range(3), ETCD_PORTS, BASE_PORT + 20)
-    deployment.enroll(4000 + LOAD_SECONDS * BYTES_PER_SECOND // 700)
+    link = Link(deployment, range(3), [BASE_PORT + port for port in (10, 12, 14)], BASE_PORT + 20)
+    deployment.enroll(3 * UPLOADS_PER_NODE + 1)
     deployment.start(120)
     client = onesum.Client(deployment.trust, deployment.urls)
-    paths, receipt_times, errors, is_done = iter(deployment.devices[1:]), [], [], threading.Event()
+    open_round = client.fetch_open_round()
+    with ThreadPoolExecutor(8) as pool:
+        uploads = list(
+            pool.map(
+                lambda path: client.prepare_upload(
+                    onesum.Device(path), np.ones(8, np.int32), open_round
+                ),
+                deployment.devices[1:],
+            )
+        )
 
-    def submit_updates():
-        while not is_done.is_set() and (path := next(paths, None)):
-            while not is_done.is_set():
-                try:
-                    client.submit(
-                        onesum.Device(path), np.ones(8, np.int32), round_number=1, timeout=15
-                    )
-                    receipt_times.append(time.monotonic())
-                    break
-                except onesum.OnesumError as error:
-                    errors.append(error)
-                    time.sleep(0.5)
+    # An admitted upload is never refused, so each first sends all but its last byte.
+    def start_upload(index):
+        upload = uploads[index]
+        connection = http.client.HTTPConnection("127.0.0.1", BASE_PORT + index % 3, timeout=30)
+        connection.putrequest("PUT", upload.path)
+        for name, value in [*upload.headers, ("Content-Length", len(upload.body))]:
+            connection.putheader(name, value)
+        connection.endheaders(upload.body[:-1])
+        return connection
 
-    threads = [threading.Thread(target=submit_updates, daemon=True) for _ in range(THREAD_COUNT)]
-    threading.Thread(target=lambda: [thread.start() for thread in threads], daemon=True).start()
-    require(wait_until(lambda: len(receipt_times) > 1000, 90), "no receipts on the fast link")
-    set_link_rate(link, BYTES_PER_SECOND)
+    def count_slots():
+        return sum(read_metric(url, "onesum_staging_used_slots")[0] for url in deployment.urls)
+
+    connections = []
+    for index in range(len(uploads)):
+        connections.append(start_upload(index))
+        time.sleep(0.005)
+    wait_until(lambda: count_slots() == len(uploads), 3)
+    admitted_count = count_slots()
+    require(admitted_count > 0.8 * len(uploads), f"only {admitted_count} uploads were admitted")
+
+    store_pids = [deployment.get_pid(f"store-{index}") for index in range(3)]
+    for pid in store_pids:
+        os.kill(pid, signal.SIGSTOP)
+    for connection, upload in zip(connections, uploads, strict=True):
+        connection.send(upload.body[-1:])
+    link.set_conditions(bytes_per_second=0 if IS_CONTROL else BYTES_PER_SECOND)
+    time.sleep(3)
+    for pid in store_pids:
+        os.kill(pid, signal.SIGCONT)
+
+    def count_commits():
+        return sum(read_metric(url, "onesum_committed_updates_total")[0] for url in deployment.urls)
+
     start = time.monotonic()
-    print_progress = lambda: print(
-        f"{time.monotonic() - start:.0f} s: {len(receipt_times)} receipts; ready:",
-        [deployment.is_ready(index) for index in range(3)],
+    wait_until(
+        lambda: count_commits() >= admitted_count and all(map(deployment.is_ready, range(3))),
+        TIMEOUT_SECONDS,
     )
-    while time.monotonic() < start + LOAD_SECONDS:
-        time.sleep(9)
-        print_progress()
-    times = sorted([start, time.monotonic(), *[value for value in receipt_times if value > start]])
-    gap = max(later - earlier for earlier, later in itertools.pairwise(times))
-    is_done.set()
-    require(
-        wait_until(lambda: not any(thread.is_alive() for thread in threads), 60),
-        "the load did not end",
-    )
-    print("the load has ended")
-    write_npy(workspace.root / "update-0-0.npy", [1] * 8)
-    has_recovered = deployment.submit(0, "--retry-seconds", 45, timeout=200).returncode == 0
-    print_progress()
-    set_link_rate(link, 0)
-    start = time.monotonic()
-    require(
-        wait_until(lambda: all(map(deployment.is_ready, range(3))), 90),
-        "not ready on the fast link",
-    )
-    print(
-        f"longest time without a receipt: {gap:.1f} s; all were ready {time.monotonic() - start:.0f} s after the link recovered"
-    )
-    deployment.close_round(1)
-    result = client.audit_round(1, timeout=90)
-    if result.member_count < len(receipt_times) or result.sum[0] != result.member_count:
-        return f"expected the sum of at least {len(receipt_times)} members; actual: {result.sum[0]} of {result.member_count}"
+    print(f"{count_commits():.0f} updates were committed in {time.monotonic() - start:.0f} s")
+    with ThreadPoolExecutor(100) as pool:
+        statuses = pool.map(
+            lambda upload: fetch_url(deployment.urls[0] + upload.path, 15)[0], uploads
+        )
+        receipt_count = list(statuses).count(200)
+    is_taking_uploads = deployment.submit(0, "--retry-seconds", 20).returncode == 0
     return (
-        (gap > 30 or not has_recovered)
-        and f"expected receipts at the link's rate; actual: none for {gap:.0f} s under load; a single device afterwards got one: {has_recovered}"
+        (receipt_count < admitted_count or not is_taking_uploads)
+        and f"expected {admitted_count:.0f} receipts, and one for a later device; actual: {receipt_count} and {is_taking_uploads}"
     )
 
 

@@ -205,6 +205,10 @@ impl Ledger for Metered<dyn Ledger> {
         self.inner.get_path()
     }
 
+    fn count_received_bytes(&self) -> u64 {
+        self.inner.count_received_bytes()
+    }
+
     async fn maintain(&self) -> Result<(), LedgerError> {
         self.inner.maintain().await
     }

@@ -18,6 +18,6 @@ pub use blob::{
 };
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
-    LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MemberHealth, Position, Record,
-    Snapshot, Transaction, Version, open_existing_ledger, open_ledger,
+    LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MIN_LEDGER_RATE, MemberHealth,
+    Position, Record, Snapshot, Transaction, Version, open_existing_ledger, open_ledger,
 };

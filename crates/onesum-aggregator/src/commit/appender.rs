@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use futures::TryFutureExt;
 use onesum_protocol::{DeviceId, Entry};
 use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
 
@@ -64,9 +63,18 @@ impl Appender<'_> {
                     continue;
                 }
             }
-            loop {
-                let attempt = repair_checkpoint()
-                    .and_then(|()| self.try_append(log, batch_index, transaction.clone(), fence));
+            for attempt_index in 0_u64.. {
+                let attempt = async {
+                    repair_checkpoint().await?;
+                    // An attempt that applied must not be sent again, on a link that is probably slow.
+                    if attempt_index > 0 {
+                        self.view.refresh().await?;
+                        if let Some(result) = self.find_result(log, batch_index) {
+                            return Ok(Some(result));
+                        }
+                    }
+                    (self.try_append(log, batch_index, transaction.clone(), fence)).await
+                };
                 match attempt.await {
                     Ok(Some(result)) => return Ok(result),
                     Ok(None) => break,
@@ -82,6 +90,15 @@ impl Appender<'_> {
         self.failures.back_off(step, error).await
     }
 
+    /// Returns `None` if the batch is absent from `log`.
+    fn find_result(&self, log: &RoundLog, batch_index: u32) -> Option<AppendResult> {
+        match log.get_batch_status(self.process, batch_index) {
+            BatchStatus::Accepted => Some(AppendResult::Accepted),
+            BatchStatus::Void => Some(AppendResult::Void),
+            BatchStatus::Absent => None,
+        }
+    }
+
     /// Returns `None` if the batch is absent and the ledger no longer has `revocation_fence`.
     async fn try_append(
         &self,
@@ -93,19 +110,15 @@ impl Appender<'_> {
         let transaction = Revocations::require_fence(transaction, revocation_fence);
         // A conflict may be with an earlier attempt that applied, so only the log gives the result.
         let status = self.ledger.commit(transaction).await?;
-        let get_batch_status = || log.get_batch_status(self.process, batch_index);
         let mut head = self.view.wait_for_commit(status).await?;
-        if status != CommitStatus::Conflict && get_batch_status() == BatchStatus::Absent {
+        if status != CommitStatus::Conflict && self.find_result(log, batch_index).is_none() {
             head = self.view.refresh().await?;
         }
-        match get_batch_status() {
-            BatchStatus::Accepted => Ok(Some(AppendResult::Accepted)),
-            BatchStatus::Void => Ok(Some(AppendResult::Void)),
-            BatchStatus::Absent if head.open_round() > log.round() => {
-                Ok(Some(AppendResult::Closed))
-            }
-            BatchStatus::Absent if head.revocation_fence != revocation_fence => Ok(None),
-            BatchStatus::Absent => Err(AggregatorError::LedgerRewound),
+        match self.find_result(log, batch_index) {
+            Some(result) => Ok(Some(result)),
+            None if head.open_round() > log.round() => Ok(Some(AppendResult::Closed)),
+            None if head.revocation_fence != revocation_fence => Ok(None),
+            None => Err(AggregatorError::LedgerRewound),
         }
     }
 }

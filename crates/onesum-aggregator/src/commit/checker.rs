@@ -13,7 +13,7 @@ use onesum_runtime::run_blocking;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use super::pacing::{MAX_BATCH_SIZE, Pacing};
+use super::pacing::Pacing;
 use super::queue::{CommitQueue, ProvenBody, QueuedUpload};
 use crate::announcements::Announcements;
 use crate::error::Result;
@@ -53,7 +53,7 @@ impl Checker<'_> {
         let mut started_at = Instant::now();
         loop {
             self.wait_until_due(started_at).await;
-            let uploads = self.queue.take_batch(MAX_BATCH_SIZE);
+            let uploads = self.queue.take_batch(self.pacing.get_batch_limit());
             let Some((log, parameters)) = self.find_open_round(&uploads) else {
                 uploads.into_iter().for_each(QueuedUpload::settle);
                 continue;

@@ -2,11 +2,20 @@
 //!
 //! A commit costs two copies of the sum in the stores, and one event at every node. So the interval
 //! grows with the sum and with the node count, up to the configured maximum.
+//!
+//! A node's reads of the ledger wait behind every batch on its link. So where batches delay those
+//! reads, they become smaller, and the nodes stay ready.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// Keeps a batch record near 560 KB, well under etcd's request limit.
-pub(super) const MAX_BATCH_SIZE: usize = 2_048;
+const MAX_BATCH_SIZE: usize = 2_048;
+const MIN_BATCH_LIMIT: usize = 16;
+
+/// The time for which one batch may delay the reads. Readiness tolerates over twice as much.
+const MAX_READ_DELAY: Duration = Duration::from_millis(1_500);
 
 /// Smaller sums are cheap to store, so their interval shrinks in proportion.
 const FULL_INTERVAL_SUM_SIZE: usize = 8 << 20;
@@ -20,6 +29,7 @@ pub(crate) struct Pacing {
     cluster_interval: Duration,
     /// Queued uploads hold staging slots, so a queue of this length is committed at once.
     pub urgent_length: usize,
+    batch_limit: AtomicUsize,
 }
 
 impl Pacing {
@@ -29,7 +39,20 @@ impl Pacing {
             max_interval,
             cluster_interval: max_interval.mul_f64(size_ratio).max(MIN_CLUSTER_INTERVAL),
             urgent_length: (staging_slot_count / 4).clamp(1, MAX_BATCH_SIZE),
+            batch_limit: MAX_BATCH_SIZE.into(),
         }
+    }
+
+    /// Returns the most uploads that the next batch may have.
+    pub fn get_batch_limit(&self) -> usize {
+        self.batch_limit.load(Relaxed)
+    }
+
+    /// Sets that limit from the last batch alone, whose `entry_count` entries caused `read_delay`.
+    pub fn record_append(&self, entry_count: usize, read_delay: Duration) {
+        let factor = MAX_READ_DELAY.div_duration_f64(read_delay);
+        let limit = (entry_count.max(MIN_BATCH_LIMIT) as f64 * factor) as usize;
+        (self.batch_limit).store(limit.clamp(MIN_BATCH_LIMIT, MAX_BATCH_SIZE), Relaxed);
     }
 
     /// Returns the time from the start of one of a node's commits to the start of the next.
@@ -54,5 +77,19 @@ mod tests {
         );
         assert_eq!(compute_interval_ms(1 << 20, 3), 375);
         assert_eq!(compute_interval_ms(16 << 20, 1), 1_000);
+    }
+
+    #[test]
+    fn the_batch_limit_follows_the_delay_of_the_last_batch() {
+        let pacing = Pacing::new(Duration::from_secs(1), 1_000, 100);
+        for (entry_count, delay_ms, expected_limit) in [
+            (300, 9_000, 50),
+            (50, 30_000, MIN_BATCH_LIMIT),
+            (1, 100, 240),
+            (1, 0, MAX_BATCH_SIZE),
+        ] {
+            pacing.record_append(entry_count, Duration::from_millis(delay_ms));
+            assert_eq!(pacing.get_batch_limit(), expected_limit);
+        }
     }
 }

@@ -1,20 +1,27 @@
 //! The second stage of a commit: stores a checkpoint, and appends the batch's record to the log.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_protocol::Entry;
 use onesum_quorum::Exclusion;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
 
 use super::appender::{AppendResult, Appender};
 use super::checker::{AdderPool, CheckedBatch};
+use super::pacing::Pacing;
 use super::progress::Stage;
 use super::queue::{CommitQueue, QueuedUpload, Reply};
 use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
 use crate::error::Result;
 use crate::ledger::{Batch, Extent, NewMembers, RoundLog};
 use crate::metrics::Metrics;
+
+/// How often the view's age is sampled during an append.
+const AGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// New members, whose receipts wait for a watermark.
 pub(super) struct AppendedBatch {
@@ -28,6 +35,7 @@ pub(super) struct AppendedBatch {
 pub(super) struct Persister<'a> {
     pub running_sum: RunningSum,
     pub appender: Appender<'a>,
+    pub pacing: &'a Pacing,
     pub queue: &'a CommitQueue,
     pub adders: &'a AdderPool,
     pub metrics: &'a Metrics,
@@ -76,10 +84,10 @@ impl Persister<'_> {
                 None => Ok(()),
             }
         };
-        let result = (self
-            .appender
-            .append_batch(&batch.log, &record, repair_checkpoint))
-        .await?;
+        let append = (self.appender).append_batch(&batch.log, &record, repair_checkpoint);
+        let (result, read_delay) = self.measure_read_delay(append).await;
+        self.pacing.record_append(batch.accepted.len(), read_delay);
+        let result = result?;
         if let AppendResult::Revoked(device_ids) = &result {
             (batch.accepted)
                 .extract_if(.., |upload| device_ids.contains(&upload.device_id()))
@@ -106,6 +114,25 @@ impl Persister<'_> {
             (AppendResult::Closed, _) | (_, None) => {}
         }
         Ok(None)
+    }
+
+    /// Runs `append`, and returns for how long it may have delayed the reads of the ledger. A slow disk
+    /// delays only the append, and smaller batches would not help it.
+    async fn measure_read_delay<T>(&self, append: impl Future<Output = T>) -> (T, Duration) {
+        let Appender { ledger, view, .. } = self.appender;
+        // Such a ledger is on this host.
+        if ledger.count_received_bytes() == 0 {
+            return (append.await, Duration::ZERO);
+        }
+        let (mut append, started_at, mut max_age) = (pin!(append), Instant::now(), Duration::ZERO);
+        loop {
+            let output = timeout(AGE_SAMPLE_INTERVAL, &mut append).await;
+            let age = view.head().map(|head| head.read_at.elapsed());
+            max_age = max_age.max(age.unwrap_or_default());
+            if let Ok(output) = output {
+                return (output, max_age.min(started_at.elapsed()));
+            }
+        }
     }
 
     /// Stores the running sum plus the uploads of `entries`, unless they cannot become members.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use onesum_protocol::Task;
-use onesum_storage::{Ledger, LedgerError, Position};
+use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -28,6 +28,9 @@ const MIN_READ_INTERVAL: Duration = Duration::from_millis(50);
 /// A busy ledger delays all watches at once, and a shorter timeout would make it send everything twice.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The longest time for which arriving bytes excuse a silent watch. They may be those of other calls.
+const MAX_DELIVERY_TIME: Duration = Duration::from_secs(600);
 
 pub(crate) struct LedgerFollower {
     pub ledger: Arc<dyn Ledger>,
@@ -146,7 +149,15 @@ impl LedgerFollower {
             if progress.get_position().version >= target.version {
                 return Err(LedgerError::PositionLost);
             }
+            let start_bytes = self.ledger.count_received_bytes();
             if timeout(stall_timeout, positions.changed()).await.is_err() {
+                // A large commit is arriving, which a new watch would receive from its first byte.
+                let received_bytes = self.ledger.count_received_bytes() - start_bytes;
+                if received_bytes >= stall_timeout.as_secs() * MIN_LEDGER_RATE
+                    && read_at.elapsed() < MAX_DELIVERY_TIME
+                {
+                    continue;
+                }
                 progress.stalls.send_replace(());
                 if stall_timeout >= MAX_STALL_TIMEOUT {
                     return Err(LedgerError::Timeout(stall_timeout));

@@ -136,3 +136,12 @@ async fn racing_nodes_never_exceed_max_clients() {
     cluster.close_round().await;
     cluster.assert_published(&nodes[0], &members).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_whose_reply_was_lost_is_not_sent_again() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let appends = node.faults.inject_always(Fault::FailAfter, is_append);
+    cluster.fill_round(&node, 1).await;
+    assert_eq!(appends.get_trigger_count(), 1);
+}

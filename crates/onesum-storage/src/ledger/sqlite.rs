@@ -1,8 +1,8 @@
 //! The ledger in a SQLite file that the processes of one host share.
 //!
 //! In WAL mode with `synchronous=FULL`, a commit becomes visible only after its fsync. Readers
-//! never wait for a writer. A killed process releases its locks; one that is paused inside a commit
-//! makes other commits time out until it resumes.
+//! never wait for a writer. A killed process releases its locks. One that is paused inside a commit
+//! would hold up all others, so its [`PauseTimer`] kills it.
 //!
 //! SQLite cannot notify another process. So each commit also records its changes in a table, which
 //! a watch polls.
@@ -24,6 +24,7 @@ use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavio
 use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::history::{COMMIT_ID_KEY, CompactionMargin, collect_commits};
+use super::pause_timer::PauseTimer;
 use super::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId, Operation,
     Position, Record, Snapshot, Transaction, Version, get_prefix_end,
@@ -68,6 +69,8 @@ struct Connections {
     /// The file that the connections have open.
     identity: FileIdentity,
     writer: SharedConnection,
+    /// Armed while `writer` is in use.
+    pause_timer: PauseTimer,
     /// Separate connections, so that a `get` waits for neither a commit nor a large scan.
     reader: SharedConnection,
     scanner: SharedConnection,
@@ -129,6 +132,18 @@ impl SqliteLedger {
         apply_timeout(call).await
     }
 
+    async fn run_write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        let pause_timer = self.connect().await?.pause_timer.clone();
+        let query = move |connection: &mut Connection| {
+            let _armed = pause_timer.arm();
+            write(connection)
+        };
+        self.run_query(|all| &all.writer, query).await
+    }
+
     /// Waits for the commits after `position`, and returns them with the position after the last.
     async fn poll_commits(
         &self,
@@ -151,7 +166,7 @@ impl SqliteLedger {
         let query = |connection: &mut Connection| {
             connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")
         };
-        self.run_query(|all| &all.writer, query).await
+        self.run_write(query).await
     }
 }
 
@@ -168,6 +183,10 @@ impl Connections {
                 _ => reject(&error),
             })?;
         }
+        let pause_timer = PauseTimer::create().map_err(|error| {
+            LedgerError::Unavailable(format!("cannot create the timer of commits: {error}"))
+        })?;
+        let _armed = pause_timer.arm();
         let start_time = Instant::now();
         loop {
             let error = match Self::try_open(path) {
@@ -175,6 +194,7 @@ impl Connections {
                     return Ok(Self {
                         identity: read_identity(path)?,
                         writer,
+                        pause_timer: pause_timer.clone(),
                         reader,
                         scanner,
                     });
@@ -293,7 +313,7 @@ impl Ledger for SqliteLedger {
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         transaction.validate()?;
         let query = move |connection: &mut Connection| apply_transaction(connection, &transaction);
-        let result = self.run_query(|all| &all.writer, query).await;
+        let result = self.run_write(query).await;
         self.poll_trigger.send_replace(());
         if matches!(result, Err(LedgerError::Full(_))) {
             // After a checkpoint, the next commit reuses the WAL instead of extending it.
@@ -317,7 +337,7 @@ impl Ledger for SqliteLedger {
             let query = move |connection: &mut Connection| {
                 connection.execute("DELETE FROM changes WHERE version < ?1", [version.0])
             };
-            self.run_query(|all| &all.writer, query).await?;
+            self.run_write(query).await?;
         }
         self.checkpoint_wal().await
     }

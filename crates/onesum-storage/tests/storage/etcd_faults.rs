@@ -335,11 +335,11 @@ async fn reads_move_away_from_a_failed_follower() {
     }
 }
 
-/// The commit takes 4 s to send, and delays all later requests of its connection.
+/// The commit takes 10 s to send, which exceeds the timeout of a call, and delays all later requests of its connection.
 #[tokio::test]
 async fn a_commit_on_a_slow_link_is_not_abandoned() {
     let cluster = EtcdCluster::start(&["--election-timeout=4000"]).await;
-    let proxies = (cluster.members.iter()).map(|member| start_slow_proxy(&member.url, 80_000));
+    let proxies = (cluster.members.iter()).map(|member| start_slow_proxy(&member.url, 32_000));
     let (endpoints, _tasks): (_, Vec<_>) = join_all(proxies).await.into_iter().unzip();
     let config = LedgerConfig::Etcd {
         endpoints,

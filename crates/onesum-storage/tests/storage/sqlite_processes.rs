@@ -2,13 +2,13 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, open_ledger};
 use onesum_testing::wait_until_async;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
 use crate::support::process::Process;
 use crate::support::{append_to_log, apply_transaction, generate_content, read_log};
@@ -20,7 +20,7 @@ async fn open_sqlite(path: &Path) -> Result<Arc<dyn Ledger>, LedgerError> {
 }
 
 #[tokio::test]
-#[ignore = "the child process of acknowledged_commits_survive_crashes"]
+#[ignore = "the child process of other tests"]
 async fn run_writer_process() {
     let Some(path) = std::env::var_os(PATH_VARIABLE) else {
         return;
@@ -36,23 +36,53 @@ async fn run_writer_process() {
     }
 }
 
+fn spawn_writer(path: &Path, stdout: Stdio) -> Child {
+    Command::new(std::env::current_exe().unwrap())
+        .args([
+            "--exact",
+            "sqlite_processes::run_writer_process",
+            "--ignored",
+            "--nocapture",
+        ])
+        .env(PATH_VARIABLE, path)
+        .stdout(stdout)
+        .spawn()
+        .unwrap()
+}
+
+#[tokio::test]
+async fn a_process_that_is_paused_inside_a_commit_is_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.db");
+    let ledger = open_sqlite(&path).await.unwrap();
+    let mut writer = Process(spawn_writer(&path, Stdio::null()));
+    let other = rusqlite::Connection::open(&path).unwrap();
+    other.busy_timeout(Duration::ZERO).unwrap();
+    wait_until_async("the writer has appended", async || {
+        !read_log(&*ledger).await.is_empty()
+    })
+    .await;
+    let writer_pid = Pid::from_child(&writer.0);
+    loop {
+        writer.send_signal(Signal::STOP);
+        waitpid(Some(writer_pid), WaitOptions::UNTRACED).unwrap();
+        if other.execute_batch("BEGIN IMMEDIATE; COMMIT").is_err() {
+            break;
+        }
+        writer.send_signal(Signal::CONT);
+        std::thread::sleep(Duration::from_micros(rand::random_range(0..3_000)));
+    }
+    wait_until_async("the writer is killed", async || writer.has_exited()).await;
+    apply_transaction(&*ledger, Transaction::new().put("key", "value")).await;
+}
+
 #[tokio::test]
 async fn acknowledged_commits_survive_crashes() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("new/ledger.db");
     let (sender, receiver) = std::sync::mpsc::channel::<(usize, String)>();
     let start_writer = || {
-        let mut child = Command::new(std::env::current_exe().unwrap())
-            .args([
-                "--exact",
-                "sqlite_processes::run_writer_process",
-                "--ignored",
-                "--nocapture",
-            ])
-            .env(PATH_VARIABLE, &path)
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut child = spawn_writer(&path, Stdio::piped());
         let (output, sender) = (BufReader::new(child.stdout.take().unwrap()), sender.clone());
         std::thread::spawn(move || {
             for line in output.lines().map_while(Result::ok) {

@@ -159,6 +159,11 @@ impl Cluster {
         }
     }
 
+    /// Whether the selected member has reached a quorum in the last `max_age`.
+    pub fn has_answered_within(&self, max_age: Duration) -> bool {
+        (self.selection.borrow()).is_some_and(|selection| selection.probe_time.elapsed() < max_age)
+    }
+
     /// Call it after a timeout: the connection for requests can fail while probes succeed.
     pub fn reset_connections(&self) {
         self.members.iter().for_each(Member::reset_connection);

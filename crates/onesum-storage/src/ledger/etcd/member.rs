@@ -8,19 +8,23 @@ use http::uri::PathAndQuery;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::rt::TokioIo;
 use onesum_transport::{format_error_chain, resolve_name};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status, Streaming};
 use tonic_prost::ProstCodec;
+use tower::ServiceExt;
 use url::Url;
 
 use super::PAGE_RECORD_COUNT;
 use super::messages::{RangeRequest, Request, ResponseHeader};
 use super::probe_timeout::ProbeTimeout;
+use super::traffic::{CountedStream, Traffic};
 use crate::{LedgerError, MAX_TRANSACTION_SIZE};
 
 const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +43,11 @@ pub struct Member {
     probe_timeout: Arc<ProbeTimeout>,
 }
 
-type LazyChannel = Mutex<Option<Channel>>;
+#[derive(Default)]
+struct LazyChannel {
+    channel: Mutex<Option<Channel>>,
+    traffic: Arc<Traffic>,
+}
 
 impl Member {
     /// Checks `url`. The first request connects.
@@ -47,6 +55,7 @@ impl Member {
         url: &Url,
         tls: Option<&Arc<rustls::ClientConfig>>,
         probe_timeout: Arc<ProbeTimeout>,
+        traffic: Arc<Traffic>,
     ) -> Result<Self, LedgerError> {
         let reject =
             |reason: &str| LedgerError::Configuration(format!("etcd endpoint {url} {reason}"));
@@ -63,8 +72,11 @@ impl Member {
             url: url.clone(),
             endpoint,
             tls,
-            request_channel: Mutex::default(),
-            probe_channel: Mutex::default(),
+            request_channel: LazyChannel {
+                channel: Mutex::default(),
+                traffic,
+            },
+            probe_channel: LazyChannel::default(),
             probe_timeout,
         })
     }
@@ -96,7 +108,7 @@ impl Member {
         let start_time = Instant::now();
         let read = self.send_on_channel(&self.probe_channel, RangeRequest::for_key(key));
         let Ok(response) = timeout(self.probe_timeout.get_timeout(), read).await else {
-            self.probe_channel.lock().take();
+            self.probe_channel.channel.lock().take();
             self.reset_connection();
             return Err(self.describe_failure(tonic::Code::Unavailable, "no response"));
         };
@@ -108,7 +120,7 @@ impl Member {
     /// Makes later requests use a new connection. After a partition, that recovers sooner than TCP's
     /// retransmission backoff. Pending requests and streams keep theirs.
     pub fn reset_connection(&self) {
-        self.request_channel.lock().take();
+        self.request_channel.channel.lock().take();
     }
 
     async fn send_on_channel<R: Request>(
@@ -150,13 +162,12 @@ impl Member {
     }
 
     fn get_channel(&self, channel: &LazyChannel) -> Channel {
-        channel
-            .lock()
-            .get_or_insert_with(|| self.create_channel())
+        (channel.channel.lock())
+            .get_or_insert_with(|| self.create_channel(Arc::clone(&channel.traffic)))
             .clone()
     }
 
-    fn create_channel(&self) -> Channel {
+    fn create_channel(&self, traffic: Arc<Traffic>) -> Channel {
         let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(|name: Name| {
             resolve_name(name.as_str().to_owned())
         }));
@@ -164,6 +175,10 @@ impl Member {
         tcp.set_nodelay(true);
         tcp.set_keepalive(Some(TCP_KEEPALIVE_INTERVAL));
         tcp.set_keepalive_interval(Some(TCP_KEEPALIVE_INTERVAL));
+        let tcp = tcp.map_response(move |stream: TokioIo<TcpStream>| {
+            let stream = stream.into_inner();
+            TokioIo::new(CountedStream { stream, traffic })
+        });
         // This bounds the TCP and TLS handshakes together.
         let endpoint = (self.endpoint.clone()).connect_timeout(self.probe_timeout.get_timeout());
         match self.tls.clone() {
