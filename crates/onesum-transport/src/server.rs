@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -102,22 +103,44 @@ impl Server {
         self.local_address
     }
 
-    /// Serves `router` until `shutdown` is cancelled, then stops accepting, finishes the requests
-    /// in flight and returns. Dropping the future instead closes every connection at once.
+    /// Serves `router` until `shutdown` is cancelled, then finishes the requests in flight and
+    /// returns. Dropping the future instead closes every connection at once.
+    ///
+    /// Until those requests have ended, it also serves new connections: their clients may ask for
+    /// their progress, and a health check must not fail. `router` refuses whatever must not begin.
     ///
     /// A handler is dropped at any `await` if its client disconnects, so work that must finish
     /// belongs in a task of its own.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
+        // Builds the routes once, instead of on every request.
+        let router = router.with_state(());
+        let aborted = CancellationToken::new();
+        let _abort_on_drop = aborted.drop_guard_ref();
+        let connections = self.accept_connections(&router, &shutdown, &aborted).await;
+        let drained = CancellationToken::new();
+        let ((), later_connections) = tokio::join!(
+            biased;
+            connections.wait().map(|()| drained.cancel()),
+            self.accept_connections(&router, &drained, &aborted),
+        );
+        drop(self.listener);
+        later_connections.wait().await;
+    }
+
+    /// Returns the connections once `shutdown` is cancelled. Each then ends with its current request.
+    async fn accept_connections(
+        &self,
+        router: &Router,
+        shutdown: &CancellationToken,
+        aborted: &CancellationToken,
+    ) -> TaskTracker {
         let handler = Arc::new(ConnectionHandler {
-            // Builds the routes once, instead of on every request.
-            router: router.with_state(()),
+            router: router.clone(),
             acceptor: self.acceptor.clone(),
             low_priority_queue: LowPriorityQueue::new(),
             shutdown: shutdown.clone(),
         });
         let connections = TaskTracker::new();
-        let aborted = CancellationToken::new();
-        let _abort_on_drop = aborted.drop_guard_ref();
         while let Some((socket, slot)) = shutdown.run_until_cancelled(self.accept_socket()).await {
             let handler = Arc::clone(&handler);
             let evictor = Evictor::new(Arc::clone(&self.eviction_queue));
@@ -130,9 +153,8 @@ impl Server {
             // A child token has its own lock, so connections do not contend when they poll it.
             connections.spawn(aborted.child_token().run_until_cancelled_owned(serving));
         }
-        drop(self.listener);
         connections.close();
-        connections.wait().await;
+        connections
     }
 
     /// Like [`Self::serve`], on a runtime of `thread_count` threads that runs nothing else.

@@ -222,7 +222,7 @@ async fn stalled_download_is_evicted() {
 }
 
 #[tokio::test]
-async fn shutdown_finishes_requests_in_flight_and_closes_idle_connections() {
+async fn shutdown_closes_idle_connections_and_serves_until_requests_in_flight_end() {
     let server = start_server(None, 8).await;
     let incomplete = send_bytes(server.address, "GET / HT").await;
     let mut upload = start_upload(server.address).await;
@@ -231,6 +231,9 @@ async fn shutdown_finishes_requests_in_flight_and_closes_idle_connections() {
 
     server.shutdown.cancel();
     assert_eq!(read_response(incomplete).await, "");
+    let mut later_upload = start_upload(server.address).await;
+    later_upload.write_all(b"late").await.unwrap();
+    assert!(read_response(later_upload).await.ends_with("late"));
     assert!(!server.task.is_finished());
     upload.write_all(b"body").await.unwrap();
     assert!(read_response(upload).await.ends_with("body"));
