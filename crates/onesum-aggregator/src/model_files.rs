@@ -4,9 +4,14 @@
 //! Its directory names the model's digest, so the ledger needs no record but the assignment.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, Stream, TryStreamExt};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber};
 use onesum_runtime::run_blocking;
@@ -14,7 +19,8 @@ use onesum_storage::BlobStore;
 use onesum_tensors::ModelFile;
 use onesum_transport::ConnectionHandle;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::blobs::{RESULTS, build_round_directory};
 use crate::error::AggregatorError;
@@ -22,6 +28,7 @@ use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Unready;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::{DownloadPins, start_long_response};
+use crate::retry::RETRY_INTERVAL;
 
 /// The downloads of models that no check-in offers, such as a restarted trainer's. Each reads a store.
 const MAX_UNCACHED_DOWNLOADS: usize = 2;
@@ -30,14 +37,25 @@ const MAX_UNCACHED_DOWNLOADS: usize = 2;
 pub(crate) const MAX_LOADED_MODEL_COUNT: u64 =
     DESCRIPTOR_LOOKAHEAD + MAX_UNCACHED_DOWNLOADS as u64 + 2;
 
+/// A publication whose body is silent for this long ends as soon as another waits for it.
+const MAX_CONTENDED_SILENCE: Duration = Duration::from_secs(3);
+
+/// How long a publication waits for earlier ones.
+const PUBLICATION_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A read that runs whether or not a request still waits for it.
+type SharedRead = Shared<BoxFuture<'static, RequestResult<Bytes>>>;
+
 pub(crate) struct ModelFiles {
     blobs: BlobStore,
     view: Arc<LedgerView>,
     /// The files that check-ins offer. A round's cohort shares one read.
-    offered: Mutex<BTreeMap<RoundNumber, Arc<OnceCell<Bytes>>>>,
+    offered: Mutex<BTreeMap<RoundNumber, SharedRead>>,
     pins: DownloadPins<DESCRIPTOR_LOOKAHEAD>,
     download_permits: Arc<Semaphore>,
     publication_lock: tokio::sync::Mutex<()>,
+    /// Has one receiver for each publication that waits for that lock.
+    waiting_publications: watch::Sender<()>,
 }
 
 /// A file that returns its permit when its download ends.
@@ -61,18 +79,27 @@ impl ModelFiles {
             pins: DownloadPins::default(),
             download_permits: Semaphore::new(MAX_UNCACHED_DOWNLOADS).into(),
             publication_lock: Default::default(),
+            waiting_publications: Default::default(),
         }
     }
 
-    /// Receives `file`, checks that it has `digest`, and stores it durably.
+    /// Receives the `size` bytes of `frames`, checks that they have `digest`, and stores them durably.
     pub async fn store_file(
         &self,
         round: RoundNumber,
         digest: ModelDigest,
-        file: impl Future<Output = RequestResult<Bytes>>,
+        size: usize,
+        frames: impl Stream<Item = io::Result<Bytes>>,
     ) -> RequestResult<()> {
-        let _guard = self.publication_lock.lock().await;
-        let file = file.await?;
+        let waiter = self.waiting_publications.subscribe();
+        let guard = timeout(PUBLICATION_WAIT_TIMEOUT, self.publication_lock.lock()).await;
+        drop(waiter);
+        let _guard = guard.map_err(|_| {
+            let detail = "the aggregator is receiving another model; retry here or at another node";
+            RequestError::new(ErrorCode::Unavailable, detail)
+        })?;
+        let file = (self.receive_file(size, frames).await)
+            .map_err(|error| RequestError::new(ErrorCode::IncompleteBody, error))?;
         let (file, actual) =
             run_blocking(move || (file.clone(), ModelFile::hash_bytes(&file))).await;
         let actual = actual.map_err(|error| RequestError::new(ErrorCode::BadRequest, error))?;
@@ -85,6 +112,34 @@ impl ModelFiles {
         stored
             .map(drop)
             .map_err(|error| AggregatorError::from(error).into())
+    }
+
+    async fn receive_file(
+        &self,
+        size: usize,
+        frames: impl Stream<Item = io::Result<Bytes>>,
+    ) -> io::Result<Bytes> {
+        let (mut file, mut frames) = (Vec::with_capacity(size), pin!(frames));
+        loop {
+            let wait_for_contention = async {
+                sleep(MAX_CONTENDED_SILENCE).await;
+                while self.waiting_publications.receiver_count() == 0 {
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                frame = frames.try_next() => match frame? {
+                    Some(frame) => file.extend_from_slice(&frame),
+                    None => return Ok(file.into()),
+                },
+                () = wait_for_contention => {
+                    return Err(io::Error::other(format!(
+                        "the body was silent for {MAX_CONTENDED_SILENCE:?}, and another model is waiting"
+                    )));
+                }
+            }
+        }
     }
 
     /// Reads a file for a download on `connection`.
@@ -107,44 +162,63 @@ impl ModelFiles {
             return Err(describe_absence(round, digest));
         }
         start_long_response(connection)?;
-        let Some(slot) = self.find_slot(&head, round) else {
+        let Some(read) = self.share_read(&head, round, digest) else {
             let _permit = (Arc::clone(&self.download_permits).try_acquire_owned())
                 .map_err(|_| AggregatorError::TooManyOldDownloads)?;
-            let bytes = self.read_file(round, digest).await?;
+            let bytes = read_file(self.blobs.clone(), round, digest).await?;
             return Ok(Bytes::from_owner(UncachedFile { bytes, _permit }));
         };
-        let bytes = slot.get_or_try_init(|| self.read_file(round, digest));
-        let bytes = bytes.await?.clone();
+        let bytes = read.await?;
         Ok(match connection {
             Some(connection) => (self.pins).pin_file(round, bytes, connection.get_close_token()),
             None => bytes,
         })
     }
 
-    /// Returns the cache's slot for `round`, if a check-in can offer that round.
-    fn find_slot(&self, head: &Head, round: RoundNumber) -> Option<Arc<OnceCell<Bytes>>> {
+    /// Returns the cached read of `round`, if a check-in can offer that round. The requests that wait
+    /// for a read share its failure too, and only a later one starts another.
+    fn share_read(
+        &self,
+        head: &Head,
+        round: RoundNumber,
+        digest: ModelDigest,
+    ) -> Option<SharedRead> {
         let offered_rounds = head.open_round()..head.open_round().advance_by(DESCRIPTOR_LOOKAHEAD);
         let mut offered = self.offered.lock();
-        offered.retain(|&round, _| round >= offered_rounds.start);
-        (offered_rounds.contains(&round)).then(|| Arc::clone(offered.entry(round).or_default()))
-    }
-
-    async fn read_file(&self, round: RoundNumber, digest: ModelDigest) -> RequestResult<Bytes> {
-        let read = async {
-            let directory = build_model_directory(round, digest);
-            let listing = self.blobs.read_listing(&directory).await?;
-            match listing.names.first() {
-                Some(name) => Ok::<_, AggregatorError>(Some(self.blobs.get(name).await?)),
-                None if listing.is_complete => Ok(None),
-                None => Err(AggregatorError::ListingIncomplete(directory)),
-            }
+        offered.retain(|&round, read| {
+            round >= offered_rounds.start && !matches!(read.peek(), Some(Err(_)))
+        });
+        let start_read = || {
+            let read = read_file(self.blobs.clone(), round, digest)
+                .boxed()
+                .shared();
+            tokio::spawn(read.clone());
+            read
         };
-        let file = apply_storage_timeout(read).await??;
-        // The directory names only a part of `digest`.
-        let has_digest = move |file: &Bytes| ModelFile::hash_bytes(file).ok() == Some(digest);
-        let file = run_blocking(move || file.filter(has_digest)).await;
-        file.ok_or_else(|| describe_absence(round, digest))
+        (offered_rounds.contains(&round))
+            .then(|| offered.entry(round).or_insert_with(start_read).clone())
     }
+}
+
+async fn read_file(
+    blobs: BlobStore,
+    round: RoundNumber,
+    digest: ModelDigest,
+) -> RequestResult<Bytes> {
+    let read = async {
+        let directory = build_model_directory(round, digest);
+        let listing = blobs.read_listing(&directory).await?;
+        match listing.names.first() {
+            Some(name) => Ok::<_, AggregatorError>(Some(blobs.get(name).await?)),
+            None if listing.is_complete => Ok(None),
+            None => Err(AggregatorError::ListingIncomplete(directory)),
+        }
+    };
+    let file = apply_storage_timeout(read).await??;
+    // The directory names only a part of `digest`.
+    let has_digest = move |file: &Bytes| ModelFile::hash_bytes(file).ok() == Some(digest);
+    let file = run_blocking(move || file.filter(has_digest)).await;
+    file.ok_or_else(|| describe_absence(round, digest))
 }
 
 /// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.

@@ -1,8 +1,10 @@
 //! The trainer's calls, which set the model of a round.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 use onesum_storage::Ledger;
@@ -35,16 +37,20 @@ pub(crate) struct Models {
 impl Models {
     /// Returns once the ledger and three replicas hold the assignment. It can be repeated.
     pub async fn assign_model(&self, signed: &Signed<ModelAssignment>) -> RequestResult<()> {
-        self.check_assignment(signed).await?;
-        self.commit_assignment(&signed.statement).await
+        let assignment = async {
+            self.check_assignment(signed).await?;
+            self.commit_assignment(&signed.statement).await
+        };
+        self.readiness.apply_timeout(assignment).await?
     }
 
-    /// Like [`Self::assign_model`], and first stores the model's `file`. So a check-in never names a
-    /// published model that cannot be downloaded. A refused assignment leaves `file` unread.
+    /// Like [`Self::assign_model`], and first stores the model's file. So a check-in never names a
+    /// published model that cannot be downloaded. A refused assignment leaves `frames` unread.
     pub async fn publish_model(
         &self,
         signed: &Signed<ModelAssignment>,
-        file: impl Future<Output = RequestResult<Bytes>>,
+        size: usize,
+        frames: impl Stream<Item = io::Result<Bytes>>,
     ) -> RequestResult<()> {
         let head = self.check_assignment(signed).await?;
         let (round, model) = (signed.statement.round, signed.statement.model_digest);
@@ -52,7 +58,7 @@ impl Models {
         let stored = head.find_model(round).or(is_open.then_some(model));
         self.check_model(round, model, stored).await?;
         if !head.retention.is_expired(round) {
-            self.files.store_file(round, model, file).await?;
+            self.files.store_file(round, model, size, frames).await?;
         }
         self.commit_assignment(&signed.statement).await
     }
@@ -64,13 +70,16 @@ impl Models {
         digest: ModelDigest,
         connection: Option<&ConnectionHandle>,
     ) -> RequestResult<Bytes> {
-        match self.files.load_file(round, digest, connection).await {
-            Err(error) if error.problem.code == ErrorCode::ModelNotPublished => {
-                self.check_ledger().await?;
-                self.files.load_file(round, digest, connection).await
+        let load = async {
+            match self.files.load_file(round, digest, connection).await {
+                Err(error) if error.problem.code == ErrorCode::ModelNotPublished => {
+                    self.check_ledger().await?;
+                    self.files.load_file(round, digest, connection).await
+                }
+                result => result,
             }
-            result => result,
-        }
+        };
+        self.readiness.apply_timeout(load).await?
     }
 
     /// Compares the ledger with the replicas. A restored one can lack a round's outcome, or its model.

@@ -8,10 +8,11 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
+use futures::FutureExt;
 use headers::{ContentLength, HeaderMapExt};
 use onesum_protocol::api::{ASSIGNMENT_HEADER, ErrorCode, compute_max_model_size, decode_base64};
 use onesum_protocol::{Document, ModelAssignment, Signed};
-use onesum_transport::ConnectionHandle;
+use onesum_transport::{ConnectionHandle, stream_body};
 
 use super::files::serve_file;
 use super::reply::{ModelPath, NO_STORE, RoundPath, read_request_body, reject_request};
@@ -80,11 +81,11 @@ async fn put_model_file(
             RequestError::new(ErrorCode::WrongLength, detail)
         })?;
     // This runs only after the assignment's signature has been checked.
-    let file = async {
+    let frames = async {
         (connection.iter()).for_each(|connection| connection.start_upload());
-        read_request_body(body, size).await
+        stream_body(body)
     };
-    models.publish_model(&signed, file).await?;
+    (models.publish_model(&signed, size, frames.flatten_stream())).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -1,11 +1,15 @@
 //! The publication and download of a model's file, and the check-in that offers it.
 
+use futures::future::join_all;
 use onesum_protocol::api::{self, CheckInReply, ErrorCode};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelAssignment, ModelDigest, RoundNumber, Signed};
-use onesum_storage::testing::MemoryLedger;
+use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
 use onesum_testing::wait_until_async;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
+use super::partial_upload::read_reply;
 use crate::blobs::RESULTS;
 
 const FILE: &[u8] = b"a model";
@@ -119,4 +123,52 @@ async fn a_node_on_an_empty_ledger_reports_no_model_and_no_refusal_as_absent() {
         );
     }
     assert_eq!(node.get(&file_path).await.unwrap(), FILE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_publication_yields_to_the_next() {
+    let cluster = Cluster::with_models(2);
+    let node = cluster.start_node().await;
+    let (round, digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
+    let signed = cluster.enclave.fixture.assign_model(round, digest);
+    let head = format!(
+        "PUT {}{} HTTP/1.1\r\n{}: {}\r\ncontent-length: {}\r\nexpect: 100-continue\r\n\r\n",
+        node.base_path,
+        api::build_model_file_path(round, digest),
+        api::ASSIGNMENT_HEADER,
+        api::encode_base64(&signed),
+        FILE.len()
+    );
+    let mut silent = TcpStream::connect(node.address).await.unwrap();
+    silent.write_all(head.as_bytes()).await.unwrap();
+    let mut interim_reply = [0; 25];
+    silent.read_exact(&mut interim_reply).await.unwrap();
+    assert_eq!(&interim_reply, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    assert_eq!(put_file(&node, round, &signed, FILE).await, None);
+    let reply = read_reply(silent).await;
+    assert!(reply.contains("another model is waiting"), "{reply}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_downloads_share_one_read_and_its_timeout() {
+    let cluster = Cluster::with_models(2);
+    let node = cluster.start_node().await;
+    let (round, digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
+    let signed = cluster.enclave.fixture.assign_model(round, digest);
+    assert_eq!(put_file(&node, round, &signed, FILE).await, None);
+
+    let listings = (node.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::ListBlobs, "/model-")
+    });
+    let path = api::build_model_file_path(round, digest);
+    for reply in join_all((0..3).map(|_| node.get(&path))).await {
+        assert_eq!(get_code(reply), Some(ErrorCode::Unavailable));
+    }
+    assert_eq!(listings.get_trigger_count(), cluster.stores.len());
+    listings.release().await;
+    wait_until_async("the model is served", async || {
+        node.get(&path).await.is_ok_and(|file| file == FILE)
+    })
+    .await;
 }
