@@ -82,6 +82,8 @@ pub(super) struct RoundMachine {
     lease: LeaseObserver,
     /// This node's latest loss of uploads, with its round.
     last_loss: Option<(RoundNumber, u64)>,
+    /// Whether this process or a predecessor may have taken uploads. `None` before any observation.
+    has_taken_uploads: Option<bool>,
 }
 
 impl RoundMachine {
@@ -93,6 +95,7 @@ impl RoundMachine {
             intake_time: IntakeTime::default(),
             lease: LeaseObserver::default(),
             last_loss: None,
+            has_taken_uploads: None,
         }
     }
 
@@ -123,8 +126,13 @@ impl RoundMachine {
         );
         let lease = self.lease.observe_clock(now, self.process, &clock);
         let elapsed_ms = self.intake_time.estimate_elapsed_ms(now, round, &clock);
-        let has_loss =
-            observation.has_lost_upload || (was_interrupted && observation.has_devices());
+        // A node that joins others has lost nothing. Without any record, the ledger cannot tell.
+        let has_taken_uploads = *self.has_taken_uploads.get_or_insert_with(|| {
+            observation.nodes.is_empty() || observation.nodes.contains_key(&self.name)
+        });
+        self.has_taken_uploads = Some(has_taken_uploads || is_taking_uploads);
+        let has_loss = observation.has_lost_upload
+            || (was_interrupted && has_taken_uploads && observation.has_devices());
         if has_loss && observation.is_underfilled() && !is_awaiting_model {
             // Whole seconds, so that a stream of losses costs one write a second.
             self.last_loss = Some((round, elapsed_ms - elapsed_ms % 1_000));

@@ -541,3 +541,15 @@ fn the_deadline_is_bounded_and_grows_with_each_fact() {
         );
     }
 }
+
+#[test]
+fn only_the_start_of_a_known_node_extends_an_underfilled_round() {
+    for (is_known, close_count) in [(false, 1), (true, 0)] {
+        let mut simulation = Simulation::new(40);
+        simulation.run(10.0, 0..3, 3);
+        simulation.records.retain(|name, _| is_known || name != "2");
+        simulation.restart(2..3);
+        simulation.run(31.0, 0..3, 3);
+        assert_eq!(simulation.close_seconds.len(), close_count);
+    }
+}

@@ -89,8 +89,7 @@ async fn a_node_proves_inclusion_without_reading_the_member_list() {
     let cluster = Cluster::new(2);
     let leader = cluster.start_node().await;
     let node = cluster.start_node().await;
-    // The second start can count as a loss, which extends a round under the floor.
-    let phones = cluster.fill_round(&leader, 1_000).await;
+    let phones = cluster.fill_round(&leader, 3).await;
     (node.faults).inject_always(Fault::FailBefore, |call| {
         call.matches(CallKind::GetBlob, "results/") || is_outcome_write(call)
     });
