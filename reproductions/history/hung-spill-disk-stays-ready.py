@@ -1,11 +1,12 @@
 """A request waits at most 10 s for storage, and `/readyz` is 200 only while a node takes uploads.
 
-The spill directory is on a file system of its own. The trigger freezes it. Needs root, for a loop mount in a private mount namespace.
+The spill directory is on a file system of its own. The trigger freezes it for one upload. Needs root, for a loop mount in a private mount namespace.
 """
 
 import os
 import subprocess
 import sys
+import time
 
 import numpy as np
 from harness import Cluster, run_script
@@ -50,6 +51,11 @@ def check_promise(is_control):
             readiness = cluster.send_request("aggregator-0", "/readyz")
         if reply.status == 0 or (reply.status != 200 and readiness.status == 200):
             return f"expected a receipt, or an error and an unready node; actual: {reply.code} within {REPLY_TIMEOUT_SECONDS} s, and /readyz gives {readiness.status}"
+        deadline = time.monotonic() + REPLY_TIMEOUT_SECONDS
+        while (reply := cluster.send_upload("aggregator-0", upload)).status != 200:
+            if time.monotonic() > deadline:
+                return f"expected a receipt once the disk works again; actual: {reply.code}"
+            time.sleep(0.2)
 
 
 if "--in-namespace" not in sys.argv:

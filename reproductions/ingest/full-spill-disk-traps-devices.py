@@ -1,7 +1,7 @@
 """If one aggregator's disk takes no writes, its uploads restart at another node.
 
 Three aggregators run behind deploy/haproxy.cfg. The spill directory of aggregator-0 is a tmpfs, which
-is filled after the start. With --control, it is not filled. Needs `unshare` and user namespaces.
+is filled after the start, and emptied again at the end. With --control, it is not filled. Needs `unshare` and user namespaces.
 """
 
 import os
@@ -66,6 +66,7 @@ def main():
                 "--url",
                 f"https://127.0.0.1:{balancer_port}",
             ]
+            slot_count = cluster.get_metrics(0)["onesum_staging_slots"]
             if not IS_CONTROL:
                 with open(spill_directory / "filler", "wb") as filler:
                     os.posix_fallocate(filler.fileno(), 0, 256 << 20)
@@ -84,6 +85,12 @@ def main():
                     f"aggregator-{index}: /readyz {cluster.send_request(index, 'GET', '/readyz')[0]},",
                     f"{metrics['onesum_committed_updates_total']:.0f} updates, {unavailable_count:.0f} `unavailable` replies",
                 )
+            (spill_directory / "filler").unlink(missing_ok=True)
+            wait_until(
+                lambda: cluster.get_metrics(0)["onesum_staging_slots"] == slot_count,
+                20,
+                "the return of aggregator-0's slots",
+            )
         finally:
             balancer.kill()
             balancer.wait()

@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::lease::Lease;
+use crate::lease::{Lease, record_progress};
 use crate::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
 use crate::probes::ReplicaProbe;
 use crate::retry::FailureLog;
@@ -270,6 +270,7 @@ impl Announcer {
             announcements.generate_ratchet(&head).await?;
             if announcements.bind_ratchet(&head).await? {
                 announcements.fetch_announcement(&head, round).await?;
+                record_progress();
             } else {
                 self.view.refresh().await?;
             }

@@ -3,14 +3,17 @@
 //! The leader, which writes the round's clock, holds every duty without a write. A holder shows that
 //! it is working by writing the duty's record. If that stops while the duty is due, one other node
 //! takes it over. Each outcome deletes the records, and so returns the duties to the leader.
+//!
+//! A holder that has stalled stops writing, but goes on with its attempt.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_storage::{Ledger, Version};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Result;
 use crate::jitter::Jitter;
@@ -23,8 +26,27 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// keep passing the lease among themselves.
 const LEASE_TIMEOUT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(4);
 
+/// An attempt without progress for this long has stalled, unless its steps transfer large blobs.
+pub(crate) const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// Each change of the holder multiplies the next one's stall timeout by this. A duty that is slow on
+/// every node thus attracts only a few.
+const STALL_TIMEOUT_FACTOR: u32 = 4;
+
+tokio::task_local! {
+    /// When the attempt of [`Lease::run_until_done`] last made progress.
+    static PROGRESS_AT: Cell<Instant>;
+}
+
+/// Notes that the attempt that is being polled, if any, has completed a step.
+pub(crate) fn record_progress() {
+    let _ = PROGRESS_AT.try_with(|time| time.set(Instant::now()));
+}
+
 pub(crate) struct Lease {
     pub duty: Duty,
+    /// How long the first holder renews the lease after its last [`record_progress`].
+    pub stall_timeout: Duration,
     pub process: ProcessId,
     pub ledger: Arc<dyn Ledger>,
     pub view: Arc<LedgerView>,
@@ -52,16 +74,23 @@ impl Lease {
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<()> {
-        let mut has_failed = false;
+        let (mut has_failed, mut stall_timeout) = (false, self.stall_timeout);
         loop {
             let result = async {
-                has_failed &= !self.acquire().await?;
-                tokio::select! {
-                    biased;
-                    result = attempt() => result,
-                    // A node that has failed keeps trying, but lets another take over.
-                    never = self.renew_forever(), if !has_failed => match never {},
-                }
+                let change_count = self.acquire().await?;
+                has_failed &= change_count == 0;
+                stall_timeout =
+                    stall_timeout.saturating_mul(STALL_TIMEOUT_FACTOR.saturating_pow(change_count));
+                let has_progress = move || PROGRESS_AT.with(Cell::get).elapsed() < stall_timeout;
+                let work = async {
+                    tokio::select! {
+                        biased;
+                        result = attempt() => result,
+                        // A node that has failed keeps trying, but lets another take over.
+                        never = self.renew_while(has_progress), if !has_failed => match never {},
+                    }
+                };
+                PROGRESS_AT.scope(Instant::now().into(), work).await
             };
             match result.await {
                 Ok(()) => return Ok(()),
@@ -71,12 +100,12 @@ impl Lease {
         }
     }
 
-    /// Returns once this process holds the lease, and whether it had to wait for that.
-    pub async fn acquire(&self) -> Result<bool> {
+    /// Returns once this process holds the lease, with how often the holder has changed meanwhile.
+    pub async fn acquire(&self) -> Result<u32> {
         let mut head = self.view.wait_for(|_| true).await;
-        let must_wait = !self.is_held(&head);
+        let mut change_count = 0;
         while !self.is_held(&head) {
-            let renewal = self.get_renewal(&head);
+            let (holder, renewal) = (self.find_holder(&head), self.get_renewal(&head));
             let change = (self.view)
                 .wait_for(|later| self.is_held(later) || self.get_renewal(later) != renewal);
             head = match timeout(self.jitter.draw_value(LEASE_TIMEOUT), change).await {
@@ -89,16 +118,24 @@ impl Lease {
                     self.view.refresh().await?
                 }
             };
+            change_count += u32::from(self.find_holder(&head) != holder);
         }
-        Ok(must_wait)
+        Ok(change_count)
     }
 
     /// Renews the lease whenever this process holds it.
     pub async fn renew_forever(&self) -> Infallible {
+        self.renew_while(|| true).await
+    }
+
+    async fn renew_while(&self, has_progress: impl Fn() -> bool) -> Infallible {
         loop {
             sleep(RENEWAL_INTERVAL).await;
             let is_due = |head: &Head| self.is_held(head) && !self.is_renewed_by_clock(head);
             let head = self.view.wait_for(is_due).await;
+            if !has_progress() {
+                continue;
+            }
             // A failure at most lets a second node start.
             let _ = (self
                 .ledger

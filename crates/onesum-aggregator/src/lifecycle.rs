@@ -49,6 +49,10 @@ pub(crate) enum Unready {
     StoreMismatch(StoreMismatch),
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
+    #[error(
+        "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it"
+    )]
+    SpillFailing,
     #[error("the aggregator reaches fewer than three working enclave replicas")]
     ReplicasUnreachable,
     #[error(

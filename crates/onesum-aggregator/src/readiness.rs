@@ -9,7 +9,7 @@ use onesum_quorum::{Refusal, ReplicaError};
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
 use crate::error::LedgerMismatch;
-use crate::ledger::LedgerView;
+use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::request_error::{RequestResult, StorageBudget};
@@ -24,6 +24,7 @@ pub(crate) struct Readiness {
     pub store_probe: Arc<StoreProbe>,
     pub replica_probe: Arc<ReplicaProbe>,
     pub announcements: Arc<Announcements>,
+    pub is_staging_failing: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Readiness {
@@ -98,6 +99,8 @@ impl Readiness {
             return Err(Unready::ReplicasNotAdmitted(unadmitted_count));
         }
         if waiting_count > 0 && replicas.count_working_replicas() == 0 {
+            // An aggregator starts the generation, which needs the ledger.
+            self.get_current_head()?;
             return Err(Unready::AwaitingRatchet);
         }
         if replicas.count_working_replicas() < QUORUM_SIZE {
@@ -118,15 +121,22 @@ impl Readiness {
                 },
             );
         }
-        let head = (self.view.head())
-            .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)
-            .ok_or(Unready::LedgerUnreachable)?;
+        let head = self.get_current_head()?;
         if head.pending_witness.is_some() {
             return Err(Unready::LedgerUnchecked);
         }
         if self.commit_progress.is_failing() || !self.store_probe.has_majority() {
             return Err(Unready::StorageFailing);
         }
+        if (self.is_staging_failing)() {
+            return Err(Unready::SpillFailing);
+        }
         (self.announcements.get(head.open_round()).map(drop)).ok_or(Unready::NotAnnounced)
+    }
+
+    fn get_current_head(&self) -> Result<Arc<Head>, Unready> {
+        (self.view.head())
+            .filter(|head| head.read_at.elapsed() <= MAX_VIEW_AGE)
+            .ok_or(Unready::LedgerUnreachable)
     }
 }

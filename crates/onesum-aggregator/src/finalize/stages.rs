@@ -33,6 +33,7 @@ use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
+use crate::lease::record_progress;
 use crate::ledger::{Head, LedgerView, RoundLog, has_abort_request};
 use crate::results::{Archive, store_refusals};
 
@@ -243,10 +244,11 @@ impl OutcomeBuilder {
     }
 }
 
-/// Runs `work`, and logs its duration at the debug level.
+/// Runs `work`, counts its end as progress of the duty, and logs its duration at the debug level.
 pub(super) async fn run_stage<T>(stage: &str, work: impl Future<Output = T>) -> T {
     let started_at = Instant::now();
     let output = work.await;
+    record_progress();
     let duration_ms = started_at.elapsed().as_millis();
     tracing::debug!(stage, duration_ms, "finalization stage ended");
     output

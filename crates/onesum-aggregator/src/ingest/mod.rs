@@ -6,9 +6,9 @@ mod staging;
 mod submission;
 mod validation;
 
-pub(crate) use admission::Admission;
 #[cfg(test)]
 pub(crate) use admission::MIN_WINDOW_SIZE;
+pub(crate) use admission::{Admission, Load};
 pub(crate) use staging::Staging;
 pub(crate) use staging::compute_slot_size;
 #[cfg(test)]

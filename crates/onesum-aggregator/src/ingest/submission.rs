@@ -10,7 +10,7 @@ use onesum_protocol::api::{CurrentRound, ErrorCode, Problem, encode_base64};
 use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, RoundNumber, ValidEntry};
 use onesum_transport::BodyReader;
 use prometheus::Histogram;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::admission::{Admission, WindowGuard};
 use super::pending::PendingVerdicts;
@@ -24,6 +24,10 @@ use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult, StorageBudget};
 use crate::round::{RoundTimer, UploadLosses, get_deadline_ms};
+
+/// Uploads make a node read the ledger once in this time for each node, so that the ledger's load does
+/// not grow with the node count.
+const READ_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Submissions {
     pub has_models: bool,
@@ -130,7 +134,7 @@ impl Submissions {
         body: BodyReader<'_>,
     ) -> RequestResult<Receipt> {
         self.readiness.check_started()?;
-        let budget = &mut StorageBudget::default();
+        let (requested_at, budget) = (Instant::now(), &mut StorageBudget::default());
         if self
             .view
             .head()
@@ -165,6 +169,13 @@ impl Submissions {
             return Ok(receipt);
         }
         self.check_model(round, model)?;
+        // The view may lack a batch for which another node has given this device its receipt.
+        if self.readiness.check_readiness().is_ok() {
+            (budget.apply_timeout(self.read_ledger_since(requested_at))).await??;
+            if let Some(receipt) = self.find_receipt(round, entry, budget).await? {
+                return Ok(receipt);
+            }
+        }
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
         self.check_member_memory(round)?;
         // This precedes the entry's signatures, which would be most of the cost of a refusal.
@@ -224,6 +235,13 @@ impl Submissions {
         self.receipt_seconds
             .observe(received_at.elapsed().as_secs_f64());
         Ok(receipt)
+    }
+
+    async fn read_ledger_since(&self, time: Instant) -> Result<(), AggregatorError> {
+        if let Some(head) = self.view.head().filter(|head| head.read_at <= time) {
+            sleep_until(head.read_at + READ_INTERVAL_PER_NODE * self.count_nodes() as u32).await;
+        }
+        self.view.read_since(time).await.map(drop)
     }
 
     /// The future resolves when the upload has a verdict or can get none. Dropping it cancels nothing.

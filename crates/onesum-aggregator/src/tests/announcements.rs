@@ -5,7 +5,7 @@ use std::sync::Arc;
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_quorum::testing::TestReplicas;
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash};
@@ -95,6 +95,17 @@ async fn replicas_generate_a_ratchet_after_every_round_of_the_lookahead_has_clos
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
     assert_eq!(round.number(), RoundNumber(DESCRIPTOR_LOOKAHEAD + 2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_start_without_the_ledger_names_the_ledger() {
+    let cluster = Cluster::with_enclave(TestReplicas::without_ratchet(|_| {}));
+    let faults = FaultInjector::new();
+    let _outage = faults.inject_always(Fault::FailBefore, |_| true);
+    let node = cluster
+        .spawn_node_with(|parts| parts.ledger = faults.wrap_ledger(Arc::clone(&parts.ledger)))
+        .await;
+    wait_for_unready_reason(&node, "cannot read the ledger").await;
 }
 
 async fn wait_for_unready_reason(node: &TestNode, expected: &str) {

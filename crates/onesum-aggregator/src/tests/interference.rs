@@ -1,13 +1,20 @@
 //! Slow work of one part, which must neither stall nor multiply that of another.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_for_value;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::harness::{Cluster, TestNode, get_code};
+use super::harness::{Cluster, get_code, is_outcome_write};
+use crate::lease::record_progress;
+use crate::ledger::Duty;
+use crate::parts::Parts;
 
 /// Waits until the leader has written the clock `tick_count` more times, at least 0.5 s apart.
 async fn wait_for_ticks(cluster: &Cluster, tick_count: u64) {
@@ -48,45 +55,67 @@ async fn a_slow_read_of_revocations_stalls_nothing_and_covers_only_the_changed_s
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_slow_finalization_attracts_no_other_node_until_it_stops() {
-    let cluster = Cluster::new(2);
-    let mut nodes = Vec::new();
-    for _ in 0..4 {
-        nodes.push(cluster.start_node().await);
-    }
-    let phones = cluster.fill_round(&nodes[0], 1_000).await;
-    let block_reads = |node: &TestNode| {
-        (node.faults).inject_always(Fault::BlockBefore, |call| {
-            call.matches(CallKind::GetBlob, "checkpoints/")
-        })
+/// Has 16 nodes compete for a duty that never ends. Returns the indices of those that have begun it,
+/// and each node's task.
+fn start_endless_duty(
+    cluster: &Cluster,
+    has_progress: bool,
+) -> (Arc<Mutex<Vec<usize>>>, Vec<AbortOnDropHandle<()>>) {
+    let workers = Arc::<Mutex<Vec<_>>>::default();
+    let start_node = |index| {
+        let dependencies = cluster.open_dependencies(&FaultInjector::new());
+        let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
+        let workers = Arc::clone(&workers);
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let attempt = || async {
+                workers.lock().push(index);
+                loop {
+                    sleep(Duration::from_secs(1)).await;
+                    if has_progress {
+                        record_progress();
+                    }
+                }
+            };
+            let lease = node.build_lease(Duty::Finalize);
+            tokio::try_join!(node.build_follower().run(), lease.run_until_done(attempt)).unwrap();
+        }))
     };
-    let reads: Vec<_> = nodes.iter().map(block_reads).collect();
-    // Repair reads checkpoints too, but only a finalizer stores the member list.
-    let mut has_finalized = [false; 4];
-    let mut list_finalizers = || {
-        for (node, has_finalized) in nodes.iter().zip(&mut has_finalized) {
-            *has_finalized |= (node.faults.take_calls().iter())
-                .any(|call| call.matches(CallKind::PutBlob, "results/"));
-        }
-        let indexes = (0..nodes.len()).filter(|&index| has_finalized[index]);
-        indexes.collect::<Vec<_>>()
-    };
-    cluster.pass_deadline().await;
-    wait_for_ticks(&cluster, 20).await;
-    let finalizers = list_finalizers();
-    assert_eq!(finalizers.len(), 1);
+    let tasks = (0..16).map(start_node).collect();
+    (workers, tasks)
+}
 
-    // Any node may have become the leader while the round was filled.
-    let stopped_index = finalizers[0];
-    nodes[stopped_index].task.abort();
-    wait_for_ticks(&cluster, 20).await;
-    assert_eq!(list_finalizers().len(), 2);
-    for index in (0..nodes.len()).filter(|&index| index != stopped_index) {
-        reads[index].release().await;
+#[tokio::test(start_paused = true)]
+async fn a_slow_duty_attracts_no_other_node_until_it_stops() {
+    let (workers, tasks) = start_endless_duty(&Cluster::new(2), true);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(workers.lock().len(), 1);
+    tasks[workers.lock()[0]].abort();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(workers.lock().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duty_that_stalls_on_every_node_attracts_only_a_few() {
+    let (workers, _tasks) = start_endless_duty(&Cluster::new(2), false);
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(workers.lock().len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_node_finalizes_while_the_first_is_stalled() {
+    let cluster = Cluster::new(2);
+    let nodes = [cluster.start_node().await, cluster.start_node().await];
+    let phones = cluster.fill_round(&nodes[0], 1_000).await;
+    // Any node may be the first. This call has no timeout, and only a finalizer makes it.
+    let first_index = Arc::new(OnceLock::new());
+    for (index, node) in nodes.iter().enumerate() {
+        let first_index = Arc::clone(&first_index);
+        (node.faults).inject_always(Fault::BlockBefore, move |call| {
+            is_outcome_write(call) && *first_index.get_or_init(|| index) == index
+        });
     }
-    let running_node = &nodes[(stopped_index + 1) % nodes.len()];
-    cluster.assert_published(running_node, &phones).await;
+    cluster.pass_deadline().await;
+    cluster.assert_published(&nodes[0], &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,6 +8,7 @@ use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, crash, get_code, is_outcome_write};
+use super::partial_upload::{read_reply, send_prefix};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_finished_round_is_never_reported_as_pending() {
@@ -129,4 +130,23 @@ async fn an_upload_has_one_timeout_for_the_ledger_and_the_stores() {
     // One timeout ends after 10 s, and a second one for the stores after 18 s.
     let duration = start_time.elapsed();
     assert!(duration < Duration::from_secs(17), "{duration:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_gets_its_receipt_without_a_body_from_a_node_that_has_yet_to_see_it() {
+    let cluster = Cluster::new(2);
+    let (current, stale) = (cluster.start_node().await, cluster.start_node().await);
+    let deliveries = (stale.faults).inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::Watch, "/log/")
+    });
+    let phones = cluster.fill_round(&current, 1).await;
+    let request = send_prefix(&stale, &phones[0], 0).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    deliveries.release().await;
+    // A loaded machine can make the node unready, but no reply may wait for the body.
+    let reply = read_reply(request).await;
+    assert!(
+        reply.contains("200 OK") || reply.contains("unavailable"),
+        "{reply}"
+    );
 }

@@ -1,6 +1,7 @@
 //! Limits the uploads in progress when this node's link or CPU is saturated.
 //!
 //! Either delays every reply from another node. A slow upload shows nothing, since its device may be slow.
+//! A delay that outlasts the load has another cause, such as a longer route, and so becomes the base.
 
 use std::time::Duration;
 
@@ -10,7 +11,9 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-/// A probe is slow if its round trip exceeds the shortest one by more than this.
+use super::window::MIN_WINDOW_SIZE;
+
+/// A probe is slow if its round trip exceeds the base by more than this.
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(100);
 /// Consecutive slow probes with more delay in all mean congestion. A standing queue reaches this,
 /// and one short pause of the process does not.
@@ -30,6 +33,18 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// After congestion, the limit doubles in this time. It grows slowly at first, since an upload loads
 /// the node only some time after its admission. It then accelerates, so a pause holds back no ramp.
 const DOUBLING_TIME: Duration = Duration::from_secs(3);
+/// Consecutive slow probes are compared with the load in periods of this duration and probe count.
+const MIN_PERIOD_DURATION: Duration = Duration::from_secs(3);
+const MIN_PERIOD_PROBE_COUNT: u32 = 3;
+
+/// What the uploads demand of this node.
+#[derive(Clone, Copy)]
+pub(crate) struct Load {
+    /// The uploads in progress.
+    pub upload_count: usize,
+    /// The body bytes that the process has received so far.
+    pub received_bytes: u64,
+}
 
 #[derive(Default)]
 pub(super) struct CongestionProbe {
@@ -41,13 +56,26 @@ pub(super) struct CongestionProbe {
 struct State {
     /// That of the slow probes since the last fast one.
     total_delay: Duration,
-    min_round_trip: Option<Duration>,
+    /// The shortest round trip since the load was last ruled out as the cause of a delay.
+    base_round_trip: Option<Duration>,
+    slow_period: Option<SlowPeriod>,
     /// The start of the probe in flight.
     sent_at: Option<Instant>,
     /// The uploads in progress when a probe was last requested, and that time.
     last_request: Option<(usize, Instant)>,
     /// The uploads in progress when congestion last refused one, and that time.
     last_refusal: Option<(usize, Instant)>,
+}
+
+/// Consecutive slow probes, with the load during them.
+struct SlowPeriod {
+    started_at: Instant,
+    start_bytes: u64,
+    probe_count: u32,
+    min_round_trip: Duration,
+    max_upload_count: usize,
+    /// The most bytes per second in any earlier period since the last fast probe.
+    peak_rate: f64,
 }
 
 impl CongestionProbe {
@@ -77,6 +105,7 @@ impl CongestionProbe {
         &self,
         ask_first_peer: impl Fn() -> F,
         ask_second_peer: impl Fn() -> S,
+        measure_load: impl Fn() -> Load,
     ) -> ! {
         loop {
             // A slow probe is repeated at once, so the next upload finds no stale delay.
@@ -93,7 +122,8 @@ impl CongestionProbe {
             for _ in 0..YIELD_COUNT {
                 yield_now().await;
             }
-            self.state.lock().record_round_trip(asked_at.elapsed());
+            let (round_trip, load) = (asked_at.elapsed(), measure_load());
+            self.state.lock().record_round_trip(round_trip, load);
             sleep(MIN_PROBE_INTERVAL).await;
         }
     }
@@ -113,16 +143,56 @@ impl State {
         self.total_delay + self.compute_delay(current_wait)
     }
 
-    fn record_round_trip(&mut self, round_trip: Duration) {
+    fn record_round_trip(&mut self, round_trip: Duration, load: Load) {
         self.sent_at = None;
-        self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
-        self.total_delay = match self.compute_delay(round_trip) {
-            delay if delay > MAX_PROBE_DELAY => self.total_delay + delay,
-            _ => Duration::ZERO,
-        };
+        self.base_round_trip = Some(self.base_round_trip.unwrap_or(round_trip).min(round_trip));
+        let delay = self.compute_delay(round_trip);
+        if delay <= MAX_PROBE_DELAY {
+            (self.total_delay, self.slow_period) = (Duration::ZERO, None);
+            return;
+        }
+        self.total_delay += delay;
+        let period = (self.slow_period).get_or_insert_with(|| SlowPeriod::start(load, 0.0));
+        if let Some(base_round_trip) = period.record_probe(round_trip, load) {
+            *self = Self {
+                base_round_trip: Some(base_round_trip),
+                ..Self::default()
+            };
+        }
     }
 
     fn compute_delay(&self, round_trip: Duration) -> Duration {
-        round_trip.saturating_sub(self.min_round_trip.unwrap_or_default())
+        round_trip.saturating_sub(self.base_round_trip.unwrap_or_default())
+    }
+}
+
+impl SlowPeriod {
+    fn start(load: Load, peak_rate: f64) -> Self {
+        Self {
+            started_at: Instant::now(),
+            start_bytes: load.received_bytes,
+            probe_count: 0,
+            min_round_trip: Duration::MAX,
+            max_upload_count: load.upload_count,
+            peak_rate,
+        }
+    }
+
+    /// Returns the shortest round trip of a period that has ended, if the load does not explain it.
+    fn record_probe(&mut self, round_trip: Duration, load: Load) -> Option<Duration> {
+        self.probe_count += 1;
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        self.max_upload_count = self.max_upload_count.max(load.upload_count);
+        let duration = self.started_at.elapsed();
+        if duration < MIN_PERIOD_DURATION || self.probe_count < MIN_PERIOD_PROBE_COUNT {
+            return None;
+        }
+        // A saturated link or CPU keeps its rate of bytes, however many uploads share it.
+        let rate = (load.received_bytes - self.start_bytes) as f64 / duration.as_secs_f64();
+        if self.max_upload_count <= MIN_WINDOW_SIZE || rate < self.peak_rate / 2.0 {
+            return Some(self.min_round_trip);
+        }
+        *self = Self::start(load, self.peak_rate.max(rate));
+        None
     }
 }

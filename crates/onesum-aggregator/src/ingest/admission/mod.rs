@@ -15,6 +15,7 @@ use onesum_protocol::{DeviceId, RoundNumber};
 use parking_lot::Mutex;
 
 use self::congestion::CongestionProbe;
+pub(crate) use self::congestion::Load;
 pub(crate) use self::window::MIN_WINDOW_SIZE;
 use self::window::{UploadId, Window};
 
@@ -96,8 +97,12 @@ impl Admission {
         &self,
         ask_first_peer: impl Fn() -> F,
         ask_second_peer: impl Fn() -> S,
+        measure_load: impl Fn() -> Load,
     ) -> ! {
-        self.congestion.run(ask_first_peer, ask_second_peer).await
+        (self
+            .congestion
+            .run(ask_first_peer, ask_second_peer, measure_load))
+        .await
     }
 
     fn build_guard(self: &Arc<Self>, id: UploadId) -> WindowGuard {

@@ -121,6 +121,15 @@ fn count_events(rate: f64, step_index: u32) -> usize {
     count_before(step_index + 1) - count_before(step_index)
 }
 
+/// Measures `upload_count` uploads whose bytes arrive at a constant rate.
+fn keep_load(upload_count: usize) -> impl Fn() -> Load {
+    let started_at = Instant::now();
+    move || Load {
+        upload_count,
+        received_bytes: started_at.elapsed().as_micros() as u64,
+    }
+}
+
 #[track_caller]
 fn assert_busy_with_short_queue(node: &Node, totals: &Totals) {
     let min_rate = 0.9 * node.validation_rate;
@@ -267,8 +276,54 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
         assert!(admission.try_admit(DEVICE_ID, 2 * MIN_WINDOW_SIZE).is_ok());
     };
     tokio::select! {
-        never = admission.run_probe(pending::<()>, || sleep(*delay.lock())) => never,
+        never = admission.run_probe(pending::<()>, || sleep(*delay.lock()), keep_load(MIN_WINDOW_SIZE)) => never,
         () = check_refusals => {}
+    }
+}
+
+/// Raises the round trip by 120 ms for good. Returns whether an upload is refused 2 and 12 s later.
+/// The bytes per second are 1,000 for the first 4 s, and then `later_rate`.
+async fn check_refusals_after_latency_step(upload_count: usize, later_rate: u64) -> [bool; 2] {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let (delay, received_bytes) = (Cell::new(Duration::ZERO), Cell::new(0));
+    let offer_uploads = async |seconds, rate| {
+        for _ in 0..seconds * 10 {
+            drop(admission.try_admit(DEVICE_ID, upload_count));
+            received_bytes.update(|count| count + rate / 10);
+            sleep(Duration::from_millis(100)).await;
+        }
+        admission.try_admit(DEVICE_ID, upload_count).is_err()
+    };
+    let check_refusals = async {
+        assert!(!offer_uploads(2, 1_000).await);
+        delay.set(Duration::from_millis(120));
+        let is_refused_early = offer_uploads(2, 1_000).await;
+        offer_uploads(2, 1_000).await;
+        [is_refused_early, offer_uploads(8, later_rate).await]
+    };
+    let measure_load = || Load {
+        upload_count,
+        received_bytes: received_bytes.get(),
+    };
+    tokio::select! {
+        never = admission.run_probe(|| sleep(delay.get()), pending::<()>, measure_load) => never,
+        refusals = check_refusals => refusals,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lasting_delay_is_congestion_only_while_the_load_can_explain_it() {
+    for (upload_count, later_rate, is_congested) in [
+        (MIN_WINDOW_SIZE, 1_000, false),
+        (500, 400, false),
+        (500, 900, true),
+    ] {
+        let refusals = check_refusals_after_latency_step(upload_count, later_rate).await;
+        assert_eq!(
+            refusals,
+            [true, is_congested],
+            "{upload_count}, {later_rate}"
+        );
     }
 }
 
@@ -284,7 +339,7 @@ async fn a_steady_load_sends_few_probes() {
         }
     };
     tokio::select! {
-        never = admission.run_probe(ask_peer, ask_peer) => never,
+        never = admission.run_probe(ask_peer, ask_peer, keep_load(100)) => never,
         () = offer_uploads => assert_eq!(probe_count.get(), 30),
     }
 }
@@ -301,7 +356,7 @@ async fn distant_peers_with_jitter_are_no_congestion() {
         }
     };
     tokio::select! {
-        never = admission.run_probe(ask_peer, pending::<()>) => never,
+        never = admission.run_probe(ask_peer, pending::<()>, keep_load(100)) => never,
         () = offer_uploads => {}
     }
 }

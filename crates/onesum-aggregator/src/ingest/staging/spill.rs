@@ -1,18 +1,26 @@
-//! One nameless scratch file of fixed-size chunks. It is never synced and vanishes with the process.
+//! One nameless scratch file of fixed-size chunks. It vanishes with the process.
+//!
+//! A chunk whose write has failed is not used again until [`SpillFile::retry_failed_chunks`] has written it.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 /// The unit of allocation, hashing and addition. A chunk of the sum and one of a body fit in L2.
 pub(crate) const CHUNK_SIZE: usize = 256 << 10;
 
+/// The disk is hung once calls have been pending this long, and none has returned.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) struct SpillFile {
     file: File,
     allocation: Mutex<Allocation>,
+    /// The count of pending calls, and when the first began or the last returned.
+    calls: Mutex<(usize, Instant)>,
 }
 
 /// The index of a chunk in the file.
@@ -24,6 +32,9 @@ struct Allocation {
     chunk_count: usize,
     /// The file grows only when this is empty, so its size is the peak of concurrent use.
     free_indexes: Vec<SpillIndex>,
+    failed_indexes: Vec<SpillIndex>,
+    /// Whether any of those failures had another cause than a lack of space.
+    has_io_error: bool,
 }
 
 impl SpillFile {
@@ -32,15 +43,15 @@ impl SpillFile {
         Ok(Self {
             file: tempfile::tempfile_in(directory)?,
             allocation: Mutex::default(),
+            calls: Mutex::new((0, Instant::now())),
         })
     }
 
     /// Writes one chunk. This blocks.
     pub fn write_chunk(&self, chunk: &[u8]) -> io::Result<SpillIndex> {
         let index = self.allocate();
-        self.file
-            .write_all_at(chunk, index.to_offset())
-            .inspect_err(|_| self.free(index))?;
+        self.track_call(|| self.file.write_all_at(chunk, index.to_offset()))
+            .inspect_err(|error| self.record_failure(index, error))?;
         Ok(index)
     }
 
@@ -51,8 +62,42 @@ impl SpillFile {
         offset: usize,
         output: &mut [u8],
     ) -> io::Result<()> {
-        self.file
-            .read_exact_at(output, index.to_offset() + offset as u64)
+        self.track_call(|| (self.file).read_exact_at(output, index.to_offset() + offset as u64))
+            // The body still owns `index`, so another chunk shows when the disk works again.
+            .inspect_err(|error| self.record_failure(self.allocate(), error))
+    }
+
+    /// Repeats the failed writes, and frees their chunks once all are on the disk. This blocks.
+    pub fn retry_failed_chunks(&self) -> io::Result<()> {
+        let indexes = self.allocation.lock().failed_indexes.clone();
+        // A file system may store zeros as a hole.
+        let chunk = vec![0xa5; CHUNK_SIZE];
+        for index in &indexes {
+            self.track_call(|| self.file.write_all_at(&chunk, index.to_offset()))?;
+        }
+        if self.allocation.lock().has_io_error {
+            // The page cache also takes writes for a broken disk.
+            self.file.sync_data()?;
+        }
+        let mut allocation = self.allocation.lock();
+        allocation.failed_indexes.drain(..indexes.len());
+        allocation.free_indexes.extend(indexes);
+        allocation.has_io_error &= !allocation.failed_indexes.is_empty();
+        Ok(())
+    }
+
+    /// Returns how many chunks the file can hold, if a failure has shown a limit.
+    pub fn find_chunk_limit(&self) -> Option<usize> {
+        let allocation = self.allocation.lock();
+        let failed_count = allocation.failed_indexes.len();
+        (failed_count > 0).then(|| allocation.chunk_count - failed_count)
+    }
+
+    /// Whether the disk is hung, or fails for another cause than a lack of space.
+    pub fn is_broken(&self) -> bool {
+        let (call_count, progress_at) = *self.calls.lock();
+        (call_count > 0 && progress_at.elapsed() >= STALL_TIMEOUT)
+            || self.allocation.lock().has_io_error
     }
 
     pub fn free(&self, index: SpillIndex) {
@@ -61,7 +106,29 @@ impl SpillFile {
 
     pub fn count_used_chunks(&self) -> usize {
         let allocation = self.allocation.lock();
-        allocation.chunk_count - allocation.free_indexes.len()
+        allocation.chunk_count - allocation.free_indexes.len() - allocation.failed_indexes.len()
+    }
+
+    fn track_call(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut calls = self.calls.lock();
+        *calls = match *calls {
+            (0, _) => (1, Instant::now()),
+            (call_count, progress_at) => (call_count + 1, progress_at),
+        };
+        drop(calls);
+        let result = call();
+        let mut calls = self.calls.lock();
+        *calls = (calls.0 - 1, Instant::now());
+        result
+    }
+
+    fn record_failure(&self, index: SpillIndex, error: &io::Error) {
+        let mut allocation = self.allocation.lock();
+        allocation.failed_indexes.push(index);
+        allocation.has_io_error |= !matches!(
+            error.kind(),
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
+        );
     }
 
     fn allocate(&self) -> SpillIndex {

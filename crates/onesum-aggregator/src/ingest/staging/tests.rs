@@ -93,7 +93,11 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
     let uploads: Vec<_> = (0..2 * DEVICE_COUNT).map(prepare_upload).collect();
 
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.max_blocking_threads(1).build().unwrap();
+    let runtime = builder
+        .max_blocking_threads(1)
+        .enable_time()
+        .build()
+        .unwrap();
     let _context = runtime.enter();
     let directory = tempfile::tempdir().unwrap();
     let chunk_size = layout.upload_size().min(CHUNK_SIZE) as u64;

@@ -15,6 +15,7 @@ use super::error::{EvictionCause, StagingError};
 use super::pace::Pace;
 use super::pool::{ChunkPool, Slot, Usage};
 use super::upload::{OpenUpload, UploadRequest, UploadWriter};
+use super::waiting::{UploadKey, WaitingDevices};
 use crate::config::StagingConfig;
 use crate::error::Result;
 use crate::ledger::LedgerView;
@@ -37,13 +38,13 @@ const CONTENDED_FREE_DIVISOR: usize = 8;
 /// A suspended device gets a slot only if one in this many stays free.
 const SPARE_FREE_DIVISOR: usize = 4;
 
-type UploadKey = (RoundNumber, DeviceId);
-
 pub(crate) struct Staging {
     pub(super) pool: Arc<ChunkPool>,
     layout: Layout,
     round_duration: Duration,
     devices: Mutex<HashMap<UploadKey, DeviceState>>,
+    /// Locked after `devices`.
+    waiting: Mutex<WaitingDevices>,
     has_refused_since_sweep: AtomicBool,
 }
 
@@ -67,6 +68,7 @@ impl Staging {
             layout: *layout,
             round_duration,
             devices: Mutex::default(),
+            waiting: Mutex::default(),
             has_refused_since_sweep: false.into(),
         })
     }
@@ -148,6 +150,7 @@ impl Staging {
     pub fn sweep(&self, open_round: RoundNumber) {
         let is_contended = self.has_refused_since_sweep.swap(false, Relaxed)
             || self.count_free_slots() < self.slot_count() / CONTENDED_FREE_DIVISOR;
+        (self.waiting.lock()).assign_reservations(open_round, self.slot_count());
         self.devices.lock().retain(|&(round, _), state| {
             let upload = match state {
                 DeviceState::Uploading(upload) if upload.is_finished() => return false,
@@ -187,21 +190,18 @@ impl Staging {
             {
                 return upload.start_request(offset);
             }
-            // A client that cannot stop a body after an early reply first sends only the last byte.
-            _ if offset > 0 && self.count_free_slots() == 0 => {
-                self.record_refusal();
-                return Err(StagingError::Overloaded);
-            }
-            _ if offset > 0 => return Err(StagingError::WrongOffset { received_bytes: 0 }),
-            Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
-                upload.replace_entry(*entry)
-            }
             Some(DeviceState::Suspended)
                 if self.count_free_slots() <= self.slot_count().div_ceil(SPARE_FREE_DIVISOR) =>
             {
                 return Err(StagingError::Suspended);
             }
-            _ => OpenUpload::new(*entry, self.acquire_slot()?, self.start_pace()),
+            // A client that cannot stop a body after an early reply first sends only the last byte.
+            _ if offset > 0 && !self.has_free_slot_for(key) => return Err(self.refuse_slot(key)),
+            _ if offset > 0 => return Err(StagingError::WrongOffset { received_bytes: 0 }),
+            Some(DeviceState::Uploading(upload)) if !upload.is_finished() => {
+                upload.replace_entry(*entry)
+            }
+            _ => OpenUpload::new(*entry, self.acquire_slot(key)?, self.start_pace()),
         };
         let upload = Arc::new(upload);
         devices.insert(key, DeviceState::Uploading(Arc::clone(&upload)));
@@ -209,14 +209,24 @@ impl Staging {
     }
 
     fn count_free_slots(&self) -> usize {
-        self.slot_count() - self.measure_usage().slot_count
+        (self.slot_count()).saturating_sub(self.measure_usage().slot_count)
     }
 
-    fn acquire_slot(&self) -> Result<Slot, StagingError> {
-        self.pool.try_acquire_slot().ok_or_else(|| {
-            self.record_refusal();
-            StagingError::Overloaded
-        })
+    fn has_free_slot_for(&self, key: UploadKey) -> bool {
+        self.count_free_slots() > self.waiting.lock().count_reservations_before(key)
+    }
+
+    fn acquire_slot(&self, key: UploadKey) -> Result<Slot, StagingError> {
+        let slot = (self.has_free_slot_for(key)).then(|| self.pool.try_acquire_slot());
+        let slot = slot.flatten().ok_or_else(|| self.refuse_slot(key))?;
+        self.waiting.lock().record_admission(key);
+        Ok(slot)
+    }
+
+    fn refuse_slot(&self, key: UploadKey) -> StagingError {
+        self.record_refusal();
+        self.waiting.lock().record_refusal(key);
+        StagingError::Overloaded
     }
 }
 

@@ -1,0 +1,34 @@
+//! Tells whether the disk of the spill file works, and notices when it works again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_runtime::run_blocking;
+use tokio::time::sleep;
+
+use super::uploads::Staging;
+use crate::error::{AggregatorError, Result};
+use crate::retry::FailureLog;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Staging {
+    /// Whether no body can be staged. A disk that is only short of space leaves fewer slots.
+    pub fn is_failing(&self) -> bool {
+        self.pool.spill_file.is_broken() || self.slot_count() == 0
+    }
+
+    /// Repeats the spill file's failed writes until they succeed. It never returns.
+    pub async fn run_spill_probe(&self, failures: &FailureLog) -> Result<()> {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if self.pool.spill_file.find_chunk_limit().is_none() {
+                continue;
+            }
+            let pool = Arc::clone(&self.pool);
+            if let Err(error) = run_blocking(move || pool.spill_file.retry_failed_chunks()).await {
+                failures.report_failure("spill", &AggregatorError::Staging(error));
+            }
+        }
+    }
+}
