@@ -44,7 +44,7 @@ def join_round(
     check_in = client.check_in(device)
     if not check_in.is_selected or behavior is Behavior.NEVER_UPLOADS:
         return Report()
-    model = client.fetch_model(check_in)
+    model, token = client.fetch_model(check_in), device.begin_training()
     settings = json.loads(model.settings or "{}")
     change, loss = train_on_device(model.load_tensors(), examples, settings["learning_rate"])
     metrics = {"loss": loss, "example_count": len(examples)}
@@ -52,12 +52,7 @@ def join_round(
 
     # A phone now calls client.wait_for_upload_time(check_in). These rounds close early instead.
     if behavior is Behavior.COMPLETES:
-        try:
-            client.submit(device, update, round_number=check_in.round_number)
-        except onesum.UpdateReusedError:
-            # Absence from the round would reveal that the change is a repeated one.
-            update = schema.encode(change, weight=0, device=device, model=model, metrics=metrics)
-            client.submit(device, update, round_number=check_in.round_number)
+        client.submit(device, update, round_number=check_in.round_number, training_token=token)
         return Report(device.id, compute_checksum(update.values))
     open_round = client.fetch_open_round()
     if behavior is Behavior.DISCONNECTS_DURING_UPLOAD:

@@ -38,6 +38,8 @@ def check_promise(is_control):
         run_cli("close", 1, "--config", cluster.get_config(), check=True)
         with mount_image(image_path if is_control else snapshot_path, directory):
             try:
+                # A process that outlives the revert notices it.
+                device = onesum.Device(device.path)
                 receipt = cluster.create_client().submit(device, update, round_number=2)
             except (onesum.UpdateReusedError, onesum.StaleUpdateError):
                 return None

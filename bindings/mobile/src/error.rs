@@ -116,9 +116,9 @@ impl From<ClientError> for OnesumError {
             ClientError::RoundInGap(_) => Self::RoundClosed,
             ClientError::ReceiptSuperseded(_) => Self::ResultExpired,
             ClientError::StaleUpdate => Self::StaleUpdate,
-            ClientError::PrivacyBudget(BudgetError::NoNoise | BudgetError::Exceeded { .. }) => {
-                Self::PrivacyBudgetExceeded
-            }
+            ClientError::PrivacyBudget(
+                BudgetError::NoNoise | BudgetError::Exceeded { .. } | BudgetError::Restored,
+            ) => Self::PrivacyBudgetExceeded,
             ClientError::PrivacyBudget(_) => Self::InvalidArgument,
             ClientError::ForeignSchema | ClientError::UntrustedReceiptKey(_) => Self::InvalidConfig,
             ClientError::CredentialReplaced(_) => Self::AlreadyPrepared,

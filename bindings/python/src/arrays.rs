@@ -29,6 +29,7 @@ pub(crate) struct Encoding {
     exact_ranges: Vec<Range<usize>>,
     pub is_clipped: bool,
     source_hash: Option<Digest>,
+    tensor_hash: Option<Digest>,
     noise: Option<UpdateNoise>,
 }
 
@@ -38,6 +39,7 @@ impl Encoding {
             exact_ranges: update.exact_ranges().to_vec(),
             is_clipped: update.is_clipped(),
             source_hash: update.source_hash(),
+            tensor_hash: update.tensor_hash(),
             noise: update.noise(),
         }
     }
@@ -62,6 +64,10 @@ impl Update for OwnedUpdate {
 
     fn source_hash(&self) -> Option<Digest> {
         self.encoding.source_hash
+    }
+
+    fn tensor_hash(&self) -> Option<Digest> {
+        self.encoding.tensor_hash
     }
 
     fn noise(&self) -> Option<UpdateNoise> {

@@ -236,6 +236,7 @@ impl Client {
         Ok(Receipt {
             signed: report.receipt,
             is_clipped: Some(report.is_clipped),
+            is_repeated: Some(report.is_repeated),
             device: Some(Arc::clone(&device.0)),
         })
     }
@@ -290,6 +291,7 @@ impl Client {
             signed: block_on_with_timeout(py, timeout, client.upload(&upload.inner))?,
             device: Some(Arc::clone(&upload.device)),
             is_clipped: Some(upload.inner.is_clipped),
+            is_repeated: Some(upload.inner.is_repeated),
         })
     }
 

@@ -66,8 +66,14 @@ impl Device {
             .into_py_result()
     }
 
+    /// Lets a device file that was copied or restored spend its budget again, although it may lack
+    /// rounds. Call it on a decision of the user or the operator, never at every start.
+    fn renew_privacy_budget(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.0.renew_privacy_budget()).into_py_result()
+    }
+
     /// Returns the guarantee of the rounds that the device has prepared an upload for. It is infinite if
-    /// one had no noise.
+    /// one had no noise, and in a copy until `renew_privacy_budget`.
     fn compute_spent_privacy(&self, py: Python<'_>) -> PyResult<Guarantee> {
         (py.detach(|| self.0.compute_spent_privacy())
             .into_py_result())

@@ -93,9 +93,9 @@ impl IntoPyErr for ClientError {
                 UpdateReusedError::new_err((message, round.0, receipt))
             }
             Self::StaleUpdate => StaleUpdateError::new_err(message),
-            Self::PrivacyBudget(BudgetError::NoNoise | BudgetError::Exceeded { .. }) => {
-                PrivacyBudgetError::new_err(message)
-            }
+            Self::PrivacyBudget(
+                BudgetError::NoNoise | BudgetError::Exceeded { .. } | BudgetError::Restored,
+            ) => PrivacyBudgetError::new_err(message),
             Self::PrivacyBudget(_) => PyValueError::new_err(message),
             Self::ForeignSchema => SchemaMismatchError::new_err(message),
             Self::ConflictingUpdate(receipt) => {

@@ -99,6 +99,13 @@ impl PreparedUpload {
     fn is_clipped(&self) -> bool {
         self.inner.is_clipped
     }
+
+    /// Whether this is the zero update with noise, in place of tensors that may be in another round. Never
+    /// send this to a server.
+    #[getter]
+    fn is_repeated(&self) -> bool {
+        self.inner.is_repeated
+    }
 }
 
 /// An aggregator's signed promise that an update is saved.
@@ -109,6 +116,10 @@ pub(crate) struct Receipt {
     /// `upload` returned the receipt, and is not part of its bytes. Never send it to a server.
     #[pyo3(get)]
     pub is_clipped: Option<bool>,
+    /// Whether the round has the zero update with noise, in place of tensors that may be in another round.
+    /// It is `None` where `is_clipped` is. Never send it to a server.
+    #[pyo3(get)]
+    pub is_repeated: Option<bool>,
     /// The device that this process got the receipt for. It witnesses the round's result.
     pub device: Option<Arc<DeviceFile>>,
 }
@@ -118,6 +129,7 @@ impl From<onesum_protocol::Receipt> for Receipt {
         Self {
             signed,
             is_clipped: None,
+            is_repeated: None,
             device: None,
         }
     }
@@ -133,12 +145,13 @@ impl PartialEq for Receipt {
 impl Receipt {
     /// Every call that takes a receipt checks its signature, so decoding does not.
     #[new]
-    #[pyo3(signature = (data, is_clipped = None))]
-    fn new(data: &[u8], is_clipped: Option<bool>) -> PyResult<Self> {
+    #[pyo3(signature = (data, is_clipped = None, is_repeated = None))]
+    fn new(data: &[u8], is_clipped: Option<bool>, is_repeated: Option<bool>) -> PyResult<Self> {
         let receipt = onesum_protocol::Receipt::from_bytes(data);
         receipt
             .map(|signed| Self {
                 is_clipped,
+                is_repeated,
                 ..signed.into()
             })
             .map_err(|error| VerificationError::new_err(error.to_string()))
@@ -161,8 +174,8 @@ impl Receipt {
         self.signed.to_bytes()
     }
 
-    fn __getnewargs__(&self) -> (Vec<u8>, Option<bool>) {
-        (self.__bytes__(), self.is_clipped)
+    fn __getnewargs__(&self) -> (Vec<u8>, Option<bool>, Option<bool>) {
+        (self.__bytes__(), self.is_clipped, self.is_repeated)
     }
 
     fn __repr__(&self) -> String {

@@ -1,5 +1,6 @@
 """A node's part in a round: selection, the deadline, and a schema with noise and metrics."""
 
+import copy
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -85,7 +86,7 @@ def build_handler(tensor: Any = MODEL[0] + 0.25, metrics: dict[str, Any] = METRI
 
 
 def test_the_update_holds_the_change_and_the_metrics_and_the_reply_holds_nothing(
-    cluster: onesum.LocalCluster, device: onesum.Device
+    cluster: onesum.LocalCluster, device: onesum.Device, caplog: pytest.LogCaptureFixture
 ) -> None:
     client = RecordingClient(cluster.client)
     assert not run_node(client, device, assign_round(cluster), build_handler()).content
@@ -96,8 +97,17 @@ def test_the_update_holds_the_change_and_the_metrics_and_the_reply_holds_nothing
 
     # The same result cannot join a second round, but the node still does.
     assert not run_node(client, device, assign_round(cluster), build_handler()).content
-    assert client.mean.total_weight == 0
+    assert "the update is zero" in caplog.text
     assert is_member(cluster.client, device)
+
+
+def test_a_repeated_message_succeeds_whatever_the_second_result(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    message = assign_round(cluster)
+    for change in (0.25, 0.25, -0.25):
+        handler = build_handler(MODEL[0] + change)
+        assert not run_node(cluster.client, device, copy.deepcopy(message), handler).content
 
 
 INVALID_HANDLERS: dict[str, Handler] = {

@@ -52,8 +52,28 @@ def test_a_round_has_the_stated_noise_and_counts_against_each_budget():
         assert devices[0].compute_spent_privacy().zcdp == pytest.approx(guarantee.zcdp)
         with pytest.raises(onesum.PrivacyBudgetError, match="above its budget"):
             client.submit(devices[0], encode_update(devices[0], 0.01))
-        with pytest.raises(onesum.UpdateReusedError):
-            client.submit(devices[1], encode_update(devices[1], 0.02))
+
+        # Repeated tensors leave only their noise in a second round.
+        devices[0].set_privacy_budget(2 * guarantee.zcdp)
+        receipts = submit_all(client, devices, [encode_update(device, 0.02) for device in devices])
+        assert [receipt.is_repeated for receipt in receipts] == [True] * 1_000 + [False] * 10
+        result = client.fetch_result(cluster.close_round())
+        noise = result.sum[1:5_001]
+        first_noise = np.sum([update.values[1:5_001] for update in updates], 0)
+        assert noise.std() == pytest.approx(first_noise.std(), rel=0.1)
+        assert noise.mean() == pytest.approx(first_noise.mean() / 100, abs=noise.std() / 10)
+        assert abs(np.corrcoef(noise, first_noise)[0, 1]) < 0.1
+        assert SCHEMA.decode(result).total_weight == 0
+
+        copy_path = cluster.directory / "copy.json"
+        copy_path.write_bytes(devices[1].path.read_bytes())
+        copy = onesum.Device(copy_path)
+        copy.set_privacy_budget(100)
+        update, token = encode_update(copy, 0.03), copy.begin_training()
+        with pytest.raises(onesum.PrivacyBudgetError, match="renew_privacy_budget"):
+            client.submit(copy, update, training_token=token)
+        copy.renew_privacy_budget()
+        assert not client.submit(copy, update, training_token=token).is_repeated
 
 
 def test_a_task_cannot_have_another_min_member_count_than_its_noise():

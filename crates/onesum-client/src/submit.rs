@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, build_update_path};
 use onesum_protocol::{
-    DeviceId, Digest, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError,
-    Update,
+    DeviceId, Hashable, ModelDigest, Receipt, RoundNumber, SELECT_ALL_PPM, SubmissionError, Update,
 };
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
@@ -41,6 +40,18 @@ pub struct SubmitReport {
     pub receipt: Receipt,
     /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
     pub is_clipped: bool,
+    /// Whether the round has the zero update with noise, in place of tensors that may be in another round.
+    /// Never send this to a server.
+    pub is_repeated: bool,
+}
+
+/// Where a submission stands before its upload.
+enum Preparation {
+    /// An earlier attempt has this receipt.
+    Saved(Receipt),
+    Prepared(PreparedUpload),
+    /// Another process has seen the chosen round end.
+    Overtaken,
 }
 
 impl Client {
@@ -48,8 +59,10 @@ impl Client {
     ///
     /// It is safe to call again with the same update after any error, cancellation or crash. In the
     /// same round, that ends with the receipt of whichever attempt was saved. In a later round it
-    /// sends nothing, and [`ClientError::UpdateReused`] carries the receipt if there is one. An update
-    /// with noise gets no receipt if [`SubmitOptions::round`] names a later round.
+    /// sends nothing, and [`ClientError::UpdateReused`] carries the receipt if there is one.
+    ///
+    /// With noise, absence from that later round would reveal that the tensors repeat, so it gets the zero
+    /// update instead. Only the very same values without [`SubmitOptions::round`] count as a rerun there.
     pub async fn submit(
         &self,
         store: Arc<dyn DeviceStore>,
@@ -62,7 +75,7 @@ impl Client {
             .receipt)
     }
 
-    /// Like [`Self::submit`], and also reports whether the update was clipped.
+    /// Like [`Self::submit`], and also reports whether the update was clipped or repeated.
     pub async fn submit_with_report(
         &self,
         store: Arc<dyn DeviceStore>,
@@ -80,65 +93,58 @@ impl Client {
         .await?;
         // The mutex only makes the update shareable with the preparing thread.
         let (update, is_clipped) = (Arc::new(Mutex::new(update)), checked.is_clipped);
-        loop {
-            let result = client
-                .submit_checked(
-                    Arc::clone(&store),
-                    Arc::clone(&update),
-                    checked,
-                    &history,
-                    options,
-                )
-                .await;
-            if let Err(
-                ClientError::RoundPassed { .. }
-                | ClientError::WrongModel { .. }
-                | ClientError::ModelPending(_)
-                | ClientError::UntrustedReceiptKey(_)
-                | ClientError::Submission(SubmissionError::NotSelected(_))
-                | ClientError::UpdateReused { receipt: None, .. },
-            ) = result
-            {
-                // Another process may have saved the update since the history was loaded.
-                let reader = Arc::clone(&store);
-                let latest = run_blocking(move || reader.load_history()).await?;
-                if latest != history {
+        let mut options = options.clone();
+        let receipt = loop {
+            let (writer, update) = (Arc::clone(&store), Arc::clone(&update));
+            match (client.prepare_checked(writer, update, checked, &history, &options)).await {
+                Ok(Preparation::Saved(receipt)) => break receipt,
+                Ok(Preparation::Prepared(upload)) => {
+                    break client.send_upload(&upload, true).await?;
+                }
+                Ok(Preparation::Overtaken) => history = load_history(&store).await?,
+                Err(error) => {
+                    // Another process may have saved the update since the history was loaded.
+                    let latest = load_history(&store).await?;
+                    if latest == history {
+                        return Err(error);
+                    }
                     history = latest;
-                    continue;
+                    // It has drawn other noise, and its tensors must not decide the requests.
+                    if checked.has_noise
+                        && history.find_rerun_attempt(&checked, None).is_none()
+                        && let Some(last) = history.attempts().last()
+                        && last.task_digest == client.get_latest_trust().task.digest()
+                    {
+                        options.round.get_or_insert(last.round);
+                    }
                 }
             }
-            return result.map(|receipt| SubmitReport {
-                receipt,
-                is_clipped,
-            });
-        }
+        };
+        let entry_digest = receipt.statement.entry_digest;
+        Ok(SubmitReport {
+            receipt,
+            is_clipped,
+            is_repeated: checked.has_noise && load_history(&store).await?.is_repeated(entry_digest),
+        })
     }
 
-    async fn submit_checked(
+    async fn prepare_checked(
         &self,
         store: Arc<dyn DeviceStore>,
         update: Arc<Mutex<impl Update + Send + 'static>>,
         checked: CheckedUpdate,
         history: &History,
         options: &SubmitOptions,
-    ) -> Result<Receipt, ClientError> {
+    ) -> Result<Preparation, ClientError> {
         let (device_id, task) = (store.device().id(), &self.get_latest_trust().task);
         let (identity, model_digest) = (checked.identity, checked.model_digest);
-        // Zero tensors belong to no round, so only a named round identifies a rerun.
-        let first_attempt = history.find_first_attempt(checked.hash).or_else(|| {
-            let round = options
-                .round
-                .filter(|_| identity.source_hash == Digest::default())?;
-            history.find_zero_source(task.for_round(round).digest(), round)
-        });
-        // With noise, a lookup of the earlier receipt would tell the server that the tensors repeat.
-        let private_round = options.round.filter(|_| update.lock().noise().is_some());
-        let round = match first_attempt {
-            None => self.choose_round(device_id, model_digest, options).await?,
-            Some(first)
-                if first.task_digest != task.for_round(first.round).digest()
-                    || private_round.is_some_and(|round| round != first.round) =>
-            {
+        let named_round = (options.round).map(|round| (task.for_round(round).digest(), round));
+        let round = match history.find_rerun_attempt(&checked, named_round) {
+            None => {
+                let history = checked.has_noise.then_some(history);
+                (self.choose_round(device_id, model_digest, history, options)).await?
+            }
+            Some(first) if first.task_digest != task.for_round(first.round).digest() => {
                 return Err(ClientError::UpdateReused {
                     round: first.round,
                     receipt: None,
@@ -150,14 +156,27 @@ impl Client {
                 if !first.is_in_round(open.round.descriptor_digest())
                     || requested_round != first.round
                 {
-                    let receipt = self.recover_receipt(first.round, device_id).await?;
-                    return match receipt
-                        .filter(|receipt| history.is_receipt_for(&receipt.statement, identity))
-                    {
-                        Some(receipt) if requested_round == first.round => Ok(receipt),
+                    let is_named = options.round == Some(first.round);
+                    let receipt = (self.recover_receipt(first.round, device_id, is_named)).await?;
+                    let is_own = (receipt.as_ref()).is_some_and(|receipt| {
+                        history.is_receipt_for(&receipt.statement, identity)
+                    });
+                    return match receipt {
+                        Some(receipt) if is_own && requested_round == first.round => {
+                            Ok(Preparation::Saved(receipt))
+                        }
+                        Some(receipt) if !is_own && checked.has_noise && is_named => {
+                            Err(ClientError::ConflictingUpdate(Box::new(receipt)))
+                        }
+                        _ if !first.get_hashes().overlaps(checked.hashes) && checked.has_noise => {
+                            Err(ClientError::RoundPassed {
+                                requested: first.round,
+                                open: open.round.number(),
+                            })
+                        }
                         receipt => Err(ClientError::UpdateReused {
                             round: first.round,
-                            receipt: receipt.map(Box::new),
+                            receipt: receipt.filter(|_| is_own).map(Box::new),
                         }),
                     };
                 }
@@ -172,9 +191,9 @@ impl Client {
                 .retry_during_outage(|| self.fetch_receipt(round.number(), device_id))
                 .await?
         {
-            let history = run_blocking(move || store.load_history()).await?;
+            let history = load_history(&store).await?;
             return match history.is_receipt_for(&receipt.statement, identity) {
-                true => Ok(receipt),
+                true => Ok(Preparation::Saved(receipt)),
                 false => Err(ClientError::ConflictingUpdate(Box::new(receipt))),
             };
         }
@@ -186,10 +205,12 @@ impl Client {
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
-        let upload =
-            run_blocking(move || prepare_checked_upload(&*store, &round, &*update.lock(), checked))
-                .await?;
-        self.send_upload(&upload, true).await
+        let prepare = move || prepare_checked_upload(&*store, &round, &*update.lock(), checked);
+        match run_blocking(prepare).await {
+            // The round has passed the same check when it was chosen.
+            Err(ClientError::Rollback(_)) => Ok(Preparation::Overtaken),
+            result => result.map(Preparation::Prepared),
+        }
     }
 
     /// Uploads an already prepared body, and returns the verified receipt of its entry.
@@ -273,7 +294,7 @@ impl Client {
             return Ok(device_id);
         };
         self.load_witness().await?;
-        let history = run_blocking(move || store.load_history()).await?;
+        let history = load_history(&store).await?;
         let attempt = history.find_attempt_in(
             self.get_latest_trust().task.for_round(round).digest(),
             round,
@@ -303,18 +324,21 @@ impl Client {
         }
     }
 
-    /// Like [`Self::fetch_receipt`], but a round that has expired, is lost or is in a gap has no receipt.
+    /// Like [`Self::fetch_receipt`], but a round in a gap has no receipt. Nor has one that has expired or is
+    /// lost, unless the caller has named it, and so asks whether the update was saved there.
     async fn recover_receipt(
         &self,
         round: RoundNumber,
         device_id: DeviceId,
+        is_named: bool,
     ) -> Result<Option<Receipt>, ClientError> {
         match (self.retry_during_outage(|| self.fetch_receipt(round, device_id))).await {
             Err(error)
-                if matches!(
-                    error.code(),
-                    Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
-                ) =>
+                if !is_named
+                    && matches!(
+                        error.code(),
+                        Some(ErrorCode::ResultExpired | ErrorCode::OutcomeLost)
+                    ) =>
             {
                 Ok(None)
             }
@@ -325,10 +349,13 @@ impl Client {
 
     /// Waits for a round that selects the device and has time for the upload. Fails if that round
     /// announces another model than `model_digest`, or still awaits one after `retry_timeout`.
+    ///
+    /// A round that has an attempt in `history` is taken at once, since the submission may be its rerun.
     async fn choose_round(
         &self,
         device_id: DeviceId,
         model_digest: ModelDigest,
+        history: Option<&History>,
         options: &SubmitOptions,
     ) -> Result<BoundRound, ClientError> {
         let uplink = options.uplink_bytes_per_second;
@@ -345,6 +372,8 @@ impl Client {
                 false => self.fetch_open_round().await?,
             };
             let (round, is_selected) = (open.round.number(), open.round.is_selected(device_id));
+            let has_attempt = history
+                .is_some_and(|history| history.has_attempt_in(open.round.task().digest(), round));
             let is_usable = match options.round {
                 Some(requested) if requested < round => {
                     return Err(ClientError::RoundPassed {
@@ -353,6 +382,7 @@ impl Client {
                     });
                 }
                 Some(requested) => requested == round,
+                None if has_attempt => true,
                 None => {
                     open.has_time_for_upload(uplink) && (is_selected || !options.wait_for_selection)
                 }
@@ -372,7 +402,7 @@ impl Client {
                 delay
             } else {
                 let bound_round = open.bind_model(model_digest)?;
-                if !std::mem::take(&mut must_pace) {
+                if has_attempt || !std::mem::take(&mut must_pace) {
                     return Ok(bound_round);
                 }
                 open.draw_start_delay(uplink)
@@ -382,6 +412,11 @@ impl Client {
             sleep(delay).await;
         }
     }
+}
+
+async fn load_history(store: &Arc<dyn DeviceStore>) -> Result<History, ClientError> {
+    let store = Arc::clone(store);
+    run_blocking(move || store.load_history()).await
 }
 
 /// Draws the time to the next request of a device that cannot use `open`.

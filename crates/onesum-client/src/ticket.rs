@@ -12,8 +12,9 @@ use onesum_protocol::api::{
 };
 use onesum_protocol::{
     DecodeError, Device, Digest, Document, Entry, Hashable, ModelDigest, Receipt, Round,
-    RoundNumber, Submission, SubmissionError, Task, Trust, Update, prepare_submission,
+    RoundNumber, Submission, SubmissionError, Task, Trust, Update, hash_update, prepare_submission,
 };
+use onesum_tensors::EncodedValues;
 use rand::rand_core::{CryptoRng, UnwrapErr};
 use rand::rngs::SysRng;
 
@@ -46,6 +47,9 @@ pub fn compute_send_budget(upload_size: usize) -> u64 {
 /// same update again for the same round is safe; for any other it is
 /// [`ClientError::UpdateReused`]. After any other error, such as [`ClientError::Rollback`] for a round
 /// that is not after the device's witness, the update is still unused.
+///
+/// With noise, that error would reveal that the tensors repeat. The upload then holds the zero update
+/// instead: see [`PreparedUpload::is_repeated`].
 pub fn prepare_upload(
     store: &dyn DeviceStore,
     round: &impl UploadRound,
@@ -65,6 +69,9 @@ pub struct PreparedUpload {
     pub body: Bytes,
     /// Whether the update was scaled down to the task's `norm_bound`. Never send this to a server.
     pub is_clipped: bool,
+    /// Whether this is the zero update with noise, in place of tensors that may be in another round. Never
+    /// send this to a server.
+    pub is_repeated: bool,
 }
 
 impl PreparedUpload {
@@ -78,6 +85,7 @@ impl PreparedUpload {
             },
             body: submission.body.into(),
             is_clipped: submission.is_clipped,
+            is_repeated: false,
         }
     }
 
@@ -275,36 +283,54 @@ pub(crate) fn prepare_checked_upload(
     let zcdp = (update.noise())
         .map(|noise| compute_round_zcdp(round.task(), noise))
         .transpose()?;
-    // A thread-local generator would repeat its output in the children of a process that forks.
-    let system_rng = &mut UnwrapErr(SysRng);
-    let submission = prepare_hedged_submission(
-        round,
-        store.device(),
-        update,
-        checked.values_hash,
-        system_rng,
-    )?;
-    let attempt = Attempt {
+    let device = store.device();
+    let mut attempt = Attempt {
         task_digest: round.task().digest(),
         round: round.number(),
         descriptor_digest: Some(round.descriptor_digest()),
-        update_hash: checked.hash,
-        entry_digest: submission.entry.digest(),
+        update_hash: checked.hashes.update_hash,
+        entry_digest: Digest::default(),
         model_digest: round.model_digest(),
         zcdp,
         has_zero_source: checked.has_zero_source(),
         noiseless_hash: checked.identity.noiseless_hash,
-        device_id: Some(store.device().id()),
+        device_id: Some(device.id()),
+        tensor_hash: update.tensor_hash(),
+        noisy_hash: checked.has_noise.then_some(checked.hashes.values_hash),
+        is_repeated: false,
     };
-    store.record_upload(
-        round.task(),
-        &|known| upload_round.add_to_witness(known),
-        attempt,
-    )?;
-    Ok(PreparedUpload {
-        is_clipped: checked.is_clipped,
-        ..PreparedUpload::from_submission(round, submission)
-    })
+    // It is drawn for every update with noise, or the delay before the upload would reveal a repetition.
+    let zero_update = EncodedValues::draw_zero_update(update)
+        .map(|values| (hash_update(device.signing_key(), &values), values));
+    attempt.is_repeated =
+        zero_update.is_some() && store.load_history()?.check_reuse(&attempt).is_err();
+    loop {
+        // A thread-local generator would repeat its output in the children of a process that forks.
+        let rng = &mut UnwrapErr(SysRng);
+        let submission = match zero_update.as_ref().filter(|_| attempt.is_repeated) {
+            Some((hash, values)) => prepare_hedged_submission(round, device, values, *hash, rng),
+            None => {
+                prepare_hedged_submission(round, device, update, checked.hashes.values_hash, rng)
+            }
+        }?;
+        attempt.entry_digest = submission.entry.digest();
+        let add_round = |known: &mut _| upload_round.add_to_witness(known);
+        match store.record_upload(round.task(), &add_round, attempt) {
+            // Another process has used the update meanwhile, or a copy of the file has refused it.
+            Err(
+                ClientError::UpdateReused { .. }
+                | ClientError::InconsistentModel { .. }
+                | ClientError::StaleUpdate,
+            ) if zero_update.is_some() && !attempt.is_repeated => attempt.is_repeated = true,
+            result => {
+                return result.map(|()| PreparedUpload {
+                    is_clipped: checked.is_clipped,
+                    is_repeated: attempt.is_repeated,
+                    ..PreparedUpload::from_submission(round, submission)
+                });
+            }
+        }
+    }
 }
 
 fn prepare_hedged_submission(

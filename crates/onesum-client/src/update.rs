@@ -8,38 +8,60 @@ use crate::ClientError;
 /// What is known about an update before it has a round.
 #[derive(Clone, Copy)]
 pub(crate) struct CheckedUpdate {
-    /// The hash that ties the update to one round: of the caller's values, before noise and clipping.
-    pub(crate) hash: Digest,
+    pub(crate) hashes: UpdateHashes,
     pub(crate) identity: UpdateIdentity,
-    /// The hash of the values with their noise.
-    pub(crate) values_hash: Digest,
     pub(crate) model_digest: ModelDigest,
     pub(crate) is_clipped: bool,
+    pub(crate) has_noise: bool,
+}
+
+/// The hashes that tie an update to one round. Each is zero if it is unknown, or its input is zero.
+#[derive(Clone, Copy)]
+pub(crate) struct UpdateHashes {
+    /// See [`Attempt::update_hash`](crate::Attempt::update_hash).
+    pub(crate) update_hash: Digest,
+    /// See [`Attempt::tensor_hash`](crate::Attempt::tensor_hash).
+    pub(crate) tensor_hash: Digest,
+    /// Of the values with their noise, which a caller can store and submit as a plain array.
+    pub(crate) values_hash: Digest,
+}
+
+impl UpdateHashes {
+    pub(crate) fn list_nonzero(self) -> impl Iterator<Item = Digest> {
+        let hashes = [self.update_hash, self.tensor_hash, self.values_hash].into_iter();
+        hashes.filter(|&hash| hash != Digest::default())
+    }
+
+    /// Whether both updates hold the same training result.
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        (self.list_nonzero()).any(|hash| other.list_nonzero().any(|other| other == hash))
+    }
 }
 
 /// What two encodings of one update have in common, so that the receipt of either is that of both.
 #[derive(Clone, Copy)]
 pub(crate) struct UpdateIdentity {
-    /// [`CheckedUpdate::hash`], except that it is zero for zero tensors with noise.
+    /// [`UpdateHashes::update_hash`], except that it is zero for zero tensors with noise.
     pub(crate) source_hash: Digest,
     /// See [`Attempt::noiseless_hash`](crate::Attempt::noiseless_hash).
     pub(crate) noiseless_hash: Option<Digest>,
+    /// See [`UpdateHashes::values_hash`].
+    pub(crate) values_hash: Digest,
 }
 
 impl UpdateIdentity {
     pub(crate) fn is_same_update(self, other: Self) -> bool {
-        self.source_hash == other.source_hash
-            && self
-                .noiseless_hash
-                .zip(other.noiseless_hash)
-                .is_none_or(|(own, other)| own == other)
+        let noiseless_hashes = self.noiseless_hash.zip(other.noiseless_hash);
+        (self.values_hash != Digest::default() && self.values_hash == other.values_hash)
+            || (self.source_hash == other.source_hash
+                && noiseless_hashes.is_none_or(|(own, other)| own == other))
     }
 }
 
 impl CheckedUpdate {
     /// See [`Attempt::has_zero_source`](crate::Attempt::has_zero_source).
     pub(crate) fn has_zero_source(&self) -> bool {
-        self.identity.source_hash != self.hash
+        self.identity.source_hash != self.hashes.update_hash
     }
 }
 
@@ -75,12 +97,17 @@ pub(crate) fn check_update(
         None => (hash, values_hash),
     };
     Ok(CheckedUpdate {
-        hash,
+        hashes: UpdateHashes {
+            update_hash: hash,
+            tensor_hash: update.tensor_hash().unwrap_or_default(),
+            values_hash,
+        },
         identity: UpdateIdentity {
             source_hash,
             noiseless_hash: Some(noiseless_hash),
+            values_hash,
         },
-        values_hash,
+        has_noise: update.noise().is_some(),
         model_digest: bound,
         is_clipped: is_clipped | update.is_clipped(),
     })

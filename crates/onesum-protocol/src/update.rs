@@ -38,13 +38,19 @@ pub trait Update {
         None
     }
 
+    /// A keyed hash of the tensors before any weighting, clipping or rounding, unless the values hold
+    /// nothing of them. No schema or weight changes it.
+    fn tensor_hash(&self) -> Option<Digest> {
+        None
+    }
+
     /// The noise that the encoder added, if any.
     fn noise(&self) -> Option<UpdateNoise> {
         None
     }
 }
 
-/// What a device needs to know about an update's noise to account for a round.
+/// What a device needs to know about an update's noise to account for a round, and to draw it again.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct UpdateNoise {
     /// The schema, whose task's members all add such noise.
@@ -55,6 +61,12 @@ pub struct UpdateNoise {
     pub zcdp_alone: f64,
     /// The [`hash_update`] of all values before the noise, which every encoding of the update shares.
     pub noiseless_hash: Digest,
+    /// The number of values after the weight and before the metrics.
+    pub float_count: usize,
+    /// The binary logarithm of the noise's standard deviation in those values.
+    pub tensor_log_sigma: u32,
+    /// The same for the weight and the metrics.
+    pub scalar_log_sigma: u32,
 }
 
 impl Eq for UpdateNoise {}

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, HashMap};
 use std::iter;
 use std::ops::Range;
 
-use onesum_protocol::{Digest, SigningKey, UpdateNoise, hash_update};
+use onesum_protocol::{Digest, SigningKey, hash_update};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zeroize::Zeroizing;
 
 use crate::float::{NotFinite, Quantizer, sum_clipped_squares};
 use crate::integer::Digits;
+use crate::noise::add_update_noise;
 use crate::schema::Encoding;
+use crate::tensor_hash::hash_tensors;
 use crate::{EncodeError, EncodedUpdate, EncodedValues, Model, Schema, Tensor, Values};
 
 const ROUNDING_CONTEXT: &str = "onesum v1 rounding seed";
@@ -79,16 +81,14 @@ impl Schema {
         let source_hash = (noise_plan.is_some() || !self.metric_steps.is_empty())
             .then(|| hash_update(device_key, &values[self.tensor_range()]))
             .filter(|&hash| hash != Digest::default());
+        let tensor_hash =
+            hash_tensors(device_key, &tensors).filter(|_| weight > 0 && invalid_reason.is_none());
         let noise_with_bound = noise_plan.zip(self.compute_norm_bound());
         let noise = noise_with_bound.map(|(plan, norm_bound)| {
             let noiseless_hash = hash_update(device_key, &values);
-            plan.add_noise(&mut values);
-            UpdateNoise {
-                schema_digest: self.digest(),
-                norm_bound,
-                zcdp_alone: plan.compute_zcdp_alone(),
-                noiseless_hash,
-            }
+            let noise = plan.describe_noise(self.digest(), norm_bound, noiseless_hash);
+            add_update_noise(&noise, &mut values);
+            noise
         });
         Ok(EncodedUpdate {
             values: EncodedValues {
@@ -97,6 +97,7 @@ impl Schema {
                 exact_ranges: self.list_exact_ranges(),
                 is_clipped: clipping.is_norm_clipped,
                 source_hash,
+                tensor_hash,
                 noise,
             },
             clipped_counts: clipping.counts,

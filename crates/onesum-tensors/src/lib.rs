@@ -44,6 +44,7 @@ mod sampler;
 mod schema;
 mod task;
 mod tensor;
+mod tensor_hash;
 mod update;
 mod weight;
 

@@ -1,6 +1,7 @@
 //! Sizes and adds one device's share of a round's noise. `docs/privacy.md` derives the constants.
 
 use chacha20::ChaCha12Rng;
+use onesum_protocol::{Digest, UpdateNoise};
 use rand::SeedableRng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
@@ -121,16 +122,34 @@ impl NoisePlan {
         (WEIGHT_DEVIATION_COUNT * deviation).min(count / 2.0)
     }
 
-    /// Adds fresh noise to `update`, which holds the weight, the tensors and the metrics.
-    pub(crate) fn add_noise(&self, update: &mut [i32]) {
-        // A thread-local generator would repeat its output in the children of a process that forks.
-        let rng = &mut ChaCha12Rng::from_rng(&mut UnwrapErr(SysRng));
-        let (weight, rest) = update.split_at_mut(1);
-        let (tensors, metrics) = rest.split_at_mut(self.float_count as usize);
-        add_noise(weight, self.scalar_log_sigma, rng);
-        add_noise(tensors, self.tensor_log_sigma, rng);
-        add_noise(metrics, self.scalar_log_sigma, rng);
+    /// Describes the noise of the update whose values have `noiseless_hash`.
+    pub(crate) fn describe_noise(
+        &self,
+        schema_digest: Digest,
+        norm_bound: u64,
+        noiseless_hash: Digest,
+    ) -> UpdateNoise {
+        UpdateNoise {
+            schema_digest,
+            norm_bound,
+            zcdp_alone: self.compute_zcdp_alone(),
+            noiseless_hash,
+            float_count: self.float_count as usize,
+            tensor_log_sigma: self.tensor_log_sigma,
+            scalar_log_sigma: self.scalar_log_sigma,
+        }
     }
+}
+
+/// Adds fresh noise to `update`, which holds the weight, the tensors and the metrics.
+pub(crate) fn add_update_noise(noise: &UpdateNoise, update: &mut [i32]) {
+    // A thread-local generator would repeat its output in the children of a process that forks.
+    let rng = &mut ChaCha12Rng::from_rng(&mut UnwrapErr(SysRng));
+    let (weight, rest) = update.split_at_mut(1);
+    let (tensors, metrics) = rest.split_at_mut(noise.float_count);
+    add_noise(weight, noise.scalar_log_sigma, rng);
+    add_noise(tensors, noise.tensor_log_sigma, rng);
+    add_noise(metrics, noise.scalar_log_sigma, rng);
 }
 
 fn compute_sigma(log_sigma: u32) -> f64 {

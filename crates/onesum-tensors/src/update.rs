@@ -6,6 +6,7 @@ use std::{slice, vec};
 use onesum_protocol::{Digest, ModelDigest, Update, UpdateNoise};
 
 use crate::EncodeError;
+use crate::noise::add_update_noise;
 
 /// An update that is ready to submit.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,10 +41,30 @@ pub struct EncodedValues {
     pub(crate) exact_ranges: Vec<Range<usize>>,
     pub(crate) is_clipped: bool,
     pub(crate) source_hash: Option<Digest>,
+    pub(crate) tensor_hash: Option<Digest>,
     pub(crate) noise: Option<UpdateNoise>,
 }
 
 impl EncodedValues {
+    /// Returns the update of weight 0 with fresh noise like that of `update`, if it has any.
+    pub fn draw_zero_update(update: &(impl Update + ?Sized)) -> Option<Self> {
+        let noise = update.noise()?;
+        let mut values = vec![0; update.as_values().len()];
+        add_update_noise(&noise, &mut values);
+        Some(Self {
+            values,
+            model_digest: update.bound_model().unwrap_or(ModelDigest::NONE),
+            exact_ranges: update.exact_ranges().to_vec(),
+            is_clipped: false,
+            source_hash: None,
+            tensor_hash: None,
+            noise: Some(UpdateNoise {
+                noiseless_hash: Digest::default(),
+                ..noise
+            }),
+        })
+    }
+
     /// Takes the values. As a plain vector they name no model, and clipping scales all of them.
     pub fn into_vec(self) -> Vec<i32> {
         self.values
@@ -97,6 +118,10 @@ impl Update for EncodedValues {
         self.source_hash
     }
 
+    fn tensor_hash(&self) -> Option<Digest> {
+        self.tensor_hash
+    }
+
     fn noise(&self) -> Option<UpdateNoise> {
         self.noise
     }
@@ -121,6 +146,10 @@ impl Update for EncodedUpdate {
 
     fn source_hash(&self) -> Option<Digest> {
         self.values.source_hash()
+    }
+
+    fn tensor_hash(&self) -> Option<Digest> {
+        self.values.tensor_hash()
     }
 
     fn noise(&self) -> Option<UpdateNoise> {

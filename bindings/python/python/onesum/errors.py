@@ -57,7 +57,10 @@ class StaleUpdateError(OnesumError):
 
 
 class PrivacyBudgetError(OnesumError):
-    """The update has no noise, or its round would exceed the device's privacy budget."""
+    """The update has no noise, or its round would exceed the device's privacy budget.
+
+    A device file that was copied or restored has none left until `Device.renew_privacy_budget`.
+    """
 
 
 class ConflictingUpdateError(OnesumError):

@@ -42,6 +42,10 @@ pub enum BudgetError {
         total: f64,
         max_zcdp: f64,
     },
+    #[error(
+        "the device file was copied or restored from a backup, so rounds that it does not record may have spent its privacy budget; nothing was sent. To spend the budget again, call renew_privacy_budget, or pass --renew-privacy-budget to `onesum submit` once"
+    )]
+    Restored,
 }
 
 impl PrivacyBudget {

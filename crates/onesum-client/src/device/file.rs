@@ -5,30 +5,33 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{Credential, Device, PublicKey, RoundNumber, SigningKey, Task, Witness};
 use onesum_tensors::Guarantee;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
 use super::{
-    Attempt, DeviceError, DeviceStore, History, PrivacyBudget, TrainingToken, WitnessStore,
-    WitnessUpdate, Witnesses,
+    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, TrainingToken,
+    WitnessStore, WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, lock_file};
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 
-/// Version 4 changed only the attempts and added `ended_epochs`, so a device of release 0.3 can use a newly enrolled file.
+/// Later versions changed only the attempts, and added `ended_epochs` and `is_budget_renewed`, so a device of
+/// release 0.3 can use a newly enrolled file.
 const VERSION_WITHOUT_ATTEMPTS: u32 = 3;
 
-/// About 500,000 attempts: one in every 180 s round for almost three years.
+/// About 350,000 attempts: one in every 180 s round for two years.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
 /// A device's state on disk, with mode 0600. Any number of processes may share the file.
@@ -40,7 +43,12 @@ pub struct DeviceFile {
     path: PathBuf,
     device: Device,
     training_token: TrainingToken,
+    /// The latest that this value or a clone has saved or locked.
+    latest_position: Arc<Mutex<HistoryPosition>>,
 }
+
+/// The start of a file's generation and its attempt count. It never falls unless the file is reverted.
+type HistoryPosition = (Option<SystemTime>, usize);
 
 impl DeviceFile {
     /// Writes the file of an enrolled device, which may be copied to that device until its first use.
@@ -74,7 +82,7 @@ impl DeviceFile {
         credential: Credential,
     ) -> Result<Self, DeviceError> {
         let path = resolve_path(path.as_ref())?;
-        let mut file = LockedFile::open(&path)?;
+        let mut file = LockedFile::open(&path, None)?;
         if let Ok(previous) = file.contents.decode_device(&path) {
             file.contents.history.fill_device_ids(previous.id());
         }
@@ -161,10 +169,27 @@ impl DeviceFile {
         Ok(())
     }
 
+    /// Lets a file that was copied or restored spend its budget again, although it may lack rounds. Call
+    /// it on a decision of the user or the operator, never at every start.
+    pub fn renew_privacy_budget(&self) -> Result<(), ClientError> {
+        let mut file = self.lock_contents()?;
+        if file.contents.generation.is_spending_unknown() {
+            file.contents.generation.is_budget_renewed = true;
+            file.save_contents()?;
+        }
+        Ok(())
+    }
+
     /// Returns the guarantee of the rounds that the device has prepared an upload for, with its budget's
-    /// `dishonest_share` or the default one. It is infinite if one had no noise.
+    /// `dishonest_share` or the default one. It is infinite if one had no noise, and in a copy until
+    /// [`Self::renew_privacy_budget`].
     pub fn compute_spent_privacy(&self) -> Result<Guarantee, ClientError> {
-        let contents = self.read_contents()?;
+        let contents = self.lock_contents()?.contents;
+        if contents.generation.is_spending_unknown() {
+            return Ok(Guarantee {
+                zcdp: f64::INFINITY,
+            });
+        }
         let budget = (contents.privacy_budget).unwrap_or(PrivacyBudget::new(0.0));
         Ok(budget.compute_spent(&contents.history)?)
     }
@@ -174,6 +199,7 @@ impl DeviceFile {
             path: resolve_path(path)?,
             device,
             training_token: TrainingToken::default(),
+            latest_position: Arc::default(),
         })
     }
 
@@ -184,7 +210,7 @@ impl DeviceFile {
     }
 
     fn lock_contents(&self) -> Result<LockedFile<'_>, ClientError> {
-        let file = LockedFile::open(&self.path)?;
+        let file = LockedFile::open(&self.path, Some(&self.latest_position))?;
         self.check_owner(&file.contents)?;
         Ok(file)
     }
@@ -255,7 +281,7 @@ impl WitnessStore for WitnessFile {
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
-        LockedFile::open(&resolve_path(&self.0)?)?.update_witness(task, update)
+        LockedFile::open(&resolve_path(&self.0)?, None)?.update_witness(task, update)
     }
 }
 
@@ -264,18 +290,23 @@ struct LockedFile<'a> {
     path: &'a Path,
     lock: fs::File,
     counter: AttemptCounter<'a>,
+    latest_position: Option<&'a Mutex<HistoryPosition>>,
     contents: Contents,
     has_new_generation: bool,
 }
 
 impl<'a> LockedFile<'a> {
-    fn open(path: &'a Path) -> Result<Self, FileError> {
+    fn open(
+        path: &'a Path,
+        latest_position: Option<&'a Mutex<HistoryPosition>>,
+    ) -> Result<Self, FileError> {
         let lock = lock_file(path)?;
         let contents = Contents::read(path)?;
         let mut file = Self {
             path,
             lock,
             counter: AttemptCounter::new(path, contents.decode_key(path)?.public_key()),
+            latest_position,
             contents,
             has_new_generation: false,
         };
@@ -284,14 +315,31 @@ impl<'a> LockedFile<'a> {
             .map_err(|cause| FileError::new("read", path, cause))?
         {
             file.start_generation();
+            file.contents.generation.is_budget_renewed = false;
+        } else {
+            file.remember_position();
         }
         Ok(file)
     }
 
+    fn get_position(&self) -> HistoryPosition {
+        let attempt_count = self.contents.history.attempts().len();
+        (self.contents.generation.started_at, attempt_count)
+    }
+
+    /// It is additional evidence, so no call waits for its mutex, which a `fork` could leave locked.
+    fn remember_position(&self) {
+        if let Some(mut latest) = self.latest_position.and_then(Mutex::try_lock) {
+            *latest = self.get_position();
+        }
+    }
+
     fn is_copy(&self) -> io::Result<bool> {
-        if self
-            .counter
-            .is_above(self.contents.history.attempts().len())
+        let latest = self.latest_position.and_then(Mutex::try_lock);
+        if latest.is_some_and(|latest| *latest > self.get_position())
+            || self
+                .counter
+                .is_above(self.contents.history.attempts().len())
         {
             return Ok(true);
         }
@@ -329,14 +377,18 @@ impl<'a> LockedFile<'a> {
             privacy_budget,
             ..
         } = &mut self.contents;
-        if let Some(budget) = privacy_budget {
-            budget.admit_attempt(history, &attempt)?;
-        }
-        if history.is_new_update(attempt.update_hash)
-            && let Err(error) = generation.admit_update(attempt.update_hash, training_token)
+        history.check_reuse(&attempt)?;
+        if history.is_new_update(&attempt)
+            && let Err(error) = generation.admit_update(&attempt, training_token)
         {
             self.save_contents()?;
             return Err(error);
+        }
+        if let Some(budget) = privacy_budget {
+            budget.admit_attempt(history, &attempt)?;
+            if generation.is_spending_unknown() {
+                return Err(BudgetError::Restored.into());
+            }
         }
         history.push(attempt)?;
         Ok(self.save_contents()?)
@@ -350,6 +402,7 @@ impl<'a> LockedFile<'a> {
             .map_err(|cause| FileError::new("write", self.path, cause))?;
         self.counter
             .store_count(self.contents.history.attempts().len());
+        self.remember_position();
         Ok(())
     }
 }
@@ -401,7 +454,9 @@ impl Contents {
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
         self.version = match self.history.attempts() {
-            [] if !self.witnesses.has_ended_epochs() => VERSION_WITHOUT_ATTEMPTS,
+            [] if !self.witnesses.has_ended_epochs() && !self.generation.is_budget_renewed => {
+                VERSION_WITHOUT_ATTEMPTS
+            }
             _ => VERSION,
         };
         self.binding = Some(binding);

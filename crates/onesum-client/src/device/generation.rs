@@ -12,6 +12,7 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use serde::{Deserialize, Serialize};
 
+use super::Attempt;
 use crate::ClientError;
 
 /// Opaque text from [`DeviceFile::begin_training`](super::DeviceFile::begin_training), to be kept
@@ -34,9 +35,17 @@ pub(super) struct Generation {
     /// When the copy was detected. Only an update file's modification time is compared with it.
     pub(super) started_at: Option<SystemTime>,
     refused_update_hashes: Vec<Digest>,
+    /// Whether the app has renewed its privacy budget since the last copy was detected.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_budget_renewed: bool,
 }
 
 impl Generation {
+    /// Whether rounds that the history lacks may have spent the privacy budget.
+    pub(super) fn is_spending_unknown(&self) -> bool {
+        self.started_at.is_some() && !self.is_budget_renewed
+    }
+
     /// Invalidates every token issued so far.
     pub(super) fn start_next(&mut self) {
         self.training_token = TrainingToken(hex::encode(UnwrapErr(SysRng).random::<[u8; 16]>()));
@@ -47,14 +56,19 @@ impl Generation {
     /// retries with a newer token is refused again.
     pub(super) fn admit_update(
         &mut self,
-        update_hash: Digest,
+        attempt: &Attempt,
         training_token: &TrainingToken,
     ) -> Result<(), ClientError> {
-        if self.refused_update_hashes.contains(&update_hash) {
+        let (refused, hashes) = (&mut self.refused_update_hashes, attempt.get_hashes());
+        if *training_token != self.training_token {
+            for hash in hashes.list_nonzero() {
+                if !refused.contains(&hash) {
+                    refused.push(hash);
+                }
+            }
             return Err(ClientError::StaleUpdate);
         }
-        if *training_token != self.training_token {
-            self.refused_update_hashes.push(update_hash);
+        if !attempt.is_repeated && hashes.list_nonzero().any(|hash| refused.contains(&hash)) {
             return Err(ClientError::StaleUpdate);
         }
         Ok(())

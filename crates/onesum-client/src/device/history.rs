@@ -11,7 +11,7 @@ use onesum_protocol::{DeviceId, Digest, ModelDigest, ReceiptStatement, RoundNumb
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
-use crate::update::UpdateIdentity;
+use crate::update::{UpdateHashes, UpdateIdentity};
 
 /// One prepared upload.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,9 +48,29 @@ pub struct Attempt {
     /// The id in the entry. Releases before 0.4 did not record it, and it is then the current one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub device_id: Option<DeviceId>,
+    /// The hash of the tensors before their encoding, if the update has weight and they are not zero.
+    /// Device files before version 5 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tensor_hash: Option<Digest>,
+    /// The hash of the values with their noise, if they have any. It is as recent as `tensor_hash`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noisy_hash: Option<Digest>,
+    /// Whether the entry holds the zero update with noise, in place of an update that may be in another
+    /// round. The hashes are those of the update that it replaced.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repeated: bool,
 }
 
 impl Attempt {
+    pub(crate) fn get_hashes(&self) -> UpdateHashes {
+        let exact_hash = self.noiseless_hash.filter(|_| self.zcdp.is_none());
+        UpdateHashes {
+            update_hash: self.update_hash,
+            tensor_hash: self.tensor_hash.unwrap_or_default(),
+            values_hash: self.noisy_hash.or(exact_hash).unwrap_or_default(),
+        }
+    }
+
     /// Returns the hash that every encoding of the same training result has.
     fn get_source_hash(&self) -> Digest {
         match self.has_zero_source {
@@ -89,15 +109,7 @@ impl History {
     /// Appends `attempt`, unless its update belongs to another round or model, or its round has an
     /// attempt under another id.
     pub fn push(&mut self, attempt: Attempt) -> Result<(), ClientError> {
-        if let Some(first) = self.find_first_attempt(attempt.update_hash) {
-            if !(attempt.descriptor_digest).is_some_and(|digest| first.is_in_round(digest)) {
-                return Err(ClientError::UpdateReused {
-                    round: first.round,
-                    receipt: None,
-                });
-            }
-            first.check_model(attempt.model_digest)?;
-        }
+        self.check_reuse(&attempt)?;
         let earlier = self.find_attempt_in(attempt.task_digest, attempt.round);
         if (earlier.and_then(|earlier| earlier.device_id))
             .is_some_and(|id| Some(id) != attempt.device_id)
@@ -115,17 +127,47 @@ impl History {
         }
     }
 
-    /// Finds the attempt that tied an update to its round.
-    pub(crate) fn find_first_attempt(&self, update_hash: Digest) -> Option<&Attempt> {
-        let is_exempt = update_hash == Digest::default();
-        self.0
-            .iter()
-            .find(|attempt| !is_exempt && attempt.update_hash == update_hash)
+    /// Whether `entry_digest` is of an entry that holds the zero update in place of a repeated one. Never
+    /// send this to a server.
+    pub fn is_repeated(&self, entry_digest: Digest) -> bool {
+        (self.find_attempt(entry_digest)).is_some_and(|attempt| attempt.is_repeated)
     }
 
-    /// Whether preparing an update would tie it to a round for the first time.
-    pub(super) fn is_new_update(&self, update_hash: Digest) -> bool {
-        update_hash != Digest::default() && self.find_first_attempt(update_hash).is_none()
+    /// Fails if the entry of `attempt` holds an update that belongs to another round or model.
+    pub(crate) fn check_reuse(&self, attempt: &Attempt) -> Result<(), ClientError> {
+        if attempt.is_repeated {
+            return Ok(());
+        }
+        for earlier in self.list_attempts_of(attempt.get_hashes()) {
+            let is_same_round =
+                (attempt.descriptor_digest).is_some_and(|digest| earlier.is_in_round(digest));
+            match earlier.is_repeated {
+                // That attempt sent nothing of the update. Without noise, it is all that links the two.
+                true if attempt.zcdp.is_some() => {}
+                false if is_same_round => earlier.check_model(attempt.model_digest)?,
+                _ => {
+                    return Err(ClientError::UpdateReused {
+                        round: earlier.round,
+                        receipt: None,
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the attempts that were prepared from the same training result, oldest first.
+    pub(crate) fn list_attempts_of(&self, hashes: UpdateHashes) -> impl Iterator<Item = &Attempt> {
+        (self.0.iter()).filter(move |attempt| attempt.get_hashes().overlaps(hashes))
+    }
+
+    /// Whether `attempt` is the first of its kind that ties its update to its round.
+    pub(super) fn is_new_update(&self, attempt: &Attempt) -> bool {
+        attempt.update_hash != Digest::default()
+            && !self.list_attempts_of(attempt.get_hashes()).any(|earlier| {
+                (earlier.descriptor_digest, earlier.is_repeated)
+                    == (attempt.descriptor_digest, attempt.is_repeated)
+            })
     }
 
     /// Identifies the update behind an entry.
@@ -134,6 +176,7 @@ impl History {
             .map(|attempt| UpdateIdentity {
                 source_hash: attempt.get_source_hash(),
                 noiseless_hash: attempt.noiseless_hash,
+                values_hash: attempt.get_hashes().values_hash,
             })
     }
 
@@ -151,17 +194,29 @@ impl History {
             .is_some_and(|saved| saved.is_same_update(identity))
     }
 
-    /// Finds an attempt in `round` whose update was zero before any noise.
+    /// Finds the attempt that a submission of `update` repeats. `named_round` is the task digest and the
+    /// number of the round that the caller named.
     #[cfg(feature = "network")]
-    pub(crate) fn find_zero_source(
+    pub(crate) fn find_rerun_attempt(
         &self,
-        task_digest: Digest,
-        round: RoundNumber,
+        update: &crate::update::CheckedUpdate,
+        named_round: Option<(Digest, RoundNumber)>,
     ) -> Option<&Attempt> {
-        self.0.iter().find(|attempt| {
-            attempt.get_source_hash() == Digest::default()
-                && (attempt.task_digest, attempt.round) == (task_digest, round)
-        })
+        let mut in_named_round = (self.0.iter())
+            .filter(|attempt| Some((attempt.task_digest, attempt.round)) == named_round);
+        match named_round {
+            // With noise the answer decides the requests, so it must not depend on the tensors.
+            Some(_) if update.has_noise => {
+                in_named_round.find(|attempt| attempt.model_digest == update.model_digest)
+            }
+            None if update.has_noise => (self.0.iter())
+                .rfind(|attempt| attempt.noisy_hash == Some(update.hashes.values_hash)),
+            // Zero tensors belong to no round, so only a named round identifies a rerun.
+            _ if update.identity.source_hash == Digest::default() => {
+                in_named_round.find(|attempt| attempt.get_source_hash() == Digest::default())
+            }
+            _ => self.list_attempts_of(update.hashes).next(),
+        }
     }
 
     pub(crate) fn has_attempt_in(&self, task_digest: Digest, round: RoundNumber) -> bool {

@@ -30,6 +30,9 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         model_digest: ModelDigest([update_number; 32]),
         zcdp: None,
         has_zero_source: false,
+        tensor_hash: None,
+        noisy_hash: None,
+        is_repeated: false,
         noiseless_hash: None,
         device_id: None,
     }
@@ -230,8 +233,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 4", "\"version\": 5"))
-            .contains("format version 5")
+        describe_error(&text.replace("\"version\": 5", "\"version\": 6"))
+            .contains("format version 6")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")

@@ -12,6 +12,7 @@ mod model;
 mod npy;
 mod outages;
 mod privacy;
+mod repeated_tensors;
 mod repeats;
 mod restore;
 mod results;

@@ -60,13 +60,15 @@ impl Phone {
         self.schema.encode(&tensors, 1, key, Model::None).unwrap()
     }
 
+    /// Returns whether the upload has the zero update instead.
     fn prepare_update(
         &self,
         round: u64,
         update: &(impl Update + ?Sized),
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let round = self.fixture.derive_round(RoundNumber(round));
-        prepare_upload(&DeviceFile::open(self.file.path()).unwrap(), &round, update).map(drop)
+        prepare_upload(&DeviceFile::open(self.file.path()).unwrap(), &round, update)
+            .map(|upload| upload.is_repeated)
     }
 
     async fn submit_update(
@@ -88,18 +90,15 @@ impl Phone {
 #[test]
 fn fresh_noise_does_not_make_a_new_update_and_no_noise_joins_two_rounds() {
     let phone = Phone::new();
-    phone.prepare_update(1, &phone.encode_update(0.1)).unwrap();
-    phone.prepare_update(1, &phone.encode_update(0.1)).unwrap();
-    let result = phone.prepare_update(2, &phone.encode_update(0.1));
-    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
+    let is_repeated = |round, update: &_| phone.prepare_update(round, update).unwrap();
+    assert!(!is_repeated(1, &phone.encode_update(0.1)));
+    assert!(!is_repeated(1, &phone.encode_update(0.1)));
+    assert!(is_repeated(2, &phone.encode_update(0.1)));
 
     let invalid = phone.encode_update(f64::NAN);
-    phone.prepare_update(2, &invalid).unwrap();
-    let result = phone.prepare_update(3, &invalid);
-    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
-    phone
-        .prepare_update(3, &phone.encode_update(f64::NAN))
-        .unwrap();
+    assert!(!is_repeated(2, &invalid));
+    assert!(is_repeated(3, &invalid));
+    assert!(!is_repeated(3, &phone.encode_update(f64::NAN)));
 }
 
 #[test]
@@ -189,22 +188,6 @@ fn a_task_with_another_norm_bound_is_refused_whatever_the_update() {
             );
         }
     }
-}
-
-/// A server that chooses the model can make the tensors repeat only for certain training data.
-#[tokio::test(start_paused = true)]
-async fn repeated_tensors_are_refused_for_a_named_round_without_a_request() {
-    let phone = Phone::new();
-    let mock = Mock::with_fixture(build_fixture(&phone.schema, 4_000));
-    let submit_update = |round, value| phone.submit_update(&mock, round, value);
-    let receipt = submit_update(1, 0.1).await.unwrap();
-    mock.close_round();
-    let request_count = mock.count_requests("");
-    let result = submit_update(2, 0.1).await;
-    assert!(matches!(result, Err(ClientError::UpdateReused { .. })));
-    assert_eq!(mock.count_requests(""), request_count);
-    submit_update(2, 0.0).await.unwrap();
-    assert_eq!(submit_update(1, 0.1).await.unwrap(), receipt);
 }
 
 #[tokio::test(start_paused = true)]

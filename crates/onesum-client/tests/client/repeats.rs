@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::{ClientError, DeviceFile, DeviceStore, SubmitOptions, prepare_upload};
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Credential, RoundNumber};
 use onesum_tensors::{Model, Schema, Tensor};
 use tempfile::TempDir;
@@ -116,10 +117,11 @@ async fn equal_tensors_with_another_metric_do_not_get_the_first_receipt() {
             Err(ClientError::ConflictingUpdate(_))
         ));
         mock.abort_round();
-        assert!(matches!(
-            submit_loss(9.0).await,
-            Err(ClientError::UpdateReused { receipt: None, .. })
-        ));
+        match submit_loss(9.0).await {
+            Err(ClientError::UpdateReused { receipt: None, .. }) if noise_multiplier == 0 => {}
+            Err(ClientError::ConflictingUpdate(_)) if noise_multiplier > 0 => {}
+            result => panic!("expected no receipt, got {result:?}"),
+        }
     }
 }
 
@@ -146,4 +148,15 @@ async fn the_slower_of_two_overlapping_submissions_gets_the_receipt() {
         });
         assert_eq!(slow_result.unwrap(), receipt);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_for_an_expired_round_does_not_report_the_update_as_unsaved() {
+    let (mock, options) = (Mock::new(1), build_first_round_options());
+    let (client, device) = (mock.build_client(1), mock.build_device());
+    client.submit(device.clone(), [1], &options).await.unwrap();
+    mock.abort_round();
+    mock.inject_always("/1/updates/", Fault::Reject(ErrorCode::ResultExpired, None));
+    let error = client.submit(device, [1], &options).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::ResultExpired));
 }

@@ -218,3 +218,25 @@ fn a_version_1_file_keeps_its_history_and_binds_at_first_use() {
     fs::rename(backup, &scenario.path).unwrap();
     assert_stale(prepare_at(&scenario.path, 3, 20));
 }
+
+#[test]
+fn a_process_notices_that_its_file_has_lost_attempts() {
+    // An unused file leaves no other evidence, as after the revert of a snapshot.
+    let scenario = Scenario::new().deliver_file();
+    let (snapshot, directory) = (
+        fs::read(&scenario.path).unwrap(),
+        scenario.path.parent().unwrap(),
+    );
+    let file = DeviceFile::open(&scenario.path).unwrap();
+    prepare_with(&file, 1, 10).unwrap();
+    fs::remove_dir_all(directory).unwrap();
+    fs::create_dir(directory).unwrap();
+    fs::write(&scenario.path, snapshot).unwrap();
+    assert_stale(prepare_with(&file, 2, 10));
+    prepare_with(
+        &file.with_training_token(file.begin_training().unwrap()),
+        2,
+        20,
+    )
+    .unwrap();
+}

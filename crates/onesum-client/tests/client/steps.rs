@@ -167,3 +167,15 @@ fn downloaded_bytes_are_verified_later() {
         .unwrap();
     assert_eq!(result.sum.unwrap().values(), round.sum);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a proxy's body limit uses up the update of a phone")]
+fn an_update_that_a_proxy_refused_joins_the_next_round() {
+    let mock = Mock::new(1);
+    let (device, trust) = (mock.build_device(), &mock.fixture.trust);
+    let prepare_for = |round| prepare_upload(&*device, &mock.fixture.derive_round(round), &[1]);
+    let ticket = prepare_for(RoundNumber(1)).unwrap().ticket;
+    (ticket.interpret_reply(trust, &*device, 413, &[])).unwrap_err();
+    prepare_for(RoundNumber(2))
+        .expect("known issue: a proxy's body limit uses up the update of a phone");
+}

@@ -133,6 +133,7 @@ impl Preparer<'_> {
                 ticket,
                 body,
                 is_clipped: false,
+                is_repeated: false,
             },
             client_cpu_time: None,
         }

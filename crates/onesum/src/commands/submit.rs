@@ -39,6 +39,9 @@ pub struct Arguments {
     /// From now on, have the device refuse updates without noise, and rounds that would raise its zCDP above this
     #[arg(long, value_name = "ZCDP")]
     privacy_budget: Option<f64>,
+    /// Let a device file that was copied or restored spend its privacy budget again; pass it once, never on every run
+    #[arg(long)]
+    renew_privacy_budget: bool,
     /// Join only this round, waiting for it to open if necessary
     #[arg(long, value_parser = parse_round)]
     round: Option<RoundNumber>,
@@ -63,6 +66,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Arc::new(DeviceFile::open(&arguments.device)?.with_update_file(&arguments.update)?);
     if let Some(max_zcdp) = arguments.privacy_budget {
         device.update_privacy_budget(max_zcdp, None)?;
+    }
+    if arguments.renew_privacy_budget {
+        device.renew_privacy_budget()?;
     }
     let path = &arguments.receipt;
     check_receipt_path(path)
@@ -113,11 +119,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "entry_digest": statement.entry_digest,
             "receipt": path.to_string_lossy(),
             "clipped": report.is_clipped,
+            "repeated": report.is_repeated,
             "invalid_reason": invalid_reason,
         }))?;
     } else {
         let note = match invalid_reason {
             Some(reason) => format!(", as the zero update because {reason}"),
+            None if report.is_repeated => {
+                ", as the zero update because its tensors were submitted to another round".into()
+            }
             None if report.is_clipped => ", clipped to the task's norm bound".into(),
             None => String::new(),
         };

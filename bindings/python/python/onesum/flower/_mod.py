@@ -11,12 +11,12 @@ from flwr.clientapp.typing import ClientAppCallable
 
 from onesum import (
     Client,
+    ConflictingUpdateError,
     Device,
     EncodedUpdate,
     ModelPendingError,
     OnesumError,
     Receipt,
-    UpdateReusedError,
 )
 from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
@@ -172,9 +172,12 @@ class OnesumMod:
                 update = encoder.encode_zero()
             try:
                 receipt = submit(update)
-            except UpdateReusedError as error:
-                logger.warning("the update is zero, since it was in round %d", error.round_number)
-                receipt = submit(encoder.encode_zero())
+            except ConflictingUpdateError as error:
+                # The train message is a repeated one, and an equal result would have succeeded.
+                logger.warning("round %d keeps the node's earlier update", instruction.round_number)
+                receipt = error.receipt
+        if receipt.is_repeated:
+            logger.warning("the update is zero, since its tensors were in another round")
         if receipt.is_clipped:
             logger.warning("the update was scaled down to the schema's clip_norm or the norm_bound")
         context.state[RECORD_KEY] = ConfigRecord({"receipt": bytes(receipt)})

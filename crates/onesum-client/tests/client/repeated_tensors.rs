@@ -1,0 +1,327 @@
+//! Tensors join one round, whatever their weight or encoding. With noise, no server can tell that they repeat.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use onesum_client::{
+    ClientError, DeviceFile, DeviceStore, ModelDigest, PrivacyBudget, SubmitOptions, SubmitReport,
+    Update, prepare_upload,
+};
+use onesum_protocol::{Credential, RoundNumber};
+use onesum_tensors::{EncodedUpdate, Model, Schema, Tensor};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use crate::mock::{Fault, Mock};
+use crate::privacy::build_fixture;
+
+const DIMENSION: usize = 8;
+
+struct Phone {
+    schema: Schema,
+    mock: Arc<Mock>,
+    file: DeviceFile,
+    directory: TempDir,
+}
+
+fn build_schema(noise_multiplier: f64, clip_norm: f64) -> Schema {
+    let text = format!(
+        r#"{{"version": 2, "value_bits": 16, "max_weight": 100, "clip": 1, "clip_norm": {clip_norm},
+            "noise_multiplier": {noise_multiplier}, "min_member_count": 4000, "metrics": {{"loss": 20}},
+            "tensors": [{{"name": "w", "dtype": "float64", "shape": [{DIMENSION}]}}]}}"#
+    );
+    Schema::from_json(&text).unwrap()
+}
+
+impl Phone {
+    fn new(noise_multiplier: f64) -> Self {
+        let (schema, directory) = (build_schema(noise_multiplier, 1.0), TempDir::new().unwrap());
+        let mock = Mock::with_fixture(build_fixture(&schema, 4_000));
+        let path = directory.path().join("device.json");
+        Self {
+            file: DeviceFile::create(path, &mock.fixture.derive_device(0)).unwrap(),
+            schema,
+            mock,
+            directory,
+        }
+    }
+
+    fn encode_for_model(&self, value: f64, weight: u32, model: Model<'_>) -> EncodedUpdate {
+        let tensors = [Tensor::new("w", [DIMENSION], vec![value; DIMENSION])];
+        let metrics = BTreeMap::from([("loss".into(), 2.0)]);
+        let key = self.file.device().signing_key();
+        (self.schema)
+            .encode_with_metrics(&tensors, &metrics, weight, key, model)
+            .unwrap()
+    }
+
+    fn encode_update(&self, value: f64, weight: u32) -> EncodedUpdate {
+        self.encode_for_model(value, weight, Model::None)
+    }
+
+    async fn submit_update(
+        &self,
+        round: Option<u64>,
+        update: impl Update + Send + 'static,
+    ) -> Result<SubmitReport, ClientError> {
+        let options = SubmitOptions {
+            round: round.map(RoundNumber),
+            ..SubmitOptions::default()
+        };
+        let (client, device) = (self.mock.build_client(1), Arc::new(self.file.clone()));
+        client.submit_with_report(device, update, &options).await
+    }
+
+    /// Returns each request's method, path and header count.
+    fn describe_requests(&self) -> Vec<String> {
+        let requests = self.mock.list_requests("").into_iter();
+        (requests.map(|request| format!("{} {:?}", request.line, request.headers.keys().len())))
+            .collect()
+    }
+
+    /// Replaces the device file with a copy, as a restore from a backup does.
+    fn replace_file_with_copy(&mut self) {
+        let copy = self.directory.path().join("copy.json");
+        fs::copy(self.file.path(), &copy).unwrap();
+        fs::rename(copy, self.file.path()).unwrap();
+        self.file = DeviceFile::open(self.file.path()).unwrap();
+    }
+
+    fn begin_training(&mut self) {
+        self.file = (self.file).with_training_token(self.file.begin_training().unwrap());
+    }
+}
+
+#[track_caller]
+fn assert_reused(result: Result<SubmitReport, ClientError>) {
+    let is_reused = matches!(result, Err(ClientError::UpdateReused { .. }));
+    assert!(is_reused, "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_tensors_join_no_second_round_with_another_weight_and_no_second_task() {
+    let mut phone = Phone::new(0.0);
+    (phone
+        .submit_update(None, phone.encode_update(0.1, 50))
+        .await)
+        .unwrap();
+    phone.mock.close_round();
+    assert_reused(
+        phone
+            .submit_update(None, phone.encode_update(0.1, 51))
+            .await,
+    );
+    (phone.submit_update(None, phone.encode_update(0.1, 0)).await).unwrap();
+
+    phone.schema = build_schema(0.0, 1.5);
+    phone.mock = Mock::with_fixture(build_fixture(&phone.schema, 4_000));
+    assert_reused(
+        phone
+            .submit_update(None, phone.encode_update(0.1, 50))
+            .await,
+    );
+    (phone
+        .submit_update(None, phone.encode_update(0.2, 50))
+        .await)
+        .unwrap();
+}
+
+/// The first build of release 0.4.0 wrote the file, after it had submitted the tensors 0.1 with weight 50.
+#[tokio::test(start_paused = true)]
+async fn a_version_4_file_keeps_its_history() {
+    let mut phone = Phone::new(0.0);
+    let path = phone.file.path().to_owned();
+    fs::write(&path, include_bytes!("device-version-4.json")).unwrap();
+    let public_key = DeviceFile::read_public_key(&path).unwrap();
+    let credential = Credential::issue(&phone.mock.fixture.enrolment_key, public_key);
+    phone.file = DeviceFile::install_credential(&path, credential).unwrap();
+    phone.begin_training();
+    let update = phone.encode_update(0.1, 50);
+    assert_reused(phone.submit_update(None, update.values.to_vec()).await);
+    assert_reused(phone.submit_update(None, update).await);
+    (phone
+        .submit_update(None, phone.encode_update(0.2, 50))
+        .await)
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stale_update_stays_refused_with_another_weight() {
+    let mut phone = Phone::new(0.0);
+    (phone
+        .submit_update(None, phone.encode_update(0.1, 50))
+        .await)
+        .unwrap();
+    phone.mock.close_round();
+    phone.replace_file_with_copy();
+    for weight in [50, 51] {
+        let result = phone
+            .submit_update(None, phone.encode_update(0.2, weight))
+            .await;
+        assert!(
+            matches!(result, Err(ClientError::StaleUpdate)),
+            "{result:?}"
+        );
+        phone.begin_training();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stored_values_of_an_encoded_update_are_that_update() {
+    for noise_multiplier in [0.0, 2.0] {
+        let phone = Phone::new(noise_multiplier);
+        let update = phone.encode_update(0.1, 50);
+        let values = update.values.to_vec();
+        let report = phone.submit_update(None, update).await.unwrap();
+        let rerun = phone.submit_update(None, values.clone()).await.unwrap();
+        assert_eq!(rerun.receipt, report.receipt);
+        phone.mock.close_round();
+        assert_reused(phone.submit_update(None, values).await);
+    }
+}
+
+/// A server that chooses the model can make the tensors repeat only for certain training data.
+#[tokio::test(start_paused = true)]
+async fn with_noise_repeated_tensors_make_the_requests_of_new_ones() {
+    for round in [Some(2), None] {
+        let mut transcripts = Vec::new();
+        for (value, weight) in [(0.2, 50), (0.1, 50), (0.1, 51)] {
+            let phone = Phone::new(2.0);
+            let submit_update =
+                |round| phone.submit_update(round, phone.encode_update(value, weight));
+            (phone
+                .submit_update(Some(1), phone.encode_update(0.1, 50))
+                .await)
+                .unwrap();
+            phone.mock.close_round();
+            let report = submit_update(round).await.unwrap();
+            assert_eq!(report.receipt.statement.round, RoundNumber(2));
+            assert_eq!(report.is_repeated, value == 0.1);
+            phone.mock.set_remaining_time(Duration::from_millis(500));
+            assert_eq!(submit_update(round).await.unwrap(), report);
+            phone.mock.close_round();
+            assert_eq!(submit_update(Some(2)).await.unwrap(), report);
+            transcripts.push(phone.describe_requests());
+        }
+        assert_eq!(transcripts[1], transcripts[0]);
+        assert_eq!(transcripts[2], transcripts[0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_noise_a_second_result_for_a_closed_round_makes_the_requests_of_a_rerun() {
+    let mut transcripts = Vec::new();
+    for value in [0.1, 0.2] {
+        let phone = Phone::new(2.0);
+        (phone
+            .submit_update(Some(1), phone.encode_update(0.1, 50))
+            .await)
+            .unwrap();
+        phone.mock.close_round();
+        let result = phone
+            .submit_update(Some(1), phone.encode_update(value, 50))
+            .await;
+        let is_conflict = matches!(result, Err(ClientError::ConflictingUpdate(_)));
+        assert_eq!((result.is_ok(), is_conflict), (value == 0.1, value == 0.2));
+        transcripts.push(phone.describe_requests());
+    }
+    assert_eq!(transcripts[1], transcripts[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_noise_one_encoding_recovers_its_receipt_without_a_round() {
+    let phone = Phone::new(2.0);
+    let update = phone.encode_update(0.1, 50);
+    let report = phone.submit_update(None, update.clone()).await.unwrap();
+    phone.mock.close_round();
+    match phone.submit_update(None, update).await {
+        Err(ClientError::UpdateReused { receipt, .. }) => {
+            assert_eq!(receipt.as_deref(), Some(&report.receipt));
+        }
+        result => panic!("expected UpdateReused, got {result:?}"),
+    }
+}
+
+#[test]
+fn with_noise_neither_another_model_nor_an_earlier_refusal_reveals_a_repetition() {
+    let mut phone = Phone::new(2.0);
+    let prepare_update = |phone: &Phone, round, value, model: u8| {
+        let update = phone.encode_for_model(value, 50, Model::Digest(ModelDigest([model; 32])));
+        let round = phone.mock.fixture.derive_round(RoundNumber(round));
+        prepare_upload(&phone.file, &round, &update).map(|upload| upload.is_repeated)
+    };
+    prepare_update(&phone, 1, 0.1, 1).unwrap();
+    assert!(prepare_update(&phone, 1, 0.1, 2).unwrap());
+
+    phone.replace_file_with_copy();
+    for value in [0.1, 0.2] {
+        let result = prepare_update(&phone, 2, value, 1);
+        assert!(
+            matches!(result, Err(ClientError::StaleUpdate)),
+            "{result:?}"
+        );
+    }
+    phone.begin_training();
+    for _ in 0..2 {
+        assert!(prepare_update(&phone, 2, 0.2, 1).unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_has_no_budget_until_it_is_renewed() {
+    for is_budget_in_copy in [true, false] {
+        let mut phone = Phone::new(2.0);
+        let budget = PrivacyBudget::new(100.0);
+        (phone
+            .submit_update(None, phone.encode_update(0.1, 50))
+            .await)
+            .unwrap();
+        if is_budget_in_copy {
+            phone.file.set_privacy_budget(budget).unwrap();
+        }
+        for value in [0.2, 0.3] {
+            phone.mock.close_round();
+            phone.replace_file_with_copy();
+            assert_eq!(
+                phone.file.compute_spent_privacy().unwrap().zcdp,
+                f64::INFINITY
+            );
+            // An app may set its budget at every start.
+            phone.file.set_privacy_budget(budget).unwrap();
+            phone.begin_training();
+            let update = phone.encode_update(value, 50);
+            let error = phone.submit_update(None, update.clone()).await.unwrap_err();
+            assert!(error.to_string().contains("renew"), "{error}");
+            phone.file.renew_privacy_budget().unwrap();
+            phone.submit_update(None, update).await.unwrap();
+            assert!(phone.file.compute_spent_privacy().unwrap().zcdp.is_finite());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slower_of_two_overlapping_submissions_reports_the_receipt_and_not_the_budget() {
+    for is_one_encoding in [true, false] {
+        let phone = Phone::new(2.0);
+        let max_zcdp = phone.schema.compute_guarantee(1, 0.05).unwrap().zcdp;
+        (phone.file.set_privacy_budget(PrivacyBudget::new(max_zcdp))).unwrap();
+        let update = phone.encode_update(0.1, 50);
+        let slow_update = match is_one_encoding {
+            true => update.clone(),
+            false => phone.encode_update(0.1, 50),
+        };
+        phone.mock.inject_once("/current", Fault::Hang);
+        let (slow_result, report) = tokio::join!(phone.submit_update(None, slow_update), async {
+            sleep(Duration::from_secs(1)).await;
+            let report = phone.submit_update(None, update).await.unwrap();
+            phone.mock.abort_round();
+            report
+        });
+        match is_one_encoding {
+            true => assert_reused(slow_result),
+            false => assert_eq!(slow_result.unwrap(), report),
+        }
+    }
+}
