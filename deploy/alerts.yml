@@ -23,7 +23,7 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations:
-          summary: Too few devices have uploaded since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`.
+          summary: Too few devices have confirmed the service since the replicas' hosts rebooted. If no disk was reverted, run `onesum confirm`.
 
       - alert: OnesumEnclaveQuorumLost
         expr: max(sum by (instance) (onesum_replica_up{job="onesum"})) < 3

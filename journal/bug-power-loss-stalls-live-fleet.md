@@ -1,10 +1,26 @@
-# A power loss can leave results waiting for an operator
+# A power loss left results waiting for an operator
 
-**Found** by a model-run test of [the wait after a reboot](bug-snapshot-publishes-twice.md), which introduced it. It is open, and `reproductions/history/power-loss-stalls-live-fleet.py` shows it.
+**Found** by a model-run test of [the wait after a reboot](bug-snapshot-publishes-twice.md), which introduced it. 2,800 devices were live, and round 1 got no result until `onesum confirm`.
 
-**Cause.** Most selected devices had uploaded before the power failed, and the trainer assigns the next model only after the result. No round can then gain the 1,000 uploads that end the wait.
+**Cause.** Only uploads ended the wait. Most selected devices had uploaded before the power failed, and the trainer assigns the next model only after the result.
+The other devices did fetch the open round, but anonymously, so one poller without a witness would have passed for a fleet.
 
-**Why it stays.** The 2,800 live devices did fetch the open round, but that request is anonymous. One poller without a witness would pass for a fleet, and the second sum would return. A timeout has the same flaw.
-A delay that an alert names and `onesum confirm` ends is the lesser fault.
+**Fix.** During the wait, the open round's reply has a nonce, and a check-in and `outcome_pending` point to it. Any enrolled device compares that reply with its witness, and signs the nonce.
+`min_member_count` distinct devices end the wait. A device with a later witness sends that instead, which halts the task.
 
-**Fix to try.** A request that a device signs over a nonce of the wait, after it has checked its witness, and that any enrolled device may send. It needs a protocol change in every client.
+| Choice | Reason |
+|---|---|
+| The nonce is a hash of the replicas' boot nonces | A snapshot from an earlier wait may hold 999 confirmations, and a recorded request must not count again |
+| The ids are in the ledger, one record for all requests that wait together | Three nodes that each counted in memory would never see 1,000 of 1,200 devices |
+| The nonce is only in the open round's reply | A cached check-in has no certificate to compare |
+| A device sends it whether or not it is selected or has uploaded, and remembers nothing | The request then depends on no data, which noise requires |
+| A failure is ignored | No upload or check-in may depend on it. The next reply asks again. |
+| Uploads still count | Devices of earlier builds send no confirmation |
+
+A timeout was rejected, since nobody at all would then confirm a revert. An anonymous request would need anonymous credentials that still count each device once.
+
+**Tests.** `rebooted_deployment_decides_once_enough_devices_have_polled` on real processes, `distinct_devices_confirm_the_latest_reboot_at_any_node`,
+`only_a_service_that_follows_the_witness_gets_a_confirmation`, and the mobile binding's `each_transfer_confirms_once_unless_the_service_is_behind_the_witness`.
+
+**Cost.** Up to three more requests for each check-in during a wait, and up to 16 bytes per device and node in the ledger.
+A confirmation names its device, and a hostile server can ask for one at any time. It so learns the address of a device that is not selected.

@@ -8,4 +8,4 @@
 
 **Test.** `a_round_that_was_sealed_before_the_reboot_waits_too`.
 
-**Cost.** A power loss during a finalization [needs an operator](bug-power-loss-stalls-live-fleet.md) if the next model depends on that result.
+**Cost.** A power loss during a finalization [needed an operator](bug-power-loss-stalls-live-fleet.md) if the next model depended on that result, until devices could confirm.

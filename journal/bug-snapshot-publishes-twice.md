@@ -30,5 +30,5 @@ until `min_member_count` devices have uploaded to one round or the operator runs
 **Tests.** `reboots.rs` in the service's and in the aggregator's tests.
 
 **Cost.** One write to memory and 45 bytes per stored state, and version 4 of sealed states. After three replicas' hosts reboot together, results wait for 1,000 uploads.
-An idle task needs `onesum confirm` for its aborts. So does a task whose next round lacks a model, if its open round cannot gain that many devices, or had closed.
+An idle task needs `onesum confirm` for its aborts. [Confirmations](bug-power-loss-stalls-live-fleet.md) later took the place of uploads.
 See also [what remains](bug-memory-image-publishes-twice.md).

@@ -1,10 +1,12 @@
-"""Checks epochs.json against docs/protocol.md. The tests add the two checks that only devices and servers make."""
+"""Checks epochs.json against docs/protocol.md. The tests add the checks that only devices and servers make."""
 
 import pytest
 from test_protocol_vectors import find_failing_check, verify_result
 from vectors import EPOCHS, TRUST, Case, get_bytes, get_name
 
 from onesum_verifier import audit, codec, epochs, messages
+from onesum_verifier.blake3 import derive_key
+from onesum_verifier.ed25519 import is_strong_key, is_valid_signature
 from onesum_verifier.errors import require
 from onesum_verifier.trust import Trust
 
@@ -54,5 +56,25 @@ def test_witness(case: Case) -> None:
     document = get_bytes(case, "witness")
     failing_check = find_failing_check(
         lambda: codec.decode_document(document, b"1SWT", "the witness", verify_witness)
+    )
+    assert failing_check == case["failing_step"]
+
+
+@pytest.mark.parametrize("case", EPOCHS["confirmations"], ids=get_name)
+def test_confirmation(case: Case) -> None:
+    def verify_confirmation(reader: codec.Reader) -> None:
+        task = verify_field(case, "epochs").task
+        nonce, device_id, key, credential, signature = map(reader.read_bytes, (32, 16, 32, 64, 64))
+        enrolment = derive_key("onesum v1 enrolment", device_id + key)
+        is_enrolled = is_valid_signature(task.enrolment_key, enrolment, credential)
+        require(is_enrolled, "credential", "enrolment_key did not sign it")
+        statement = derive_key("onesum v2 device confirmation", task.digest + nonce + device_id)
+        is_signed = is_valid_signature(key, statement, signature)
+        require(is_signed, "confirmation_signature", "device_key did not sign it")
+        require(is_strong_key(key), "device_key", "it has small order")
+
+    document = get_bytes(case, "confirmation")
+    failing_check = find_failing_check(
+        lambda: codec.decode_document(document, b"1SDC", "the confirmation", verify_confirmation)
     )
     assert failing_check == case["failing_step"]

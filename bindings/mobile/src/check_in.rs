@@ -58,6 +58,11 @@ impl Participant {
         let error =
             match reply.and_then(|(status, body)| Schedule::parse_reply(&task, status, &body)) {
                 Ok(schedule) => {
+                    if schedule.needs_confirmation
+                        && let Some(step) = self.plan_confirmation(&mut cursor)
+                    {
+                        return Ok(step);
+                    }
                     let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
                     return Ok(check_in.into());
                 }

@@ -145,6 +145,9 @@ pub(crate) struct Cursor {
     /// The earliest time at which the request can have been sent.
     #[serde(default)]
     pub(crate) start_time: Option<SystemTime>,
+    /// Whether the transfer has tried to confirm the open round since its last success.
+    #[serde(default)]
+    pub(crate) has_tried_confirmation: bool,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -187,6 +190,7 @@ impl Cursor {
             is_admission_probe: false,
             download_id: None,
             start_time: None,
+            has_tried_confirmation: false,
             delay: Duration::ZERO,
         }
     }

@@ -145,6 +145,11 @@ impl Participant {
                 }
             }
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
+                if matches!(error, RequestError::Problem(problem) if problem.needs_confirmation)
+                    && let Some(step) = self.plan_confirmation(&mut cursor)
+                {
+                    return Ok(step);
+                }
                 cursor.record_success();
                 cursor.rotate_url(self.limits);
                 cursor.set_delay(MIN_POLL_INTERVAL, None);

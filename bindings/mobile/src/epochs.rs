@@ -34,6 +34,9 @@ pub(crate) enum ExtraRequest {
         round: RoundNumber,
         offset: u64,
     },
+    /// The open round, whose reply has the nonce of a confirmation.
+    RoundToConfirm,
+    Confirmation,
 }
 
 impl Participant {
@@ -121,6 +124,8 @@ impl Participant {
                     }
                 }
             }
+            ExtraRequest::RoundToConfirm => return self.advance_confirmation(cursor, reply),
+            ExtraRequest::Confirmation => Ok(()),
             ExtraRequest::Witness => {
                 if reply.is_ok_and(|(status, _)| status == 204) {
                     cursor.record_witness_delivery(self.limits);

@@ -7,6 +7,7 @@
 
 mod buffer;
 mod check_in;
+mod confirmation;
 mod cursor;
 mod download;
 mod epochs;

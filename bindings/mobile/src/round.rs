@@ -96,6 +96,9 @@ impl Participant {
             }
             Ok(ControlFlow::Break(step)) => return Ok(step),
             Ok(ControlFlow::Continue(round)) => {
+                if let Some(step) = self.send_confirmation(&mut cursor, &round)? {
+                    return Ok(step);
+                }
                 return Ok(Step::RoundFound {
                     round: Arc::new(round),
                 });

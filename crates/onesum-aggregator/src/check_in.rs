@@ -38,6 +38,7 @@ impl CheckIns {
             pending_round: head.pending_round(),
             models: (models.map(|(&round, model)| (round, model.value.0))).collect(),
             rounds: self.list_rounds(&head),
+            needs_confirmation: head.unconfirmed_start.is_some(),
         };
         if reply.rounds.is_empty() {
             return Err(Unready::NotAnnounced.into());

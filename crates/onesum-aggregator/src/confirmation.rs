@@ -1,8 +1,8 @@
 //! Delays decisions after a reboot of the replicas' hosts, which may have been the revert of a snapshot.
 //!
-//! A device uploads only to a round that follows its witness, and otherwise halts the task. So
-//! `min_member_count` uploads confirm the replicas' states, and so does an operator. The replicas
-//! keep the mark; the ledger only counts the uploads.
+//! A device uploads, or signs the wait's nonce, only if the open round follows its witness, and otherwise
+//! halts the task. So `min_member_count` devices confirm the replicas' states, and so does an operator.
+//! The replicas keep the mark; the ledger only counts the devices.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use crate::retry::FailureLog;
 const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;
 
 /// Why the task decides no round while the ledger has an [`UnconfirmedStart`].
-pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted, and cannot tell that from a reverted snapshot; results wait until min_member_count more devices have uploaded to one round. If no disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
+pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted or were upgraded, and cannot tell that from a reverted snapshot; results wait until min_member_count devices have confirmed the open round, or uploaded to it. If no disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
 
 pub(crate) struct StateConfirmer {
     pub min_member_count: u32,
@@ -67,7 +67,7 @@ impl StateConfirmer {
             }
         }
         if confirmed.len() < INTERSECTING_COUNT {
-            return self.count_uploads(report, &starts).await;
+            return self.count_devices(report, &starts).await;
         }
         let mut confirmed_count = confirmed.len();
         for (index, _) in starts {
@@ -92,9 +92,9 @@ impl StateConfirmer {
         Ok(true)
     }
 
-    /// Begins the count of uploads for `starts`, or confirms them if it is complete. Returns whether
+    /// Begins the count of devices for `starts`, or confirms them if it is complete. Returns whether
     /// the view has that count.
-    async fn count_uploads(&self, report: &ReplicaReport, starts: &[(u8, Digest)]) -> Result<bool> {
+    async fn count_devices(&self, report: &ReplicaReport, starts: &[(u8, Digest)]) -> Result<bool> {
         let head = self.view.refresh().await?;
         let recorded = head.unconfirmed_start.as_ref().map(|record| &record.value);
         // A snapshot may hold the count of an earlier reboot.
@@ -104,7 +104,9 @@ impl StateConfirmer {
             report.count_working_replicas() - new_starts.count() >= INTERSECTING_COUNT
         };
         if let Some(recorded) = recorded.filter(is_current) {
-            if self.has_enough_uploads(recorded) {
+            if self.has_enough_uploads(recorded)
+                || head.count_confirmations(&*self.ledger).await? >= self.min_member_count as usize
+            {
                 self.quorum.confirm_states(starts).await?;
             }
             return Ok(true);

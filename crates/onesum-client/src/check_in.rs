@@ -22,14 +22,20 @@ const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Tells the device its next round, or when to check in again. The request is the same for every
-    /// device, and goes to the download URLs if there are any.
+    /// device, and goes to the download URLs if there are any. While results wait after a reboot of the
+    /// replicas' hosts, the device also confirms the open round.
     pub async fn check_in(
         &self,
         store: Arc<dyn DeviceStore>,
         options: &CheckInOptions,
     ) -> Result<CheckIn, ClientError> {
         let client = self.with_device(Arc::clone(&store));
-        let (schedule, options) = (client.fetch_cached_schedule().await?, *options);
+        let (mut schedule, options) = (client.fetch_cached_schedule().await?, *options);
+        if schedule.needs_confirmation {
+            client.confirm_service().await;
+            // The times of a schedule count from its reply.
+            schedule = client.fetch_cached_schedule().await?;
+        }
         // The reply may have made the client fetch an epoch, which then need not be fetched again.
         client.record_progress(None).await?;
         run_blocking(move || schedule.plan_participation(&*store, &options)).await

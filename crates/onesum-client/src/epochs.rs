@@ -4,8 +4,8 @@ use std::fmt;
 
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{
-    Digest, Document, EpochChain, EpochError, Hashable, RoundNumber, Task, Trust, VerifiedOutcome,
-    Witness,
+    Digest, Document, EpochChain, EpochError, Hashable, RoundNumber, Statement, Task, Trust,
+    VerifiedOutcome, Witness,
 };
 
 use crate::reply::check_status;
@@ -107,6 +107,12 @@ pub fn verify_outcome_reply(
     })?;
     let outcome = verify_outcome(task, round, body)?;
     merge_progress(&mut known.clone(), task, Some(&outcome))?;
+    // An outcome of an ended epoch no longer restricts uploads, but still has one history.
+    if (known.outcome.iter()).any(|held| {
+        held.statement.belongs_to(task) && held.statement.contradicts(outcome.outcome())
+    }) {
+        return Err(RollbackError::ConflictingOutcome(round).into());
+    }
     Ok(outcome)
 }
 

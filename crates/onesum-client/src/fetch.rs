@@ -247,11 +247,10 @@ impl Client {
         let poll_until_final = |half: Aggregators| async move {
             loop {
                 let (started_at, timeout) = (Instant::now(), half.options.retry_timeout);
-                if let Ok(outcome) = half
-                    .poll(long_poll_path, LONG_POLL_WAIT, timeout, parse)
-                    .await?
-                {
-                    return Ok(outcome);
+                match (half.poll(long_poll_path, LONG_POLL_WAIT, timeout, parse)).await? {
+                    Ok(outcome) => return Ok(outcome),
+                    Err(pending) if pending.needs_confirmation => self.confirm_service().await,
+                    Err(_) => {}
                 }
                 half.rotate_urls();
                 sleep_until(started_at + MIN_POLL_INTERVAL).await;
@@ -259,8 +258,12 @@ impl Client {
         };
         let pending = match aggregators.fetch(path, parse).await? {
             Ok(outcome) => return Ok(outcome),
-            Err(pending) => ClientError::Refused(pending),
+            Err(pending) => pending,
         };
+        if pending.needs_confirmation {
+            self.confirm_service().await;
+        }
+        let pending = ClientError::Refused(pending);
         if wait == Wait::NonBlocking {
             return Err(pending);
         }

@@ -68,6 +68,8 @@ mod check_in;
 #[cfg(feature = "network")]
 mod client;
 #[cfg(feature = "network")]
+mod confirmation;
+#[cfg(feature = "network")]
 mod fetch;
 #[cfg(feature = "network")]
 mod follower;

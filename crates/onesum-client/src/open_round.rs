@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
-    Announcement, Certificate, Descriptor, ModelDigest, Outcome, PublicKey, Round, RoundNumber,
-    Task, Trust, VerificationError, Witness,
+    Announcement, Certificate, Descriptor, Device, DeviceConfirmation, Digest, ModelDigest,
+    Outcome, PublicKey, Round, RoundNumber, Task, Trust, VerificationError, Witness,
 };
 
 use crate::reply::{check_status, parse_json};
@@ -39,6 +39,7 @@ pub struct OpenRound {
     has_models: bool,
     /// The aggregator's receipt key, if the trust file lacks it.
     untrusted_receipt_key: Option<PublicKey>,
+    confirmation_nonce: Option<Digest>,
     certificates: Arc<Certificates>,
 }
 
@@ -126,6 +127,7 @@ impl OpenRound {
             untrusted_receipt_key: current
                 .receipt_key
                 .filter(|key| !trust.receipt_keys.contains(key)),
+            confirmation_nonce: current.confirmation_nonce,
             announced_model: current.model_digest,
             duration: convert_milliseconds(current.duration_ms),
             remaining: convert_milliseconds(current.remaining_ms),
@@ -142,6 +144,18 @@ impl OpenRound {
     pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {
         self.certificates.admit_round(known, &self.round)?;
         check_last_outcome(known, self.certificates.last_outcome.as_ref())
+    }
+
+    /// Whether results wait until enough devices have sent [`Self::sign_confirmation`].
+    pub fn needs_confirmation(&self) -> bool {
+        self.confirmation_nonce.is_some()
+    }
+
+    /// Returns the body of `POST BASE/confirmation`, if the service asks for one. Call it only after
+    /// [`Self::record_progress`] has succeeded for `device`.
+    pub fn sign_confirmation(&self, device: &Device) -> Option<DeviceConfirmation> {
+        let nonce = self.confirmation_nonce?;
+        Some(DeviceConfirmation::sign(self.round.task(), nonce, device))
     }
 
     /// The round of the aggregator's latest outcome.

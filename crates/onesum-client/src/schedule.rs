@@ -78,6 +78,8 @@ pub struct Schedule {
     pub pending_round: RoundNumber,
     /// The model of each round from `pending_round` on that has one. An outcome names an earlier one.
     pub models: BTreeMap<RoundNumber, ModelDigest>,
+    /// Whether results wait until enough devices have fetched and confirmed the open round.
+    pub needs_confirmation: bool,
     /// Never empty.
     rounds: Vec<ScheduledRound>,
     has_models: bool,
@@ -120,6 +122,7 @@ impl Schedule {
             round_duration: convert_milliseconds(reply.round_duration_ms),
             pending_round: reply.pending_round,
             models: reply.models,
+            needs_confirmation: reply.needs_confirmation,
             has_models: reply.has_models,
             task: task.clone(),
         })

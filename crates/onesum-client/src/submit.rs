@@ -248,7 +248,11 @@ impl Client {
             match run_blocking(move || open.record_progress(&*device).map(|()| open)).await {
                 // Another process has advanced the witness since it was loaded.
                 Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}
-                result => return result,
+                result => {
+                    let open = result?;
+                    self.send_confirmation(&open).await;
+                    return Ok(open);
+                }
             }
         }
     }

@@ -205,7 +205,7 @@ impl Deployment {
 #[serde(deny_unknown_fields)]
 pub(crate) struct DeploymentSpec {
     /// Version 1 has the same keys. It marks the nodes' files as those of a release before 0.4.
-    pub version: layout::FormatVersion<2>,
+    pub version: layout::FormatVersion<3>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
 }

@@ -67,6 +67,10 @@ pub(crate) struct FormatVersion<const CURRENT: u32>(u32);
 
 impl<const CURRENT: u32> FormatVersion<CURRENT> {
     pub const CURRENT: Self = Self(CURRENT);
+
+    pub fn get_number(self) -> u32 {
+        self.0
+    }
 }
 
 impl<const CURRENT: u32> TryFrom<u32> for FormatVersion<CURRENT> {

@@ -77,6 +77,10 @@ pub const EPOCHS_PATH: &str = "/epochs";
 /// the server has compared it with the replicas.
 pub const WITNESS_PATH: &str = "/witness";
 
+/// `POST` takes a [`DeviceConfirmation`](crate::DeviceConfirmation). The reply is 204 once it counts,
+/// or its wait is over.
+pub const CONFIRMATION_PATH: &str = "/confirmation";
+
 /// `PUT` uploads a masked update and `GET` looks it up. Both return a [`Receipt`](crate::Receipt).
 pub fn build_update_path(round: RoundNumber, device_id: DeviceId) -> String {
     format!("/rounds/{round}/updates/{device_id}")
@@ -201,6 +205,9 @@ pub struct CurrentRound {
     /// The key that signs this aggregator's receipts. Releases before 0.4 do not name it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt_key: Option<PublicKey>,
+    /// Set while results wait for devices to confirm that this reply is not behind their witness.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmation_nonce: Option<Digest>,
 }
 
 /// The coming rounds. It is unsigned, and the same for every device. Times are relative.
@@ -218,6 +225,9 @@ pub struct CheckInReply {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     /// The open round, and then each later one that has an announcement.
     pub rounds: Vec<UpcomingRound>,
+    /// Whether [`CurrentRound`] has a `confirmation_nonce`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_confirmation: bool,
 }
 
 /// A round in a [`CheckInReply`].
@@ -340,6 +350,9 @@ pub struct Problem {
     /// With `no_receipt` and `wrong_offset`: how much of the body this aggregator holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub received_bytes: Option<u64>,
+    /// With `outcome_pending`: whether [`CurrentRound`] has a `confirmation_nonce`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_confirmation: bool,
 }
 
 impl Problem {
@@ -352,6 +365,7 @@ impl Problem {
             detail: detail.to_string(),
             retry,
             received_bytes: None,
+            needs_confirmation: false,
         }
     }
 

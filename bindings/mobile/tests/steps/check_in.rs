@@ -12,8 +12,9 @@ use crate::{App, assert_error, build_problem};
 const CACHE_URL: &str = "https://cache.invalid";
 const FILE: &[u8] = b"a model";
 
-fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
+pub fn build_schedule(app: &App, model: Option<ModelDigest>) -> Vec<u8> {
     let reply = CheckInReply {
+        needs_confirmation: false,
         task_digest: app.fixture.trust.task.digest(),
         has_models: true,
         round_duration_ms: 600_000,

@@ -2,6 +2,7 @@
 //! if the app were killed between any two.
 
 mod check_in;
+mod confirmation;
 mod download;
 mod epochs;
 mod model;

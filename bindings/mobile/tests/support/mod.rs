@@ -88,6 +88,7 @@ pub fn announce_round(fixture: &Fixture, round: RoundNumber) -> Vec<u8> {
 /// [`announce_round`] for a round with a model.
 pub fn announce_model(fixture: &Fixture, round: RoundNumber, model_digest: ModelDigest) -> Vec<u8> {
     let current = CurrentRound {
+        confirmation_nonce: None,
         model_digest,
         round,
         duration_ms: 180_000,

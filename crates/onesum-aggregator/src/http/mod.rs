@@ -17,7 +17,7 @@ use onesum_protocol::api::TASKS_PATH;
 use crate::check_in::CheckIns;
 use crate::ingest::Submissions;
 use crate::models::Models;
-use crate::recovery::WitnessChecker;
+use crate::recovery::{DeviceConfirmations, WitnessChecker};
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
 pub(crate) use reply::ErrorReplies;
@@ -30,6 +30,7 @@ pub(crate) struct Handlers {
     pub refusals: RefusalReader,
     pub downloads: Downloads,
     pub witness_checker: WitnessChecker,
+    pub confirmations: DeviceConfirmations,
     pub reporter: StatusReporter,
 }
 
@@ -42,7 +43,10 @@ pub(crate) fn build_router(
         .merge(check_in::build_routes(handlers.check_ins))
         .merge(training::build_routes(handlers.models, handlers.refusals))
         .merge(results::build_routes(handlers.downloads))
-        .merge(epochs::build_routes(handlers.witness_checker))
+        .merge(epochs::build_routes(
+            handlers.witness_checker,
+            handlers.confirmations,
+        ))
         .route_layer(middleware::from_extractor_with_state::<reply::TaskPath, _>(
             url_key,
         ));

@@ -84,6 +84,7 @@ impl Submissions {
             announcement: announced.encoded.clone(),
             receipt_key: Some(self.receipts.receipt_key.public_key()),
             last_outcome: head.last_certificate().map(encode_base64),
+            confirmation_nonce: head.find_confirmation_nonce(),
         })
     }
 

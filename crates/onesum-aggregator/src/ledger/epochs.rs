@@ -43,6 +43,7 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
         keys::MODEL_PREFIX,
         keys::NODE_PREFIX,
         keys::REPLICA_PREFIX,
+        keys::CONFIRMATION_PREFIX,
     ];
     (prefixes.into_iter())
         .fold(

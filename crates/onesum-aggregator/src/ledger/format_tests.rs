@@ -5,7 +5,7 @@ use onesum_protocol::testing::fingerprint_layout;
 use super::decision_records::DecisionClock;
 use super::decisions::DecisionVersion;
 use super::records::*;
-use super::replica_records::UnconfirmedStart;
+use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::retention::Retention;
 use super::store_identities::StoreIdentity;
 use super::stores::StoreRecord;
@@ -28,11 +28,12 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<Retention>(),
         fingerprint_layout::<StoreIdentity>(),
         fingerprint_layout::<UnconfirmedStart>(),
+        fingerprint_layout::<ConfirmationBatch>(),
     ];
     assert_eq!(
         actual,
         [
-            "schedule record 3: 93bf53ff",
+            "schedule record 4: 93bf53ff",
             "clock record 3: e83ca165",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",
@@ -47,6 +48,7 @@ fn no_format_changes_without_its_version() {
             "retention record 1: dd5a70d1",
             "store identity 1: d3241412",
             "unconfirmed start record 1: 81df412c",
+            "confirmation batch 1: d7165af2",
         ]
     );
 }

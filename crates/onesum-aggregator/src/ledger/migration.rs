@@ -31,18 +31,18 @@ impl From<ScheduleV1> for Schedule {
     }
 }
 
-/// Releases 0.2 and 0.3 wrote the current fields under this version.
+/// The current fields. Releases 0.2 and 0.3 wrote version 2, and the first build of 0.4.0 version 3.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ScheduleV2(Schedule);
+pub(super) struct EarlierSchedule<const VERSION: u8>(Schedule);
 
-impl Document for ScheduleV2 {
+impl<const VERSION: u8> Document for EarlierSchedule<VERSION> {
     const NAME: &'static str = Schedule::NAME;
     const MAGIC: [u8; 4] = Schedule::MAGIC;
-    const VERSION: u8 = 2;
+    const VERSION: u8 = VERSION;
 }
 
-impl From<ScheduleV2> for Schedule {
-    fn from(old: ScheduleV2) -> Self {
+impl<const VERSION: u8> From<EarlierSchedule<VERSION>> for Schedule {
+    fn from(old: EarlierSchedule<VERSION>) -> Self {
         old.0
     }
 }

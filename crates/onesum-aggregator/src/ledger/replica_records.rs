@@ -1,7 +1,9 @@
-//! The values under `head/replicas/`, which each epoch begins without.
+//! The values under `head/replicas/` and `confirmations/`, which each epoch begins without.
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, RoundNumber};
+use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
 
 /// The id of the ratchet from which the epoch's announcements come.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -26,4 +28,13 @@ pub(crate) struct UnconfirmedStart {
 impl Document for UnconfirmedStart {
     const NAME: &'static str = "unconfirmed start record";
     const MAGIC: [u8; 4] = *b"1SLX";
+}
+
+/// Devices that have confirmed one [`UnconfirmedStart`]. Other batches may repeat them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct ConfirmationBatch(pub BTreeSet<DeviceId>);
+
+impl Document for ConfirmationBatch {
+    const NAME: &'static str = "confirmation batch";
+    const MAGIC: [u8; 4] = *b"1SCB";
 }

@@ -1,15 +1,19 @@
 //! What the ledger records about the epoch's replicas: their ratchet, the permission to generate it,
 //! and the wait for evidence that their disks were not reverted.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{Digest, Document, Task};
+use onesum_protocol::{DeviceId, Digest, Document, Task};
 use onesum_storage::{Ledger, LedgerId, Transaction};
 
 use super::head::{Head, require_unchanged};
 use super::keys;
-use super::replica_records::{RatchetRecord, UnconfirmedStart};
+use super::replica_records::{ConfirmationBatch, RatchetRecord, UnconfirmedStart};
 use super::versioned::Versioned;
 use crate::error::Result;
+
+const NONCE_CONTEXT: &str = "onesum v4 confirmation nonce";
 
 /// Lets one ledger, and no copy of it, have the ratchet of an epoch after the first generated.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
@@ -66,13 +70,60 @@ impl Head {
     }
 
     /// Builds the transaction that replaces or deletes the unconfirmed start, unless that has changed.
+    /// It also deletes the devices' confirmations.
     pub fn build_unconfirmed_start(&self, start: Option<&UnconfirmedStart>) -> Transaction {
         let key = keys::UNCONFIRMED_START;
         let transaction =
-            require_unchanged(self.require_open_round(), key, &self.unconfirmed_start);
+            require_unchanged(self.require_open_round(), key, &self.unconfirmed_start)
+                .delete_prefix(keys::CONFIRMATION_PREFIX);
         match start {
             Some(start) => transaction.put(key, start.to_bytes()),
             None => transaction.delete(key),
         }
+    }
+
+    /// Returns what devices sign during a wait. It follows from random values of the replicas' starts,
+    /// so no snapshot holds a confirmation of a later start.
+    pub fn find_confirmation_nonce(&self) -> Option<Digest> {
+        let start = &self.unconfirmed_start.as_ref()?.value;
+        Some(Digest::hash_in_context(
+            NONCE_CONTEXT,
+            &start.replica_starts,
+        ))
+    }
+
+    /// Builds the transaction that counts `device_ids` for `nonce`, unless this head's wait has ended.
+    pub fn build_confirmation_batch(
+        &self,
+        nonce: Digest,
+        device_ids: &BTreeSet<DeviceId>,
+    ) -> Transaction {
+        let batch = ConfirmationBatch(device_ids.clone()).to_bytes();
+        let key = format!(
+            "{}{}",
+            keys::build_confirmation_prefix(nonce),
+            Digest::hash_bytes(&batch)
+        );
+        require_unchanged(
+            Transaction::new(),
+            keys::UNCONFIRMED_START,
+            &self.unconfirmed_start,
+        )
+        .put(key, batch)
+    }
+
+    /// Counts the devices that have confirmed this head's wait.
+    pub async fn count_confirmations(&self, ledger: &dyn Ledger) -> Result<usize> {
+        let Some(nonce) = self.find_confirmation_nonce() else {
+            return Ok(0);
+        };
+        let mut device_ids = BTreeSet::new();
+        for record in ledger
+            .scan(&keys::build_confirmation_prefix(nonce), "")
+            .await?
+        {
+            device_ids.extend(Versioned::<ConfirmationBatch>::decode(&record)?.value.0);
+        }
+        Ok(device_ids.len())
     }
 }

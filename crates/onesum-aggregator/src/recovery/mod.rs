@@ -5,6 +5,7 @@
 //! themselves. Recovery ends the affected rounds, so that devices get a round that can be published.
 
 mod adoption;
+mod device_confirmations;
 mod epoch;
 mod history;
 mod marks;
@@ -15,6 +16,7 @@ mod unmarked_keys;
 mod witnesses;
 
 pub use adoption::LostRevocations;
+pub(crate) use device_confirmations::DeviceConfirmations;
 pub(crate) use epoch::{KnownState, ROUND_BLOCK_SIZE, plan_epoch};
 pub(crate) use history::{History, build_witness};
 pub(crate) use marks::LedgerMarks;

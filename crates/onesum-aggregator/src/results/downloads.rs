@@ -151,7 +151,9 @@ impl Downloads {
         }
         if round >= head.pending_round() {
             let detail = format!("round {round} has no outcome yet");
-            return Err(RequestError::new(ErrorCode::OutcomePending, detail));
+            let mut error = RequestError::new(ErrorCode::OutcomePending, detail);
+            error.problem.needs_confirmation = head.unconfirmed_start.is_some();
+            return Err(error);
         }
         Ok(head)
     }

@@ -1,12 +1,19 @@
 //! Which rounds wait after a reboot of the replicas' hosts, and what ends the wait.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use onesum_protocol::{AbortReason, DESCRIPTOR_LOOKAHEAD, Document, ModelDigest, RoundNumber, api};
+use futures::{StreamExt, stream};
+use onesum_protocol::api::ErrorCode;
+use onesum_protocol::{
+    AbortReason, DESCRIPTOR_LOOKAHEAD, DeviceConfirmation, Document, ModelDigest, RoundNumber, api,
+};
+use onesum_storage::Ledger;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, TestNode, crash, send};
+use super::harness::{Cluster, TestNode, crash, get_code, send};
+use crate::ledger::keys;
 
 /// Reboots the first `replica_count` replicas together with `node`, and returns the new node.
 async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -> TestNode {
@@ -111,4 +118,78 @@ async fn the_only_round_with_a_model_stays_open_for_the_uploads_since_the_last_r
     cluster.upload_all(&node, &phones[5..]).await;
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinct_devices_confirm_the_latest_reboot_at_any_node() {
+    let cluster = Cluster::new(2);
+    let (fixture, task) = (&cluster.enclave.fixture, &cluster.trust().task);
+    let fetch_nonce = async |node: &TestNode| {
+        let body = node.get(api::CURRENT_ROUND_PATH).await.unwrap();
+        let current: api::CurrentRound = serde_json::from_slice(&body).unwrap();
+        current.confirmation_nonce
+    };
+    let post = async |node: &TestNode, confirmation: DeviceConfirmation| {
+        let request = node.http.post(node.url.clone() + api::CONFIRMATION_PATH);
+        send(request.body(confirmation.to_bytes())).await
+    };
+    let sign = |nonce, index| DeviceConfirmation::sign(task, nonce, &fixture.derive_device(index));
+    let post_all = async |node: &TestNode, nonce, indexes: Range<u64>| {
+        (stream::iter(indexes).for_each_concurrent(32, async |index| {
+            post(node, sign(nonce, index)).await.unwrap();
+        }))
+        .await;
+    };
+    let count_confirmations = async || {
+        let head = cluster.read_head().await;
+        head.count_confirmations(&cluster.ledger).await.unwrap()
+    };
+
+    let node = cluster.start_node().await;
+    assert_eq!(fetch_nonce(&node).await, None);
+    let revoked_id = fixture.derive_device(1_000).id();
+    (cluster
+        .connect_ledger_admin()
+        .revoke_devices(&[revoked_id])
+        .await)
+        .unwrap();
+    let node = reboot_hosts(&cluster, node, 4).await;
+    let old_nonce = fetch_nonce(&node).await.unwrap();
+    post_all(&node, old_nonce, 0..10).await;
+    assert_eq!(count_confirmations().await, 10);
+
+    let first = reboot_hosts(&cluster, node, 4).await;
+    let (second, nonce) = (
+        cluster.start_node().await,
+        fetch_nonce(&first).await.unwrap(),
+    );
+    post_all(&first, old_nonce, 0..10).await;
+    let forged = DeviceConfirmation {
+        nonce,
+        ..sign(old_nonce, 0)
+    };
+    assert_eq!(
+        get_code(post(&first, forged).await),
+        Some(ErrorCode::InvalidSignature)
+    );
+    assert_eq!(
+        get_code(post(&first, sign(nonce, 1_000)).await),
+        Some(ErrorCode::Revoked)
+    );
+    assert_eq!(count_confirmations().await, 0);
+
+    cluster.close_round().await;
+    post_all(&first, nonce, 0..600).await;
+    post_all(&second, nonce, 500..999).await;
+    assert_eq!(count_confirmations().await, 999);
+    let pending = second
+        .get(&api::build_outcome_path(RoundNumber::FIRST))
+        .await;
+    assert!(pending.unwrap_err().needs_confirmation);
+
+    post_all(&second, nonce, 999..1_000).await;
+    (cluster.assert_aborted(&first, 1, AbortReason::TooFewMembers)).await;
+    assert_eq!(fetch_nonce(&first).await, None);
+    let records = cluster.ledger.scan(keys::CONFIRMATION_PREFIX, "").await;
+    assert!(records.unwrap().is_empty());
 }

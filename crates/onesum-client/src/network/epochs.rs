@@ -4,8 +4,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use http::Method;
-use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH};
+use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, ErrorCode, WITNESS_PATH};
 use onesum_protocol::{Document, EpochChain, Trust, Witness};
 use parking_lot::Mutex;
 
@@ -79,6 +80,15 @@ impl Aggregators {
             (self.send_witness(failover, url_index, rollback, &known.witness)).await;
         }
         Err(error)
+    }
+
+    /// Sends a confirmation to the URL that answered last. A failure is ignored, since the next reply
+    /// that asks for one causes another attempt.
+    pub(crate) async fn post_confirmation(&self, body: Bytes) {
+        let timeout = Failover::new(self, self.retry_timeout).get_reply_timeout();
+        let url_index = self.get_preferred_index();
+        let _ =
+            (self.send_document(url_index, Method::POST, CONFIRMATION_PATH, body, timeout)).await;
     }
 
     /// Sends the evidence for `rollback`, unless that URL has confirmed it during this operation. A

@@ -57,6 +57,7 @@ impl Service {
         };
         let last_model_round = find_open_round(time.saturating_sub(Duration::from_secs(5)));
         CheckInReply {
+            needs_confirmation: false,
             task_digest: self.fixture.trust.task.digest(),
             has_models: true,
             round_duration_ms: ROUND_DURATION.as_millis() as u64,

@@ -179,6 +179,7 @@ async fn an_uncertified_last_outcome_is_not_witnessed() {
     let parse =
         |mock: &Mock| serde_json::from_slice::<CurrentRound>(&mock.describe_open_round()).unwrap();
     let reply = CurrentRound {
+        confirmation_nonce: None,
         last_outcome: parse(&forged).last_outcome,
         ..parse(&mock)
     };
@@ -339,4 +340,42 @@ async fn a_fork_that_is_two_outcomes_ahead_gets_the_witness_and_no_upload() {
     );
     assert!(device.load_history().unwrap().attempts().is_empty());
     submit_value(&mock, &device, 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_service_that_follows_the_witness_gets_a_confirmation() {
+    let (mock, reverted) = (Mock::new(1), Mock::new(1));
+    let device = mock.build_device();
+    mock.abort_round();
+    for service in [&mock, &reverted] {
+        service.state.lock().confirmation_nonce = Some(Digest([1; 32]));
+    }
+    mock.build_client(1).fetch_open_round().await.unwrap();
+    assert_eq!(mock.count_requests("/confirmation"), 0);
+    submit_value(&mock, &device, 1).await.unwrap();
+    assert_eq!(mock.count_requests("/confirmation"), 1);
+
+    submit_value(&reverted, &device, 2).await.unwrap_err();
+    assert_eq!(reverted.count_requests("/confirmation"), 0);
+    assert_eq!(reverted.count_requests("/witness"), NODE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_hides_no_second_outcome_of_the_witnessed_round() {
+    let (mock, fork) = (Mock::new(1), Mock::new(1));
+    let device = mock.build_device();
+    let fetch_outcome = async |service: &Arc<Mock>| {
+        let client = service.build_client(1).with_device(device.clone());
+        (client.fetch_outcome(RoundNumber::FIRST, Wait::NonBlocking)).await
+    };
+    let outcome = mock.abort_round();
+    fetch_outcome(&mock).await.unwrap();
+    fork.state.lock().ratchet_id = 1;
+    assert_ne!(fork.abort_round(), outcome);
+
+    let recovered = fork.recover(1, 1_000_001);
+    submit_value(&recovered, &device, 1).await.unwrap();
+    let error = fetch_outcome(&recovered).await.unwrap_err();
+    assert!(error.to_string().contains("contradicts"), "{error}");
+    submit_value(&recovered, &device, 1).await.unwrap();
 }

@@ -66,6 +66,8 @@ pub enum Release {
     V0_2,
     /// 0.3.0, whose deployment file has version 1.
     V0_3,
+    /// The first build of 0.4.0, whose deployment file has version 2.
+    V0_4FirstBuild,
     /// This one.
     Current,
 }
@@ -132,7 +134,7 @@ impl Deployment {
             // An interrupted call has not named the files that the hosts need.
             Release::V0_1 => [self.replace_enclave_binary(&binary)?, self.list_permits()].concat(),
             Release::V0_2 => self.upgrade_from_0_2(&binary)?,
-            Release::V0_3 => self.replace_enclave_binary(&binary)?,
+            Release::V0_3 | Release::V0_4FirstBuild => self.replace_enclave_binary(&binary)?,
             Release::Current => Vec::new(),
         };
         self.trust.has_models = Some(has_models);
@@ -160,8 +162,10 @@ impl Deployment {
             Release::V0_1
         } else if self.trust.has_models.is_none() {
             Release::V0_2
-        } else if self.needs_migration() {
+        } else if self.spec.version.get_number() == 1 {
             Release::V0_3
+        } else if self.needs_migration() {
+            Release::V0_4FirstBuild
         } else {
             Release::Current
         }

@@ -49,6 +49,7 @@ pub enum Step {
     EpochRange,
     EpochTask,
     EpochSuccessor,
+    ConfirmationSignature,
 }
 
 /// The input of one verification procedure.

@@ -19,6 +19,7 @@ struct Vectors {
     chains: Vec<Case<ChainInput>>,
     results: Vec<Case<EpochResultInput>>,
     witnesses: Vec<Case<WitnessInput>>,
+    confirmations: Vec<Case<ConfirmationInput>>,
 }
 
 /// A chain that is offered to a verifier which holds `known_epochs`.
@@ -38,6 +39,28 @@ struct EpochResultInput {
 #[derive(Serialize, Deserialize)]
 struct WitnessInput {
     witness: Hex,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ConfirmationInput {
+    epochs: Hex,
+    confirmation: Hex,
+}
+
+impl Input for ConfirmationInput {
+    fn check(&self, trust: &Trust) -> Result<(), Step> {
+        let task = trust.with_epochs(&self.epochs.decode()?)?.task;
+        match self
+            .confirmation
+            .decode::<DeviceConfirmation>()?
+            .verify(&task)
+        {
+            Ok(_) => Ok(()),
+            Err(EntryError::InvalidCredential) => Err(Step::Credential),
+            Err(EntryError::WeakDeviceKey) => Err(Step::DeviceKey),
+            Err(_) => Err(Step::ConfirmationSignature),
+        }
+    }
 }
 
 impl Input for ChainInput {
@@ -87,6 +110,7 @@ fn the_file_is_current_and_each_case_fails_at_its_step() {
         chains: build_chain_cases(&chain),
         results: build_result_cases(&first),
         witnesses: build_witness_cases(&first),
+        confirmations: build_confirmation_cases(&first),
     };
     let json = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
     let stored = synchronize_file("epochs.json", json.as_bytes());
@@ -95,6 +119,7 @@ fn the_file_is_current_and_each_case_fails_at_its_step() {
     assert_cases(&vectors.chains, &FIXTURE.trust);
     assert_cases(&vectors.results, &FIXTURE.trust);
     assert_cases(&vectors.witnesses, &FIXTURE.trust);
+    assert_cases(&vectors.confirmations, &FIXTURE.trust);
 }
 
 fn build_chain_cases(chain: &EpochChain) -> Vec<Case<ChainInput>> {
@@ -366,6 +391,53 @@ fn build_witness_cases(recovered: &Fixture) -> Vec<Case<WitnessInput>> {
         ),
     ];
     build_cases(accepted, rejected)
+}
+
+fn build_confirmation_cases(recovered: &Fixture) -> Vec<Case<ConfirmationInput>> {
+    let (task, nonce, device) = (
+        &recovered.trust.task,
+        Digest([7; 32]),
+        FIXTURE.derive_device(0),
+    );
+    let valid = DeviceConfirmation::sign(task, nonce, &device);
+    let encode = |confirmation| ConfirmationInput {
+        epochs: Hex::encode(&task.to_chain()),
+        confirmation: Hex::encode(&confirmation),
+    };
+    // With the identity as the key and as `R`, and zero as `S`, every message verifies.
+    let weak = alter(&valid, |weak| {
+        let enrolment = Enrolment {
+            device_key: PublicKey(std::array::from_fn(|index| (index == 0).into())),
+            ..weak.credential.enrolment
+        };
+        weak.credential = Credential::sign(&FIXTURE.enrolment_key, enrolment);
+        weak.signature = Signature(std::array::from_fn(|index| (index == 0).into()));
+    });
+    let rejected = [
+        (
+            "altered device_id",
+            Step::Credential,
+            encode(alter(&valid, |copy| {
+                copy.credential.enrolment.device_id.0[0] ^= 1
+            })),
+        ),
+        (
+            "another nonce",
+            Step::ConfirmationSignature,
+            encode(alter(&valid, |copy| copy.nonce.0[0] ^= 1)),
+        ),
+        (
+            "signed for the preceding epoch",
+            Step::ConfirmationSignature,
+            encode(DeviceConfirmation::sign(
+                &FIXTURE.trust.task,
+                nonce,
+                &device,
+            )),
+        ),
+        ("key of small order", Step::DeviceKey, encode(weak)),
+    ];
+    build_cases([("valid", encode(valid))], rejected)
 }
 
 fn build_cases<T>(

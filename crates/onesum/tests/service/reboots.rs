@@ -1,8 +1,11 @@
 //! Disk snapshots that are reverted, and reboots, which a host cannot tell from a reverted snapshot.
 
 use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
 
-use onesum_client::Wait;
+use futures::{StreamExt, stream};
+use onesum_client::{CheckInOptions, MemoryDevice, Wait};
 use onesum_cluster::{Backend, layout};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
@@ -53,6 +56,38 @@ async fn rebooted_deployment_decides_once_enough_devices_have_uploaded() {
     second.upload_all(&client, &phones[..1]).await;
     first.assert_published(&client).await;
     service.publish_round(&second).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_deployment_decides_once_enough_devices_have_polled() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    stop_nodes(&mut service);
+    erase_host_memory(&service);
+    service.run_operator_command("close 1");
+    service.start_nodes().await;
+
+    let client = service.build_client();
+    let options = CheckInOptions {
+        training_time: Duration::ZERO,
+        ..CheckInOptions::default()
+    };
+    let poll_service = async |(index, device)| {
+        let device = Arc::new(MemoryDevice::new(device));
+        let client = client.with_device(device.clone());
+        match index % 3 {
+            0 => drop(client.check_in(device, &options).await.unwrap()),
+            1 => drop(client.fetch_open_round().await.unwrap()),
+            _ => drop(
+                client
+                    .fetch_outcome(RoundNumber(1), Wait::NonBlocking)
+                    .await,
+            ),
+        }
+    };
+    let devices = service.enroll_devices(FLOOR).into_iter().enumerate();
+    (stream::iter(devices).for_each_concurrent(16, poll_service)).await;
+    cohort.assert_published(&client).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -34,6 +34,8 @@ pub struct State {
     pub ratchet_id: u8,
     /// The bodies of the requests to `/witness`.
     pub witnesses: Vec<Witness>,
+    /// Asks devices for a confirmation, whose request gets `not_found`.
+    pub confirmation_nonce: Option<Digest>,
     pub members: HashMap<(RoundNumber, DeviceId), Entry>,
     /// The partial body at each node.
     pub prefixes: HashMap<(usize, Digest), Vec<u8>>,
@@ -49,6 +51,7 @@ impl State {
             first_round,
             ratchet_id: 0,
             witnesses: Vec::new(),
+            confirmation_nonce: None,
             members: HashMap::new(),
             prefixes: HashMap::new(),
             models: HashMap::new(),
@@ -229,7 +232,9 @@ impl Mock {
 
     pub fn describe_open_round(&self) -> Vec<u8> {
         let (round, remaining) = self.state.lock().locate_open_round();
+        let confirmation_nonce = self.state.lock().confirmation_nonce;
         let current = CurrentRound {
+            confirmation_nonce,
             round,
             duration_ms: ROUND_DURATION.as_millis() as u64,
             remaining_ms: remaining.as_millis() as u64,

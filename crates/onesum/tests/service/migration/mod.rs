@@ -4,6 +4,7 @@
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;
+mod release_0_4;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -73,27 +73,36 @@ async fn deployment_without_data_continues_after_a_recovery() {
 fn programs_refuse_an_unmigrated_deployment_before_they_write() {
     let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
     workspace.expect_success("upgrade-enclave task");
+    let commands = [
+        &format!("close 1000001 {CONFIG_ARGUMENT}"),
+        "enclave --config task/enclave-0/config.toml",
+    ];
+    assert_commands_are_refused(&workspace, &commands);
+    workspace.expect_failure("up task", 1, "onesum migrate");
+}
+
+/// Runs `extra_commands`, and those that every unmigrated deployment refuses.
+pub fn assert_commands_are_refused(workspace: &Workspace, extra_commands: &[&str]) {
     let read_state = || {
         let (mut digests, scratch_directory) = (
-            hash_files(&workspace),
+            hash_files(workspace),
             workspace.resolve("task/aggregator-0/data"),
         );
         digests.retain(|path, _| !path.starts_with(&scratch_directory));
-        (digests, read_ledger_records(&workspace))
+        (digests, read_ledger_records(workspace))
     };
     let expected = read_state();
-    for command in [
-        &format!("close 1000001 {CONFIG_ARGUMENT}"),
+    let commands = [
         &format!("revoke --undo --file revoked-id.txt {CONFIG_ARGUMENT}"),
         &format!("restore backup {CONFIG_ARGUMENT}"),
         &format!("backup backup {CONFIG_ARGUMENT}"),
         &format!("repair {CONFIG_ARGUMENT}"),
         &format!("aggregator {CONFIG_ARGUMENT}"),
-        "enclave --config task/enclave-0/config.toml",
         "upgrade-enclave task --activate",
         "add-aggregator task",
         "recover task --force",
-    ] {
+    ];
+    for command in extra_commands.iter().chain(&commands) {
         workspace.expect_failure(command, 1, "onesum migrate");
         let actual = read_state();
         assert_eq!(
@@ -102,7 +111,6 @@ fn programs_refuse_an_unmigrated_deployment_before_they_write() {
         );
         assert!(actual == expected, "{command} wrote");
     }
-    workspace.expect_failure("up task", 1, "onesum migrate");
 }
 
 /// Every program of release 0.3.0 decodes the schedule record or the deployment file first, and
@@ -120,7 +128,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
     let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
     workspace.expect_success("migrate task");
-    assert_eq!(read_versions(), (3, 2));
+    assert_eq!(read_versions(), (4, 3));
 
     // As after a crash before the last write, or after the restore of an old snapshot.
     let migrated = hash_files(&workspace);
@@ -131,13 +139,13 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     for expected in ["Start every node", "up to date"] {
         let output = workspace.expect_success("migrate task");
         assert!(output.contains(expected), "{output}");
-        assert_eq!(read_versions(), (3, 2));
+        assert_eq!(read_versions(), (4, 3));
         assert_eq!(hash_files(&workspace), migrated);
     }
 }
 
 /// Runs the first step of an upgrade, and keeps the trust file that devices then get.
-fn stage_enclave_binary(workspace: &Workspace, directory: &str) {
+pub fn stage_enclave_binary(workspace: &Workspace, directory: &str) {
     let output = workspace.expect_success(&format!("upgrade-enclave {directory}"));
     assert!(output.contains("onesum migrate"), "{output}");
     let text = workspace.read_text(&format!("{directory}/trust.toml"));
@@ -162,12 +170,8 @@ fn read_expected_sum(workspace: &Workspace, round_index: usize) -> Vec<i64> {
     (sum.iter().zip(update).map(|(left, right)| left + right)).collect()
 }
 
-/// `open_round` has 1,000 receipts.
-async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
-    assert_eq!(
-        workspace.read_text("task/trust.toml"),
-        workspace.read_text("device-trust.toml")
-    );
+/// Also confirms the replicas, whose states no host remembers.
+pub async fn start_on_adopted_ledger(workspace: Workspace) -> Service {
     let mut service = open_service(workspace);
     service.cluster.start_all().unwrap();
     // The replicas know that an extracted ledger is a copy.
@@ -178,6 +182,16 @@ async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
     service.start_nodes().await;
     assert!(service.fetch_status().await.delay_reason.is_some());
     service.run_operator_command("confirm");
+    service
+}
+
+/// `open_round` has 1,000 receipts.
+async fn check_migrated_deployment(workspace: Workspace, open_round: u64) {
+    assert_eq!(
+        workspace.read_text("task/trust.toml"),
+        workspace.read_text("device-trust.toml")
+    );
+    let service = start_on_adopted_ledger(workspace).await;
     let workspace = &service.workspace;
     workspace.expect_success(
         "verify bundle --trust task/trust.toml --receipt receipts/1-0.receipt --schema schema.json --mean mean.safetensors",

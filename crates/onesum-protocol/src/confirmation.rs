@@ -1,0 +1,72 @@
+//! A device's statement that a service is not behind its [`Witness`](crate::Witness).
+//!
+//! After a reboot, the replicas cannot tell whether their disks were reverted. Aggregators then decide
+//! no round until enough devices have made that comparison.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Credential, Device, DeviceId, Digest, Document, EntryError, Hashable, Signature, Task,
+};
+
+/// One device's signature on the nonce of a wait. It names no round, and nothing that the device has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeviceConfirmation {
+    /// From the reply that the device compared with its witness.
+    pub nonce: Digest,
+    /// The device's credential.
+    pub credential: Credential,
+    /// The device's signature on the task's digest, `nonce` and its id.
+    pub signature: Signature,
+}
+
+impl Document for DeviceConfirmation {
+    const NAME: &'static str = "device confirmation";
+    const MAGIC: [u8; 4] = *b"1SDC";
+}
+
+#[derive(BorshSerialize)]
+struct ConfirmationStatement {
+    task_digest: Digest,
+    nonce: Digest,
+    device_id: DeviceId,
+}
+
+impl Hashable for ConfirmationStatement {
+    const CONTEXT: &'static str = "onesum v2 device confirmation";
+}
+
+impl DeviceConfirmation {
+    /// Signs `nonce` for the epoch `task`.
+    pub fn sign(task: &Task, nonce: Digest, device: &Device) -> Self {
+        let statement = ConfirmationStatement {
+            task_digest: task.digest(),
+            nonce,
+            device_id: device.id(),
+        };
+        Self {
+            nonce,
+            credential: *device.credential(),
+            signature: device.signing_key().sign(&statement),
+        }
+    }
+
+    /// Returns the signer, if it is enrolled and has signed for the epoch `task`.
+    pub fn verify(&self, task: &Task) -> Result<DeviceId, EntryError> {
+        let enrolment = self.credential.enrolment;
+        let statement = ConfirmationStatement {
+            task_digest: task.digest(),
+            nonce: self.nonce,
+            device_id: enrolment.device_id,
+        };
+        if !(self.credential).is_issued_by(task.parameters().enrolment_key) {
+            return Err(EntryError::InvalidCredential);
+        }
+        (enrolment.device_key.verify(&statement, &self.signature))
+            .map_err(|_| EntryError::InvalidSignature)?;
+        if enrolment.device_key.has_weak_encoding() {
+            return Err(EntryError::WeakDeviceKey);
+        }
+        Ok(enrolment.device_id)
+    }
+}
