@@ -26,10 +26,10 @@ const MEMORY_CAP_BYTES: u64 = 256 << 20;
 const OVERSIZED_BYTES: u64 = 1 << 40;
 
 /// Starts a deployment whose only aggregator has the memory cap and little room for anything.
-async fn start_small_service(max_connections: usize) -> Service {
+async fn start_small_service(max_connections: usize, staging_bytes: u64) -> Service {
     let mut service = Service::create(InitOptions {
         aggregator_count: 1,
-        staging_memory_bytes: Some(512 << 10),
+        staging_memory_bytes: Some(staging_bytes),
         staging_spill_bytes: Some(0),
         ..build_options(Backend::Local)
     });
@@ -83,7 +83,8 @@ async fn send_endless_request(address: &str, head: &str, filler: &[u8]) -> Strin
 
 #[tokio::test(flavor = "multi_thread")]
 async fn endless_requests_are_refused_under_a_memory_cap() {
-    let service = start_small_service(1_000).await;
+    // Each of the concurrent chunked bodies needs a slot.
+    let service = start_small_service(1_000, 8 << 20).await;
     let mut cohort = service.wait_for_round(1).await;
     // A chunked body is read, and one device's requests would supersede each other.
     let phones = service.prepare_phones(&cohort.round, 20);
@@ -159,7 +160,7 @@ async fn hold_connection(address: String, is_silent: bool, connected: Arc<Semaph
 #[tokio::test(flavor = "multi_thread")]
 async fn thousands_of_slow_and_silent_connections_do_not_starve_phones() {
     const HELD_CONNECTION_COUNT: u32 = 3_000;
-    let service = start_small_service(1_500).await;
+    let service = start_small_service(1_500, 512 << 10).await;
     let mut cohort = service.wait_for_round(1).await;
     let url = service.get_url();
 
