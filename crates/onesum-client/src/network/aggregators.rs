@@ -29,6 +29,9 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A URL that answered this recently gets a body without another request first.
 const MAX_REPLY_AGE: Duration = Duration::from_secs(60);
 
+/// After a timeout, a URL counts as silent for this long, unless it answers.
+const SILENCE_LIFETIME: Duration = Duration::from_secs(10);
+
 /// Interchangeable aggregators of one task. Clones share which URL worked last.
 #[derive(Clone)]
 pub struct Aggregators {
@@ -40,6 +43,8 @@ pub struct Aggregators {
     preferred_index: Arc<AtomicUsize>,
     /// When each URL last answered, unless it has failed to since.
     reply_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
+    /// When each URL last timed out.
+    timeout_times: Arc<Mutex<BTreeMap<Url, Instant>>>,
     /// The URLs that have replied with a header that no aggregator sends.
     proxied_urls: Arc<Mutex<BTreeSet<Url>>>,
     /// Set for requests whose replies depend on the epoch.
@@ -76,6 +81,7 @@ impl Aggregators {
             transport,
             preferred_index: Arc::default(),
             reply_times: Arc::default(),
+            timeout_times: Arc::default(),
             proxied_urls: Arc::default(),
             known_progress: None,
             is_cache: false,
@@ -306,6 +312,17 @@ impl Aggregators {
 
     pub(super) fn is_proxied(&self, url_index: usize) -> bool {
         self.proxied_urls.lock().contains(&self.urls[url_index])
+    }
+
+    pub(super) fn record_timeout(&self, url_index: usize) {
+        (self.timeout_times.lock()).insert(self.urls[url_index].clone(), Instant::now());
+    }
+
+    /// Whether `url_index` has just timed out, in any operation.
+    pub(super) fn is_silent(&self, url_index: usize) -> bool {
+        !self.has_recent_reply(url_index)
+            && (self.timeout_times.lock().get(&self.urls[url_index]))
+                .is_some_and(|timed_out_at| timed_out_at.elapsed() < SILENCE_LIFETIME)
     }
 
     pub(super) fn forget_reply(&self, url_index: usize) {

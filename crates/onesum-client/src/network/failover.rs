@@ -7,6 +7,9 @@
 //! An [absence claim](RequestError::is_absence_claim) ends the operation only once every URL has been
 //! tried: at once if most of them made it, and otherwise when the operation would fail anyway. So does a
 //! [provisional reply](Aggregators::fetch_best).
+//!
+//! Once most URLs agree, one that has just timed out in another operation counts as tried. Otherwise a command
+//! that meets many claims would wait for one paused aggregator each time.
 
 use std::time::Duration;
 
@@ -102,16 +105,19 @@ impl<'a> Failover<'a> {
     ) -> Option<(usize, Instant)> {
         let url_index = (self.list_usable_urls())
             .filter(|&index| is_candidate(index))
-            .min_by_key(|&index| self.urls[index].ready_at)?;
+            .min_by_key(|&index| (self.urls[index].ready_at, self.aggregators.is_silent(index)))?;
         let ready_at = self.urls[url_index].ready_at.max(self.paused_until);
         let is_overdue = (self.failing_since)
             .is_some_and(|since| ready_at.max(Instant::now()) - since >= self.retry_timeout);
-        let has_tried_all =
-            (self.urls.iter()).all(|state| state.last_error.is_some() || state.is_excluded);
         let is_absent = 2 * self
             .count_leading_claims()
             .max(self.count_provisional_replies())
             > self.urls.len();
+        let has_tried_all = self.urls.iter().enumerate().all(|(index, state)| {
+            state.last_error.is_some()
+                || state.is_excluded
+                || (is_absent && self.aggregators.is_silent(index))
+        });
         (!(is_overdue || is_absent) || !has_tried_all).then_some((url_index, ready_at))
     }
 
@@ -242,6 +248,9 @@ impl<'a> Failover<'a> {
             RequestError::Connection(_) | RequestError::Timeout(_)
         ) {
             self.aggregators.forget_reply(self.url_index);
+        }
+        if matches!(error, RequestError::Timeout(_)) {
+            self.aggregators.record_timeout(self.url_index);
         }
         let now = Instant::now();
         self.failing_since.get_or_insert(now);

@@ -181,3 +181,29 @@ async fn an_update_of_a_lost_round_is_reported_as_reused() {
         Err(ClientError::UpdateReused { receipt: None, .. })
     ));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_aggregator_delays_a_series_of_claims_once_and_is_asked_again_later() {
+    let mock = recover_before_published_round();
+    let inject_claims = || {
+        for pattern in ["node0 2/outcome", "node1 2/outcome"] {
+            mock.inject_always(pattern, Fault::Reject(ErrorCode::OutcomeLost, None));
+        }
+    };
+    inject_claims();
+    mock.inject_always("node2", Fault::Hang);
+    let (client, started_at) = (mock.build_client(NODE_COUNT), Instant::now());
+    let fetch_outcome = || client.fetch_outcome(PUBLISHED_ROUND, Wait::NonBlocking);
+    for _ in 0..20 {
+        assert_eq!(
+            expect_refusal(fetch_outcome().await),
+            ErrorCode::OutcomeLost
+        );
+    }
+    assert_eq!(started_at.elapsed().as_secs(), 3);
+
+    mock.clear_faults();
+    inject_claims();
+    sleep(Duration::from_secs(10)).await;
+    fetch_outcome().await.unwrap();
+}
