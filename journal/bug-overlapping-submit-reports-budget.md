@@ -10,4 +10,4 @@
 
 **Cost.** One more read of the device file after an error.
 
-**Test.** `the_slower_of_two_overlapping_submissions_reports_the_receipt_and_not_the_budget` in the client's `repeated_tensors.rs` failed before the fix. The paused run has no test.
+**Test.** `the_slower_of_two_overlapping_submissions_reports_the_receipt_and_not_the_budget` in the client's `repeated_tensors.rs` failed before the fix. The script with the paused run passed after it, and that case has no test.

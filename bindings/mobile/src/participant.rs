@@ -3,13 +3,12 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use onesum_client::{
-    CheckInOptions, ClientError, DeviceFile, DeviceStore, RequestError, WitnessFile, check_urls,
-    join_url, lock_file,
+    CheckInOptions, ClientError, DeviceFile, DeviceStore, FileLock, RequestError, WitnessFile,
+    check_urls, join_url, lock_file,
 };
 use onesum_protocol::{Credential, Digest, Document, RoundNumber, Trust};
 use onesum_tensors::Schema;
@@ -204,7 +203,7 @@ impl Participant {
 
 impl Participant {
     /// Excludes every other thread and process. The lock is not reentrant.
-    pub(crate) fn lock_directory(&self) -> Result<File> {
+    pub(crate) fn lock_directory(&self) -> Result<FileLock> {
         let directory = self.store.get_directory().parent();
         Ok(lock_file(directory.expect("the store is a subdirectory"))?)
     }

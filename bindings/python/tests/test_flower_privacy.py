@@ -2,6 +2,7 @@
 
 import shutil
 import traceback
+import weakref
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -421,6 +422,32 @@ def test_a_strategy_whose_guarantee_would_be_lost_is_refused(
     for inner in (strategy, nest_strategy(strategies, strategy)):
         with pytest.raises(ValueError, match=f"{name}.*(noise_multiplier|FedAvg)"):
             OnesumStrategy(inner, client, SCHEMA)
+
+
+HOLDERS: dict[str, Callable[[Any], Any]] = {
+    "object array": lambda strategy: np.array([[None, strategy]]),
+    "array in a dict": lambda strategy: {"stages": np.array([strategy])},
+    "structured array": lambda strategy: np.array([(1, strategy)], "i4,O"),
+    "structured scalar": lambda strategy: np.array([(1, strategy)], "i4,O")[0],
+    "weak reference": weakref.ref,
+    "weak proxy": weakref.proxy,
+    "weak method": lambda strategy: weakref.WeakMethod(strategy.aggregate_train),
+    "weak set": lambda strategy: weakref.WeakSet([strategy]),
+}
+
+
+@pytest.mark.parametrize("name", HOLDERS)
+def test_a_strategy_is_found_where_the_garbage_collector_does_not_look(
+    client: onesum.Client, name: str
+) -> None:
+    holder: Any = strategies.FedAvg()
+    holder.dead_references = weakref.ref(strategies.FedAvg()), weakref.proxy(strategies.FedAvg())
+    suitable, unsuitable = strategies.FedAvg(), strategies.FedMedian()
+    holder.candidates = HOLDERS[name](suitable)
+    OnesumStrategy(holder, client, SCHEMA)
+    holder.candidates = HOLDERS[name](unsuitable)
+    with pytest.raises(ValueError, match="FedMedian"):
+        OnesumStrategy(holder, client, SCHEMA)
 
 
 @pytest.mark.parametrize("name", WRAPPER_ARGUMENTS)

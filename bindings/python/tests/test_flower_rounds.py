@@ -1,6 +1,7 @@
 """A node's part in a round: selection, the deadline, and a schema with noise and metrics."""
 
 import copy
+import itertools
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -198,3 +199,62 @@ def test_a_round_starts_late_enough_for_training_longer_than_a_round(
     assert [node.result() for node in nodes] == [round_number]
     assert cluster.client.fetch_result(round_number).member_count == 1
     assert "2 of 2 nodes did not reply by the deadline" in caplog.text
+
+
+class InterruptedClient:
+    """Fails every second call of each method, from the first on."""
+
+    def __init__(self, client: onesum.Client, error: BaseException, *method_names: str) -> None:
+        self._client, self._error = client, error
+        self._must_fail = {name: itertools.cycle([True, False]) for name in method_names}
+
+    def __getattr__(self, name: str) -> Any:
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            if next(self._must_fail[name]):
+                raise self._error
+            return getattr(self._client, name)(*arguments, **options)
+
+        return call_method if name in self._must_fail else getattr(self._client, name)
+
+
+def build_grid(run_nodes: Callable[[Message], object]) -> Any:
+    """Returns a grid that passes the first train message of each round to `run_nodes`."""
+
+    def push_messages(messages: list[Message]) -> list[str]:
+        if messages:
+            run_nodes(messages[0])
+        return []
+
+    grid = MagicMock(Grid, run=Run.create_empty(1))
+    grid.get_node_ids.return_value = [1, 2]
+    grid.push_messages.side_effect = push_messages
+    return grid
+
+
+def test_the_server_and_a_node_repeat_each_call_after_an_outage(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    round_number = open_next_round(cluster)
+    names = "fetch_schedule", "assign_model", "submit", "fetch_result"
+    client: Any = InterruptedClient(cluster.client, onesum.UnavailableError("an outage"), *names)
+
+    def run_node_and_close_round(message: Message) -> None:
+        run_node(client, device, message, build_handler())
+        cluster.close_round()
+
+    strategy = OnesumStrategy(FedAvg(fraction_evaluate=0), client, SCHEMA)
+    strategy.start(build_grid(run_node_and_close_round), ArrayRecord(MODEL), num_rounds=1)
+    assert cluster.client.fetch_result(round_number).member_count == 1
+
+
+def test_a_second_start_takes_the_round_that_the_first_failed_to_assign(
+    cluster: onesum.LocalCluster,
+) -> None:
+    round_number = open_next_round(cluster)
+    client: Any = InterruptedClient(cluster.client, InterruptedError(), "assign_model")
+    strategy = OnesumStrategy(FedAvg(fraction_evaluate=0), client, SCHEMA)
+    grid = build_grid(MagicMock(side_effect=InterruptedError))
+    for _ in range(2):
+        with pytest.raises(InterruptedError):
+            strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
+    assert max(cluster.client.fetch_schedule().model_digests) == round_number

@@ -20,6 +20,7 @@ from support import DIMENSION, ROUND_SECONDS, PublishedRound
 import onesum
 
 UPDATE = np.arange(DIMENSION)
+CHILD_TIMEOUT_SECONDS = 120
 
 
 def is_listening(url: str) -> bool:
@@ -79,6 +80,19 @@ def test_a_forked_child_uses_the_client_and_leaves_the_cluster_running(
     child.join()
     assert child.exitcode == 0
     assert cluster.client.fetch_receipt(round_number, device) is not None
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_forked_child_starts_its_own_cluster() -> None:
+    def run_child() -> None:
+        with onesum.LocalCluster(DIMENSION, aggregator_count=1) as cluster:
+            cluster.client.fetch_open_round()
+
+    child = multiprocessing.get_context("fork").Process(target=run_child)
+    child.start()
+    child.join(CHILD_TIMEOUT_SECONDS)
+    child.kill()
+    assert child.exitcode == 0
 
 
 def test_a_receipt_survives_the_loss_of_every_aggregator() -> None:

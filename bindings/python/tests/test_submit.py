@@ -1,5 +1,6 @@
 """Enrolment and submission."""
 
+import json
 import pickle
 import shutil
 import socket
@@ -186,3 +187,15 @@ def test_invalid_arguments_are_named(client: onesum.Client, tmp_path: Path) -> N
         onesum.Client(client.trust, client.urls, retry_timeout=-1)
     with pytest.raises(ValueError, match="rounds count from 1"):
         client.fetch_result(0)
+
+
+def test_a_file_s_text_in_place_of_its_path_is_not_quoted(
+    cluster: onesum.LocalCluster, device: onesum.Device
+) -> None:
+    trust_text, contents = cluster.trust_path.read_text(), json.loads(device.path.read_text())
+    with pytest.raises(onesum.FileError, match="instead of its path") as trust_error:
+        onesum.Client(trust_text, cluster.client.urls)
+    assert tomllib.loads(trust_text)["url_key"] not in str(trust_error.value)
+    with pytest.raises(onesum.FileError, match="instead of its path") as device_error:
+        onesum.Device(json.dumps(contents))
+    assert contents["private_key"] not in str(device_error.value)

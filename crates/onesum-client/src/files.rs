@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::ErrorKind::{IsADirectory, PermissionDenied};
 use std::io::{self, Read};
+use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -32,9 +33,15 @@ pub struct FileError {
 impl FileError {
     /// `action` completes "cannot ... PATH".
     pub fn new(action: &'static str, path: &Path, cause: io::Error) -> Self {
+        // A trust file's text has the URL key, and a device file's the private key.
+        let bytes = path.as_os_str().as_encoded_bytes();
+        let is_contents = bytes.contains(&b'\n') || bytes.starts_with(b"{");
         Self {
             action,
-            path: path.into(),
+            path: match is_contents {
+                true => "a file whose text seems to be given instead of its path".into(),
+                false => path.into(),
+            },
             cause,
         }
     }
@@ -96,9 +103,28 @@ pub fn write_file_atomically(path: &Path, contents: &[u8]) -> Result<(), FileErr
     onesum_fs::replace_file(path, contents).map_err(|cause| FileError::new("write", path, cause))
 }
 
+/// An exclusive lock. It is released explicitly, since closing the file would leave it to any child
+/// that was forked meanwhile.
+#[derive(Debug)]
+pub struct FileLock(File);
+
+impl Deref for FileLock {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.0
+    }
+}
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        let _ = flock(&self.0, FlockOperation::Unlock);
+    }
+}
+
 /// Waits for an exclusive lock on the file or directory at `path`, which lasts until the returned
 /// handle is dropped or the process ends.
-pub fn lock_file(path: &Path) -> Result<File, FileError> {
+pub fn lock_file(path: &Path) -> Result<FileLock, FileError> {
     let lock = || loop {
         // NFS locks only a file that is open for writing, which a directory or a read-only file cannot be.
         let file = match File::options().read(true).write(true).open(path) {
@@ -109,6 +135,7 @@ pub fn lock_file(path: &Path) -> Result<File, FileError> {
         }?;
         // `File::lock` always fails on Android.
         retry_on_intr(|| flock(&file, FlockOperation::LockExclusive))?;
+        let file = FileLock(file);
         // If the previous holder renamed a new file over this one, the lock protects nothing.
         if file.metadata()?.ino() == path.metadata()?.ino() {
             return Ok(file);

@@ -45,7 +45,7 @@ pub use device::{
 pub use epochs::{Gap, check_round_status, verify_epochs_reply, verify_outcome_reply};
 pub use error::{AbsenceClaim, ClientError, RequestError, UrlFailure};
 pub use files::{
-    FileError, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
+    FileError, FileLock, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
     read_standard_input, read_text_file, read_trust_file, write_file_atomically,
 };
 pub use onesum_protocol::{ModelDigest, Update};

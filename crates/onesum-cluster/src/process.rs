@@ -5,8 +5,8 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::{LazyLock, mpsc};
-use std::{io, thread};
+use std::sync::{Mutex, PoisonError, mpsc};
+use std::{io, mem, thread};
 
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process, kill_process_group,
@@ -104,7 +104,9 @@ fn bind_lifetime_to_parent(command: &mut Command) {
 /// forked from one thread that never does.
 fn spawn_on_permanent_thread(command: Command) -> io::Result<Child> {
     type Request = (Command, mpsc::Sender<io::Result<Child>>);
-    static SPAWNER: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
+    /// The id of the process that has the thread. The child of a `fork` lacks it.
+    static SPAWNER: Mutex<Option<(u32, mpsc::Sender<Request>)>> = Mutex::new(None);
+    let start_spawner = || {
         let (sender, requests) = mpsc::channel::<Request>();
         thread::spawn(move || {
             for (mut command, reply) in requests {
@@ -113,10 +115,16 @@ fn spawn_on_permanent_thread(command: Command) -> io::Result<Child> {
                     .expect("the requester waits for the reply");
             }
         });
-        sender
-    });
+        (std::process::id(), sender)
+    };
+    let sender = {
+        let mut spawner = SPAWNER.lock().unwrap_or_else(PoisonError::into_inner);
+        // The parent's channel may have been in use at the fork, so it is not dropped.
+        mem::forget(spawner.take_if(|(pid, _)| *pid != std::process::id()));
+        spawner.get_or_insert_with(start_spawner).1.clone()
+    };
     let (reply, child) = mpsc::channel();
-    SPAWNER
+    sender
         .send((command, reply))
         .expect("the spawner never exits");
     child.recv().expect("the spawner answers every request")

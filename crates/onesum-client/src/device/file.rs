@@ -23,7 +23,7 @@ use super::{
     WitnessStore, WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
-use crate::{ClientError, FileError, lock_file};
+use crate::{ClientError, FileError, FileLock, lock_file};
 
 const VERSION: u32 = 5;
 
@@ -288,7 +288,7 @@ impl WitnessStore for WitnessFile {
 /// A device file under its exclusive lock. If it is a copy, `contents` has a new generation.
 struct LockedFile<'a> {
     path: &'a Path,
-    lock: fs::File,
+    lock: FileLock,
     counter: AttemptCounter<'a>,
     latest_position: Option<&'a Mutex<HistoryPosition>>,
     contents: Contents,

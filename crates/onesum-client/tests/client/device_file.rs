@@ -285,6 +285,15 @@ fn a_mutated_file_is_refused_or_has_the_same_key() {
 #[test]
 fn the_lock_is_taken_on_a_writable_handle() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let flags = fcntl_getfl(lock_file(file.path()).unwrap()).unwrap();
+    let flags = fcntl_getfl(&*lock_file(file.path()).unwrap()).unwrap();
     assert_eq!(flags & OFlags::RWMODE, OFlags::RDWR);
+}
+
+#[test]
+fn a_descriptor_that_a_child_inherits_does_not_keep_the_lock() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let lock = lock_file(file.path()).unwrap();
+    let _inherited = lock.try_clone().unwrap();
+    drop(lock);
+    file.as_file().try_lock().unwrap();
 }

@@ -1,12 +1,14 @@
 //! `onesum check-in`: finds a device's next round, and downloads its model.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use onesum_client::{
-    CheckIn, CheckInOptions, Client, DeviceFile, Selection, write_file_atomically,
+    CheckIn, CheckInOptions, Client, DeviceFile, Selection, read_key_file, read_receipt_file,
+    read_trust_file, write_file_atomically,
 };
 use onesum_protocol::ModelDigest;
 use serde_json::json;
@@ -46,6 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let display = ProgressDisplay::start();
     let client = arguments.client.build_client(&display)?;
     let device = Arc::new(DeviceFile::open(&arguments.device)?);
+    (arguments.model.as_deref()).map_or(Ok(()), check_model_path)?;
     let options = CheckInOptions {
         training_time: Duration::from_secs(arguments.training_seconds),
         uplink_bytes_per_second: arguments.uplink_kbps.saturating_mul(BYTES_PER_KBIT),
@@ -78,6 +81,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             sleep(delay).await;
         }
     })
+}
+
+/// A model may have any format, so only onesum's own files are known not to be an earlier one.
+fn check_model_path(path: &Path) -> anyhow::Result<()> {
+    let is_own_file = path.is_file()
+        && (DeviceFile::read_public_key(path).is_ok()
+            || read_trust_file(path).is_ok()
+            || read_key_file(path).is_ok()
+            || read_receipt_file(path).is_ok());
+    ensure!(
+        !is_own_file,
+        "--model {} is a device file, a trust file, a key or a receipt; choose another path",
+        path.display()
+    );
+    Ok(())
 }
 
 /// Saves the model, and prints the times that remain after its download.

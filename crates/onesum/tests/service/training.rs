@@ -364,6 +364,11 @@ async fn model_from_the_command_line_survives_a_restore_and_expires_with_its_rou
     let publish = "publish-model trained.safetensors --trainer-key task/authority/trainer.key";
     let client_arguments = format!("--trust task/trust.toml --url {}", service.get_url());
     workspace.expect_failure(&format!("{check_in} {client_arguments}"), 4, "");
+    let device_path = device.to_str().unwrap();
+    for path in [device_path, "task/trust.toml", "task/authority/trainer.key"] {
+        let check_in = check_in.replace("model.safetensors", path);
+        workspace.expect_failure(&format!("{check_in} {client_arguments}"), 1, "another path");
+    }
     for number in 1..=2 {
         let output = service.run_client_command(&format!("{publish} --settings settings.txt"));
         assert_eq!(

@@ -1,10 +1,12 @@
 """The server's side of a round, for both of Flower's APIs."""
 
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from statistics import mode
 from typing import Any
 
@@ -12,9 +14,17 @@ import numpy as np
 from flwr.app import Message, RecordDict
 from flwr.serverapp import Grid
 
-from onesum import Client, ModelConflictError, RoundClosedError, Schema, VerificationError
+from onesum import (
+    Client,
+    ModelConflictError,
+    RoundClosedError,
+    Schedule,
+    Schema,
+    VerificationError,
+)
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import describe_train_message, hash_train_message
+from onesum.flower._outage import FIRST_REPLY_TIMEOUT_SECONDS, retry_during_outage
 from onesum.flower._tensors import Tensors, add_baseline, check_tensor_order, read_baseline
 
 logger = logging.getLogger(__name__)
@@ -32,7 +42,10 @@ class Average:
 
 
 class Averager:
-    """Runs each Flower round in a onesum round, which starts when it is assigned its model."""
+    """Runs each Flower round in a onesum round, which starts when it is assigned its model.
+
+    The model exists only in the run's memory, so it waits through an outage of any length.
+    """
 
     def __init__(self, client: Client, schema: Schema, train_seconds: float | None) -> None:
         schema.check_task(client.trust)
@@ -42,10 +55,12 @@ class Averager:
         self._schema = schema
         self._train_seconds = train_seconds or 0
         self._round_number = 0
+        self._last_taken_round_number = 0
+        self._schedule_timeout_seconds: float = FIRST_REPLY_TIMEOUT_SECONDS
 
     def compute_round_seconds(self) -> float:
         """Returns the time from the train messages to their deadline, without any outage."""
-        return self._compute_start_delay() + self._client.fetch_schedule().round_seconds
+        return self._compute_start_delay() + self._fetch_schedule().round_seconds
 
     def run_round(
         self, grid: Grid, messages: Sequence[Message], run_config: Mapping[str, object]
@@ -76,7 +91,7 @@ class Averager:
                 )
                 return None
 
-        result = self._client.fetch_result(self._round_number)
+        result = retry_during_outage(partial(self._client.fetch_result, self._round_number))
         replies = self._pull_replies(grid, message_ids)
         if result.abort_reason is None and result.model_digest != model_digest:
             raise VerificationError(
@@ -89,25 +104,34 @@ class Averager:
         tensors = add_baseline(mean.tensors, baseline)
         return Average(tensors, mean.total_weight, result.member_count, mean.metrics, replies)
 
+    def _fetch_schedule(self) -> Schedule:
+        schedule = retry_during_outage(self._client.fetch_schedule, self._schedule_timeout_seconds)
+        self._schedule_timeout_seconds = math.inf
+        return schedule
+
     def _compute_start_delay(self) -> float:
         """Returns the delay after which training ends by the middle of the round."""
-        return max(0, self._train_seconds - self._client.fetch_schedule().round_seconds / 2)
+        return max(0, self._train_seconds - self._fetch_schedule().round_seconds / 2)
 
     def _choose_round(self) -> None:
         """Advances to the first round that has no model, and so has all of its time."""
-        schedule = self._client.fetch_schedule()
+        schedule = self._fetch_schedule()
         # An aggregator that lags can still list the previous round as open.
-        self._round_number = max(schedule.open_round_number, self._round_number + 1)
+        self._round_number = max(schedule.open_round_number, self._last_taken_round_number + 1)
         while self._round_number in schedule.model_digests:
             self._round_number += 1
 
     def _assign_model(self, model_digest: str) -> bool:
         """Returns whether the chosen round was still available."""
         try:
-            self._client.assign_model(self._round_number, model_digest)
+            retry_during_outage(
+                partial(self._client.assign_model, self._round_number, model_digest)
+            )
+            is_assigned = True
         except (ModelConflictError, RoundClosedError):
-            return False
-        return True
+            is_assigned = False
+        self._last_taken_round_number = self._round_number
+        return is_assigned
 
     def _pull_replies(self, grid: Grid, message_ids: set[str]) -> list[Message]:
         """Returns the replies that have arrived, and logs the failed and the missing ones."""

@@ -3,9 +3,13 @@
 import gc
 import inspect
 import traceback
+import weakref
 from collections.abc import Iterator
+from contextlib import suppress
 from types import FrameType, FunctionType, ModuleType
+from typing import Any
 
+import numpy as np
 from flwr.client.mod import make_ffn
 from flwr.server import strategy as legacy_strategies
 from flwr.serverapp import strategy as strategies
@@ -13,6 +17,8 @@ from flwr.serverapp.strategy.dp_adaptive_clipping import DifferentialPrivacyAdap
 from flwr.serverapp.strategy.dp_fixed_clipping import DifferentialPrivacyFixedClippingBase
 
 from onesum import OnesumError
+
+SCALAR_TYPES = {bool, bytes, float, int, str}
 
 CENTRAL_PRIVACY_CLASSES = (
     DifferentialPrivacyAdaptiveBase,
@@ -60,15 +66,31 @@ def check_strategy(strategy: object) -> None:
 
 def walk_referenced_types(root: object) -> Iterator[type]:
     """Yields the type of `root` and of each object in its attributes and containers, at any depth."""
-    pending, visited_ids = [root], set()
+    # It keeps each object alive, so that no other gets its id.
+    pending, visited = [root], {}
     while pending:
         value = pending.pop()
         # These types lead to global variables, and so to strategies that `root` does not use.
         is_scope = issubclass(type(value), type | ModuleType | FunctionType | FrameType)
-        if not is_scope and id(value) not in visited_ids:
-            visited_ids.add(id(value))
+        if not is_scope and id(value) not in visited:
+            visited[id(value)] = value
             yield type(value)
-            pending += filter(gc.is_tracked, gc.get_referents(value))
+            pending += (item for item in list_referents(value) if type(item) not in SCALAR_TYPES)
+
+
+def list_referents(value: Any) -> list[object]:
+    """Adds the references that the garbage collector does not follow to those that it does."""
+    referents = gc.get_referents(value)
+    # `isinstance` would ask a proxy for its referent's class.
+    if issubclass(type(value), weakref.ref):
+        referents.append(weakref.ref.__call__(value))
+    elif type(value) in weakref.ProxyTypes:
+        # A proxy gives its referent away only as the receiver of a method.
+        with suppress(ReferenceError, AttributeError):
+            referents.append(value.__repr__.__self__)
+    elif issubclass(type(value), np.ndarray | np.void) and value.dtype.hasobject:
+        referents.append(np.asarray(value).tolist())
+    return referents
 
 
 def check_outermost_mod() -> None:

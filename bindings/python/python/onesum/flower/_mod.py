@@ -21,6 +21,7 @@ from onesum import (
 from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
+from onesum.flower._outage import FIRST_REPLY_TIMEOUT_SECONDS, retry_during_outage
 from onesum.flower._reply import check_success, select_public_content
 from onesum.flower._tensors import read_baseline
 from onesum.flower._update import LEGACY_WEIGHT_KEY, UpdateEncoder
@@ -122,7 +123,10 @@ class OnesumMod:
 
     def _is_selected(self, device: Device, round_number: int) -> bool:
         """Waits until the round is announced. Raises if it has closed."""
-        while (schedule := self._client.fetch_schedule()).open_round_number <= round_number:
+        fetch_schedule = partial(
+            retry_during_outage, self._client.fetch_schedule, FIRST_REPLY_TIMEOUT_SECONDS
+        )
+        while (schedule := fetch_schedule()).open_round_number <= round_number:
             if (is_selected := schedule.is_selected(round_number, device)) is not None:
                 return is_selected
             time.sleep(SCHEDULE_POLL_SECONDS)
@@ -193,11 +197,16 @@ class OnesumMod:
         expiry_time: float,
     ) -> Receipt:
         """Waits for the round, which the server starts late if training takes long."""
+        submit = partial(
+            self._client.submit,
+            device,
+            update,
+            round_number=round_number,
+            training_token=training_token,
+        )
         while True:
             try:
-                return self._client.submit(
-                    device, update, round_number=round_number, training_token=training_token
-                )
+                return retry_during_outage(submit, expiry_time - time.monotonic())
             except ModelPendingError:
                 if time.monotonic() >= expiry_time:
                     raise
