@@ -18,4 +18,4 @@ needs `restore --take-over-stores`.
 
 **Rejected.** A random id per disk: an emptied store would need an operator, and today it rejoins by itself. Comparing URLs alone: two nodes
 may reach one store through different proxies. So an empty store is accepted only where a node has seen the bound one. One path that names
-different directories on two hosts is therefore not detected.
+different directories on two hosts [needed a token](bug-one-path-names-two-directories.md).

@@ -15,8 +15,8 @@ one ledger, so a store follows a higher generation by itself. Another ledger in 
 
 **Cost.** A real loss of both the ledger and the replicas, with a surviving bucket, needs that option. Directories beside a SQLite file are
 bound by their relative path, so a copy of `DIR` does not. A drill whose etcd has the live token and peer URLs has the live ledger's id, so a bucket also needs
-the ledger's record of it (`a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucket`). Such a drill from an etcd snapshot has that
-record too. Nothing distinguishes it from the live ledger, so it is not detected.
+the ledger's record of it. Such a drill from an etcd snapshot has that
+record too. That was [fixed later](bug-snapshot-drill-uses-live-bucket.md).
 
 **Rejected.** A heartbeat in the store instead of the option. A drill during an outage of the live task would then have destroyed its open
 round.

@@ -1,11 +1,13 @@
-# Enlarged archive blocks restore
+# An enlarged archive blocked the restore
 
-**Found by.** A model-run test of an earlier fix. It is open, and no fix has been tried.
+**Found by.** A model-run test of an earlier fix, on real processes.
 
-**Symptom.** If the archive has more stores than `stores` lists, `restore` refuses an empty ledger.
+**How it showed.** A task began with one store, got two more and `archive_store_count = 3`. After a ledger loss, `restore` failed with "the archive needs 3 stores".
 
-**Cause.** The command requires the whole archive before it reads the backup's store changes.
+**Cause.** The command required the whole archive before it read the backup's added stores.
 
-**Fix to try.** Tolerate a short archive until those changes are merged.
+**Fix.** In that case it first gives the ledger those changes, through a connection that writes no blob, and then connects again.
 
-**Test.** The expected failure in `reproductions/recovery/enlarged-archive-blocks-restore.py`.
+**Cost.** None.
+
+**Test.** `reproductions/recovery/enlarged-archive-blocks-restore.py`.

@@ -3,8 +3,10 @@
 The disk is a tmpfs in a private mount namespace. With --control it is not filled.
 """
 
+import contextlib
 import os
 import shutil
+import sqlite3
 import sys
 import time
 
@@ -43,6 +45,9 @@ def test(workspace):
             publish_round(deployment, round_number, round_number)
         time.sleep(5)
         deployment.stop()
+        # The last connection to close deletes the WAL and its index, unless its process is killed.
+        with contextlib.closing(sqlite3.connect(storage / "ledger/ledger.sqlite")) as ledger:
+            ledger.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         print(
             "ledger files:",
             {path.name: path.stat().st_size for path in (storage / "ledger").iterdir()},

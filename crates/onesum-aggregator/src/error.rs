@@ -88,6 +88,10 @@ pub enum AggregatorError {
     ResultExpired(RoundNumber),
     #[error("a store of the archive did not answer, and the others hold nothing under {0}")]
     ListingIncomplete(String),
+    #[error("store {name} takes a test write, but failed another ({reason}); check its free space")]
+    StoreWrite { name: String, reason: String },
+    #[error("cannot use the stores: {0}")]
+    StoreSetMismatch(StoreMismatch),
     #[error("cannot use store {name}: {mismatch}")]
     StoreMismatch {
         name: String,
@@ -178,6 +182,10 @@ pub enum LedgerMismatch {
     )]
     LostRevocations(u64),
     #[error(
+        "the ledger was restored, and has lost an `add-store` or `remove-store`; run `onesum restore` with the latest backup"
+    )]
+    LostStoreChanges,
+    #[error(
         "the ledger was restored, and has another model for round {0} than the enclave replicas recorded; run `onesum restore` to keep the ledger's"
     )]
     OtherModel(RoundNumber),
@@ -207,6 +215,18 @@ pub enum StoreMismatch {
         "a store is not the one that the ledger has recorded; copy `stores` from another aggregator or, if the recorded store is gone for good, run `onesum restore --take-over-stores`"
     )]
     OtherStore,
+    #[error(
+        "the number of stores differs from the ledger's, or the archive is smaller; copy `stores` and `archive_store_count` from another aggregator or, if all have the new values, run `onesum restore --take-over-stores`"
+    )]
+    OtherCount,
+    #[error(
+        "a store's path does not name the directory that other aggregators use; mount that, or correct `stores`; if it is gone for good and this lasts, run `onesum restore --take-over-stores`"
+    )]
+    OtherDirectory,
+    #[error(
+        "`onesum remove-store` removed it, which the ledger has lost; restore a later backup, or list the current stores in `stores`, or use it again with --take-over-stores"
+    )]
+    Removed,
 }
 
 impl AggregatorError {

@@ -1,12 +1,13 @@
 //! An operator's commands whose effect must outlast a restore of the ledger. Each returns only once
 //! three replicas hold a mark of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
 use onesum_quorum::{Quorum, QuorumError, ReplicaError};
-use onesum_storage::{BlobStore, CommitStatus, Ledger};
+use onesum_storage::{BlobStore, CommitStatus, Ledger, StoreId};
 
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
@@ -172,6 +173,19 @@ impl LedgerAdmin {
             let _read_back = self.ledger.commit(start).await?;
         }
         Ok(())
+    }
+
+    /// Has the replicas record the ledger as it is, which running aggregators do only within seconds.
+    pub(crate) async fn try_persist_head(&self) {
+        let attempt = async { self.marks.persist_head(&self.require_head().await?).await };
+        if let Err(error) = attempt.await {
+            tracing::warn!(%error, "the replicas have not recorded the change; an aggregator repeats that");
+        }
+    }
+
+    /// Returns the stores that the marks of the replicas that answer list as removed.
+    pub(crate) async fn fetch_removed_stores(&self) -> Result<BTreeSet<StoreId>> {
+        self.marks.fetch_removed_stores().await
     }
 
     /// Returns the replicas' latest epoch, if the ledger has lost its start.

@@ -1,16 +1,18 @@
 //! One node's periodic work on storage: garbage collection, repair, scrubbing and compaction.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
 use onesum_storage::{
-    BlobError, BlobName, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
+    BlobError, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
 };
 use prometheus::IntCounter;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::blobs::{
@@ -21,7 +23,7 @@ use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
 use crate::lease::Lease;
-use crate::ledger::{Head, LedgerView, delete_finished_round, delete_refusals};
+use crate::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
 use crate::results::Archive;
 use crate::retry::FailureLog;
 
@@ -37,6 +39,9 @@ const CHECKPOINT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Leaves the stores' threads and connections free for checkpoints while a backlog is deleted or copied.
 const CONCURRENT_CALL_COUNT: usize = 4;
+
+/// A holder that has not reached every store of the archive in this many passes lets another node try.
+const MAX_INCOMPLETE_PASS_COUNT: u32 = 2;
 
 pub(crate) struct Maintenance {
     pub lease: Lease,
@@ -59,6 +64,7 @@ impl Maintenance {
     pub async fn run(self) -> Result<()> {
         loop {
             let acquisition = self.lease.acquire().await;
+            let incomplete_passes = watch::Sender::new(0);
             let tenure = async {
                 match acquisition {
                     Ok(_) => self.lease.wait_until_lost().await,
@@ -73,21 +79,47 @@ impl Maintenance {
             tokio::select! {
                 biased;
                 result = tenure => result,
-                result = self.run_steps() => result,
-                never = self.lease.renew_forever() => match never {},
+                result = self.run_steps(&incomplete_passes) => result,
+                never = self.renew_lease(incomplete_passes.subscribe()) => match never {},
             }?;
         }
     }
 
-    /// Runs until a fatal error.
-    async fn run_steps(&self) -> Result<()> {
+    /// Renews the lease, except while the latest passes have not reached a store.
+    async fn renew_lease(&self, mut incomplete_passes: watch::Receiver<u32>) -> Infallible {
+        loop {
+            if *incomplete_passes.borrow_and_update() < MAX_INCOMPLETE_PASS_COUNT {
+                tokio::select! {
+                    biased;
+                    _ = incomplete_passes.wait_for(|&count| count >= MAX_INCOMPLETE_PASS_COUNT) => {}
+                    never = self.lease.renew_forever() => match never {},
+                }
+            }
+            // Without a record, the leader's clock would go on renewing the lease.
+            let head = self.view.wait_for(|head| self.lease.is_held(head)).await;
+            let record = head.build_lease(Duty::Maintain, self.lease.process);
+            let _repeated_after_next_pass = self.ledger.commit(record).await;
+            let _sender_outlives_this = incomplete_passes.changed().await;
+        }
+    }
+
+    /// Runs until a fatal error. It counts the consecutive `incomplete_passes`.
+    async fn run_steps(&self, incomplete_passes: &watch::Sender<u32>) -> Result<()> {
         // No step waits for another: an enclave outage must not stop repair, and the repair of an empty
         // store must not let the ledger grow.
         tokio::try_join!(
             self.repeat_step(|head, _| async move {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
-            self.repeat_step(|head, pass_index| self.maintain_blobs(head, pass_index)),
+            self.repeat_step(|head, _| self.delete_finished_checkpoints(head)),
+            self.repeat_step(|head, pass_index| async move {
+                let result = self.maintain_blobs(head, pass_index).await;
+                incomplete_passes.send_modify(|count| match result {
+                    Ok(true) => *count = 0,
+                    _ => *count = count.saturating_add(1),
+                });
+                result.map(drop)
+            }),
             self.repeat_step(|head, _| self.maintain_ledger(head)),
             self.run_checkpoint_repair(),
             self.run_scrubber(),
@@ -190,22 +222,27 @@ impl Maintenance {
         deletion
     }
 
-    async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<()> {
+    async fn delete_finished_checkpoints(&self, head: Arc<Head>) -> Result<()> {
         // Listing finds what a crash, a paused writer or an absent store left behind.
         let is_finished =
             |name: &_| parse_round(name).is_some_and(|round| round < head.pending_round());
-        self.checkpoints
+        Ok(self
+            .checkpoints
             .delete_where(CHECKPOINTS, is_finished)
-            .await?;
+            .await?)
+    }
+
+    /// Returns whether every store of the archive answered.
+    async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<bool> {
         self.delete_expired_results().await?;
 
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
-        self.repair_directory(RESULTS).await?;
+        let is_complete = self.repair_directory(RESULTS).await?;
         let groups = list_outcome_groups(&self.task, head.pending_round());
         let older_count = groups.len() - 1;
         (self.repair_directory(&build_outcome_group_directory(groups[older_count]))).await?;
         let Some(index) = (pass_index as usize).checked_rem(older_count) else {
-            return Ok(());
+            return Ok(is_complete);
         };
         // An epoch's rounds are consecutive, so its certificates inside a gap end at an empty group.
         for group in groups[index]..groups[index + 1] {
@@ -215,13 +252,14 @@ impl Maintenance {
             }
             self.repair_directory(&directory).await?;
         }
-        Ok(())
+        Ok(is_complete)
     }
 
-    async fn repair_directory(&self, directory: &str) -> Result<()> {
-        let copied_count = self.blobs.repair(directory).await?.copied_count;
-        self.repaired_blobs.inc_by(copied_count as u64);
-        Ok(())
+    /// Returns whether every store of the archive answered.
+    async fn repair_directory(&self, directory: &str) -> Result<bool> {
+        let report = self.blobs.repair(directory).await?;
+        self.repaired_blobs.inc_by(report.copied_count as u64);
+        Ok(report.unreachable_backends.is_empty())
     }
 
     async fn delete_expired_results(&self) -> Result<()> {
@@ -250,36 +288,17 @@ impl Maintenance {
                 }
             }
         }
-        let results = (self.list_blobs(RESULTS, |round| head.retention.is_expired(round))).await?;
         // Every round has a member list, so the listing also names the rounds whose refusals expire.
-        self.delete_refusals(results.iter().filter_map(parse_round).collect())
-            .await?;
-        self.delete_blobs(&results).await
-    }
-
-    async fn list_blobs(
-        &self,
-        directory: &str,
-        is_selected: impl Fn(RoundNumber) -> bool,
-    ) -> Result<Vec<BlobName>> {
-        let mut names = self.blobs.list(directory).await?;
-        names.retain(|name| parse_round(name).is_some_and(&is_selected));
-        Ok(names)
-    }
-
-    async fn delete_refusals(&self, rounds: BTreeSet<RoundNumber>) -> Result<()> {
-        for round in rounds {
-            delete_refusals(&*self.ledger, round).await?;
+        let results = self.blobs.list(RESULTS).await?;
+        let is_expired = |round: &RoundNumber| head.retention.is_expired(*round);
+        for round in BTreeSet::from_iter(results.iter().filter_map(parse_round).filter(is_expired))
+        {
+            if let Err(error) = delete_refusals(&*self.ledger, round).await {
+                self.failures.back_off("maintain", error).await?;
+                break;
+            }
         }
-        Ok(())
-    }
-
-    async fn delete_blobs(&self, names: &[BlobName]) -> Result<()> {
-        let deletions: Vec<_> = names.iter().map(|name| self.blobs.delete(name)).collect();
-        futures::stream::iter(deletions)
-            .buffer_unordered(CONCURRENT_CALL_COUNT)
-            .try_collect::<()>()
-            .await?;
-        Ok(())
+        let is_obsolete = |name: &_| parse_round(name).as_ref().is_some_and(is_expired);
+        Ok(self.checkpoints.delete_where(RESULTS, is_obsolete).await?)
     }
 }

@@ -13,7 +13,7 @@ const LATENCY_BUCKETS_SECONDS: [f64; 12] = [
 ];
 
 /// The background steps that are retried after a failure.
-const STEPS: [&str; 12] = [
+const STEPS: [&str; 13] = [
     "add",
     "announce",
     "append",
@@ -25,6 +25,7 @@ const STEPS: [&str; 12] = [
     "revocations",
     "schedule",
     "scrub",
+    "store",
     "validate",
 ];
 

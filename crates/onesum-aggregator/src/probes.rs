@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::error::Result;
+use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Lifecycle;
 use crate::retry::{FailureLog, RETRY_INTERVAL};
@@ -102,6 +102,10 @@ impl StoreProbe {
                 is_working.insert(backend.id, backend.error.is_none());
                 if let Some(error) = backend.error {
                     log_error(failures, "store probe", &backend.name, &error);
+                } else if let Some(reason) = backend.write_error {
+                    let name = backend.name;
+                    let error = AggregatorError::StoreWrite { name, reason };
+                    failures.report_failure("store", &error);
                 }
             }
             *self.0.lock() = StoreReport {

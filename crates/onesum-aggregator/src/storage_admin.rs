@@ -16,8 +16,8 @@ use crate::ledger::{Head, RoundLog};
 use crate::ledger_admin::LedgerAdmin;
 use crate::store_binding::StoreBinder;
 
-/// How long a store drains before its blobs are copied. An aggregator that has not seen the change
-/// by then refuses uploads, and the writes that began before it have ended.
+/// How long a store drains before its blobs are copied, so that most writes in flight end first. One
+/// that ends later notices the change, and is repeated.
 const DRAIN_DURATION: Duration = Duration::from_secs(5);
 
 /// An operator's connection to the ledger and the stores. Every command can be
@@ -167,6 +167,7 @@ impl StorageAdmin {
                 Ok(())
             };
             self.admin.change_stores(remove).await?;
+            self.ledger_admin.try_persist_head().await;
         }
         Ok(report)
     }

@@ -50,7 +50,7 @@ mod task_keys;
 mod topology;
 
 pub use cluster::Cluster;
-pub use confinement::{AccessPolicy, Confinement, confine_node};
+pub use confinement::{AccessPolicy, Confinement, WritableDirectories, confine_node};
 pub use deployment::Deployment;
 pub use enrolment::Enroller;
 pub use error::ClusterError;

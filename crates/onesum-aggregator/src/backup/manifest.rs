@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber,
+    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
 };
 use onesum_storage::{BlobName, StoreChanges, StoreId};
 
@@ -154,6 +154,15 @@ impl BackupManifest {
         }
         (manifest.commands).record_uncounted_devices(&manifest.decisions);
         manifest
+    }
+
+    /// Drops the retention if `task` has forked from the backup's epochs. That boundary says nothing
+    /// about its rounds of the same numbers.
+    pub fn drop_forked_retention(&mut self, task: &Task) {
+        let own_epochs = task.to_chain().0;
+        if (own_epochs.iter().zip(&self.epochs.0)).any(|(own, saved)| own.epoch != saved.epoch) {
+            self.retention = Retention::default();
+        }
     }
 
     /// Whether `name` is a result that has passed `retained_rounds`.

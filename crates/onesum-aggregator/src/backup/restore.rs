@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use onesum_protocol::Witness;
-use onesum_storage::{CommitStatus, StoreChanges, open_ledger};
+use onesum_storage::{BlobError, CommitStatus, StoreChanges, open_ledger};
 
 use super::contents::{BackupReport, Contents, copy_blobs};
 use super::directory::BackupDirectory;
@@ -29,15 +29,40 @@ pub struct RestoreReport {
 
 impl StorageAdmin {
     /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
-    pub async fn connect_for_restore(config: &AggregatorConfig) -> Result<Self> {
+    /// `directory` is the backup, if there is one.
+    pub async fn connect_for_restore(
+        config: &AggregatorConfig,
+        directory: Option<&Path>,
+    ) -> Result<Self> {
         // No other command with a config replaces a lost SQLite file.
         open_ledger(&config.ledger, Some(&config.internal_tls)).await?;
-        let this = Self::connect(config).await?;
+        let this = match (Self::connect(config).await, directory) {
+            (Err(AggregatorError::Blob(BlobError::Configuration(_))), Some(directory)) => {
+                Self::restore_added_stores(config, directory).await?;
+                Self::connect(config).await?
+            }
+            (result, _) => result?,
+        };
         let Some(chain) = this.ledger_admin.fetch_later_epoch().await else {
             return Ok(this);
         };
         (this.admin.begin_epoch(&chain, this.round_duration)).await?;
         Self::connect(config).await
+    }
+
+    /// Gives the ledger the backup's changes of the stores, without which the archive lacks some.
+    async fn restore_added_stores(config: &AggregatorConfig, directory: &Path) -> Result<()> {
+        // This connection writes no blob.
+        let this = Self::connect(&AggregatorConfig {
+            archive_store_count: Some(1),
+            ..config.clone()
+        })
+        .await?;
+        this.binder.check_store_tasks().await?;
+        let mut manifest = BackupDirectory::open(directory)?.read_manifest(&this.task)?;
+        this.select_store_changes(&mut manifest);
+        manifest.retention = Retention::default();
+        this.restore_settings(&manifest).await.map(drop)
     }
 
     /// Adds the content of the backup in `directory`, if there is one, to the stores and the ledger.
@@ -55,15 +80,7 @@ impl StorageAdmin {
         if let Some(directory) = directory {
             let backup = BackupDirectory::open(directory)?;
             manifest = backup.read_manifest(&self.task)?;
-            // The boundary of a forked epoch says nothing about this one's rounds of the same numbers.
-            let own_epochs = self.task.to_chain().0;
-            if own_epochs
-                .iter()
-                .zip(&manifest.epochs.0)
-                .any(|(own, saved)| own != saved)
-            {
-                manifest.retention = Retention::default();
-            }
+            manifest.drop_forked_retention(&self.task);
             has_unused_store_changes = self.select_store_changes(&mut manifest);
             let retention = self.restore_settings(&manifest).await?;
             self.record_witnesses(&backup, &manifest).await?;
@@ -76,6 +93,10 @@ impl StorageAdmin {
                 later_or_forked => later_or_forked,
             };
             report = Some(contents.build_report(&task, &manifest));
+        }
+        if foreign_stores == ForeignStores::Refuse {
+            let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
+            self.binder.check_removed_stores(&removed_ids).await?;
         }
         let adoption = self.ledger_admin.restore_ledger(
             &manifest.decisions,
@@ -128,7 +149,7 @@ impl StorageAdmin {
         for (location, &id) in &manifest.store_locations {
             stores.assign_id(location, id);
         }
-        !stores.has_configured_order(&manifest.store_locations)
+        !stores.has_configured_stores(&manifest.store_locations)
             && std::mem::take(&mut manifest.store_changes) != StoreChanges::default()
     }
 
@@ -136,6 +157,7 @@ impl StorageAdmin {
     /// merged retention.
     async fn restore_settings(&self, manifest: &BackupManifest) -> Result<Retention> {
         (self.ledger_admin.initialize_ledger(self.round_duration)).await?;
+        let has_new_ids = self.binder.record_ids(&manifest.store_locations).await?;
         loop {
             let head = self.read_head().await?;
             let (mut changes, mut retention) =
@@ -143,7 +165,12 @@ impl StorageAdmin {
             changes.merge(&manifest.store_changes);
             retention.merge(&manifest.retention);
             self.blobs.stores().apply_changes(&changes)?;
-            let transaction = head.put_retention(head.build_store_changes(changes), &retention);
+            let mut transaction =
+                head.put_retention(head.build_store_changes(changes.clone()), &retention);
+            // The count is relative to the changes, and `stores` may list an added store too.
+            if has_new_ids || changes != head.get_store_changes() {
+                transaction = head.put_store_count(transaction, self.binder.count_stores(&changes));
+            }
             if self.admin.ledger.commit(transaction).await? != CommitStatus::Conflict {
                 return Ok(retention);
             }

@@ -8,7 +8,7 @@ use onesum_storage::StoreId;
 use super::contents::{BackupReport, copy_blobs, group_rounds};
 use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
-use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories};
+use crate::blobs::{RESULTS, build_outcome_directory, list_archive_directories, parse_round};
 use crate::error::Result;
 use crate::ledger::{Decisions, Head, Retention, read_decisions, read_store_locations};
 use crate::storage_admin::StorageAdmin;
@@ -44,16 +44,23 @@ impl StorageAdmin {
         let mut names = backup.list_blobs().await?;
         names.append(&mut manifest.blobs);
         names.retain(|name| !manifest.is_expired(name));
-        let mut is_listing_complete = true;
+        let (mut is_listing_complete, mut first_stored_round) = (true, manifest.pending_round);
         for directory in list_archive_directories(manifest.pending_round) {
             let listing = self.blobs.read_listing(&directory).await?;
             is_listing_complete &= listing.is_complete;
+            if directory == RESULTS {
+                let rounds = listing.names.iter().filter_map(parse_round);
+                first_stored_round = rounds.fold(first_stored_round, Ord::min);
+            }
             names.extend(listing.names);
         }
         let contents = copy_blobs(&self.blobs, &backup.blobs, names).await?;
 
         // A running aggregator may have deleted the results that expired during the copy.
-        (manifest.retention).merge(&self.select_retention(&self.read_head().await?));
+        let head = self.read_head().await?;
+        manifest.retention.merge(&self.select_retention(&head));
+        // An earlier release deleted results without recording a boundary.
+        (manifest.retention).raise_boundary(&head.retention, first_stored_round);
         let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
             manifest.lost_rounds = group_rounds(contents.find_incomplete_rounds(task, &manifest));
@@ -103,7 +110,8 @@ impl StorageAdmin {
         let head = self.read_head().await?;
         let task_digest = task.root().digest();
         let previous = backup.find_manifest(task)?;
-        let previous = previous.unwrap_or_else(|| BackupManifest::new(task_digest));
+        let mut previous = previous.unwrap_or_else(|| BackupManifest::new(task_digest));
+        previous.drop_forked_retention(task);
         let mut manifest = BackupManifest {
             pending_round: head.pending_round(),
             // Read after the head, so that it includes every command that the head counts.
@@ -122,17 +130,14 @@ impl StorageAdmin {
         manifest.decisions = merge_unchanged(&manifest.decisions, &previous.decisions)
             .map_err(|reason| backup.describe_error(reason))?;
         let stores = self.blobs.stores();
-        if stores.has_configured_order(&previous.store_locations) {
+        if stores.has_configured_stores(&previous.store_locations) {
             manifest.store_changes.merge(&previous.store_changes);
             manifest.store_locations = previous.store_locations;
         }
         // A store that an earlier release removed has no record, and is known only by its index.
-        (manifest.store_locations).extend(
-            stores
-                .list_configured_names()
-                .into_iter()
-                .zip((0..).map(StoreId)),
-        );
+        for (name, id) in (stores.list_configured_names().into_iter()).zip((0..).map(StoreId)) {
+            manifest.store_locations.entry(name).or_insert(id);
+        }
         (manifest.store_locations).extend(read_store_locations(&*self.admin.ledger).await?);
         manifest.retention.merge(&previous.retention);
         self.apply_configured_retention(&mut manifest);

@@ -8,7 +8,7 @@ use onesum_protocol::Entry;
 use onesum_quorum::Exclusion;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::appender::{AppendResult, Appender};
 use super::checker::{AdderPool, CheckedBatch};
@@ -19,6 +19,7 @@ use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
 use crate::error::Result;
 use crate::ledger::{Batch, Extent, NewMembers, RoundLog};
 use crate::metrics::Metrics;
+use crate::retry::RETRY_INTERVAL;
 
 /// How often the view's age is sampled during an append.
 const AGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -187,6 +188,12 @@ impl Persister<'_> {
             (batch.accepted.drain(..).map(|upload| upload.pending.reply)).collect();
         self.metrics.committed_updates.inc_by(replies.len() as u64);
         (self.metrics.commit_seconds).observe(batch.started_at.elapsed().as_secs_f64());
+        // The removal of a store may have listed the checkpoints before this append.
+        while (self.appender.view.head())
+            .is_some_and(|head| !self.running_sum.has_removals_of(&head.get_store_changes()))
+        {
+            sleep(RETRY_INTERVAL).await;
+        }
         // This outlasts the round's deadline, because the result needs the checkpoint.
         while let Err(error) = self.running_sum.repair_checkpoint(&sum).await {
             self.appender.back_off("checkpoint", error).await?;

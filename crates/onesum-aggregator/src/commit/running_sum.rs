@@ -10,7 +10,7 @@ use onesum_crypto::RoundParameters;
 use onesum_crypto::parallel::BatchAdder;
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_runtime::run_blocking;
-use onesum_storage::{BlobBuffer, CheckpointStore, WrittenCheckpoint};
+use onesum_storage::{BlobBuffer, CheckpointStore, StoreChanges, WrittenCheckpoint};
 use tokio::time::Instant;
 
 use crate::blobs::build_checkpoint_directory;
@@ -140,6 +140,11 @@ impl RunningSum {
             .await?;
         }
         Ok(())
+    }
+
+    /// Whether this process's stores reflect the removals in `changes`.
+    pub fn has_removals_of(&self, changes: &StoreChanges) -> bool {
+        self.store.stores().get_changes().has_same_removals(changes)
     }
 
     /// Like [`Self::repair_checkpoint`], but only for a delayed commit. The check after the append

@@ -29,6 +29,7 @@ use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, timeout};
 
 use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
+use super::loss::CheckpointLoss;
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::commit::{Coverage, Watermarks};
@@ -52,6 +53,7 @@ pub(crate) struct OutcomeBuilder {
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
     pub adder: CheckpointAdder,
+    pub checkpoint_loss: CheckpointLoss,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
     pub announcements: Arc<Announcements>,
@@ -134,7 +136,8 @@ impl OutcomeBuilder {
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
                 let is_lost = has_abort_request(&*self.ledger, log.round()).await?
-                    || (has_superseded_checkpoint(&self.adder.store, log).await).unwrap_or(false);
+                    || (has_superseded_checkpoint(&self.adder.store, log).await).unwrap_or(false)
+                    || (self.checkpoint_loss.is_confirmed(&self.adder.store, log)).await;
                 is_lost.then_some(STORAGE_LOST).ok_or(error)
             }
             result => result,

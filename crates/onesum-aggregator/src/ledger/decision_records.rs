@@ -30,7 +30,7 @@ pub(super) struct DecisionClock {
 
 impl Document for DecisionClock {
     const NAME: &'static str = "decision clock";
-    const MAGIC: [u8; 4] = *b"1SLT";
+    const MAGIC: [u8; 4] = *b"1SLE";
 }
 
 /// Reads all decisions from one snapshot.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{DeviceId, Digest, Document, RoundNumber};
 
-use crate::recovery::ROUND_BLOCK_SIZE;
+/// The earlier builds began each epoch after a multiple of this, and some stored only a round.
+const OLD_ROUND_BLOCK_SIZE: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum DecisionVersion {
@@ -32,7 +33,7 @@ impl DecisionVersion {
     /// Returns the version of what an earlier build held at `pending_round`.
     pub fn from_command_count(pending_round: RoundNumber, command_count: u64) -> Self {
         Self::Migrated {
-            epoch: pending_round.0 / ROUND_BLOCK_SIZE,
+            epoch: pending_round.0 / OLD_ROUND_BLOCK_SIZE,
             command_count,
         }
     }

@@ -7,8 +7,8 @@ use super::decisions::DecisionVersion;
 use super::records::*;
 use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::retention::Retention;
-use super::store_identities::StoreIdentity;
-use super::stores::StoreRecord;
+use super::store_identities::{DirectoryToken, StoreIdentity};
+use super::stores::{StoreCount, StoreRecord};
 
 #[test]
 fn no_format_changes_without_its_version() {
@@ -29,6 +29,8 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<StoreIdentity>(),
         fingerprint_layout::<UnconfirmedStart>(),
         fingerprint_layout::<ConfirmationBatch>(),
+        fingerprint_layout::<StoreCount>(),
+        fingerprint_layout::<DirectoryToken>(),
     ];
     assert_eq!(
         actual,
@@ -49,6 +51,8 @@ fn no_format_changes_without_its_version() {
             "store identity 1: d3241412",
             "unconfirmed start record 1: 81df412c",
             "confirmation batch 1: d7165af2",
+            "store count record 1: 40a2f3a8",
+            "directory token 1: 62a00545",
         ]
     );
 }

@@ -12,6 +12,9 @@ use onesum_protocol::{Document, RoundNumber, Task};
 /// rounds old, or `retained_rounds` if that is less.
 const MAX_DELETION_DELAY_ROUNDS: u64 = 20;
 
+/// Bounds a ledger mark. A setting that returns under a truncated name lapses by itself.
+const MAX_MARKED_NAME_LENGTH: usize = 64;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Retention {
     /// The results of every earlier round have expired.
@@ -29,6 +32,26 @@ struct RetentionSetting {
     retained_rounds: u64,
     /// The pending round when the node last wrote the setting.
     renewed_round: RoundNumber,
+}
+
+/// What the replicas hold of a [`Retention`], so that no restore of the ledger lowers it.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LargestSetting {
+    node_name: String,
+    retained_rounds: u64,
+    /// The latest `renewed_round` of any setting. It rises with each change of `retained_rounds`.
+    last_round: u64,
+    /// Whether a node has finished starting with the record.
+    is_established: bool,
+}
+
+impl LargestSetting {
+    /// Whether `marked` is a larger setting that this record has lost, and not lowered.
+    pub fn has_lost(&self, marked: &Self) -> bool {
+        let is_earlier = self.last_round < marked.last_round
+            || (self.last_round == marked.last_round && !self.is_established);
+        is_earlier && self.retained_rounds < marked.retained_rounds
+    }
 }
 
 impl Document for Retention {
@@ -50,6 +73,12 @@ impl Retention {
             first_retained_round,
             ..Self::default()
         }
+    }
+
+    /// Raises the boundary to that of `other`, but not past `max_round`.
+    pub fn raise_boundary(&mut self, other: &Self, max_round: RoundNumber) {
+        let boundary = other.first_retained_round.min(Some(max_round));
+        self.first_retained_round = self.first_retained_round.max(boundary);
     }
 
     pub fn is_expired(&self, round: RoundNumber) -> bool {
@@ -98,13 +127,39 @@ impl Retention {
                 || setting.compute_age(task, pending_round) >= retained_rounds
         });
         if is_due {
-            let setting = RetentionSetting {
-                retained_rounds,
-                renewed_round: pending_round,
-            };
-            self.settings.insert(node_name.to_owned(), setting);
+            self.insert_setting(node_name, retained_rounds, pending_round);
         }
         is_due
+    }
+
+    /// Writes back a setting that the record [has lost](LargestSetting::has_lost).
+    pub fn restore_setting(&mut self, marked: &LargestSetting) {
+        let round = RoundNumber(marked.last_round).next();
+        self.insert_setting(&marked.node_name, marked.retained_rounds, round);
+    }
+
+    fn insert_setting(&mut self, node_name: &str, retained_rounds: u64, round: RoundNumber) {
+        let old = self.find_largest_setting();
+        let mut setting = RetentionSetting {
+            retained_rounds,
+            renewed_round: round,
+        };
+        self.settings.insert(node_name.to_owned(), setting);
+        let is_changed = self.find_largest_setting().retained_rounds != old.retained_rounds;
+        setting.renewed_round =
+            round.max(RoundNumber(old.last_round).advance_by(is_changed.into()));
+        self.settings.insert(node_name.to_owned(), setting);
+    }
+
+    pub fn find_largest_setting(&self) -> LargestSetting {
+        let largest = (self.settings.iter()).max_by_key(|(_, setting)| setting.retained_rounds);
+        let rounds = self.settings.values().map(|one| one.renewed_round.0);
+        largest.map_or_else(LargestSetting::default, |(name, setting)| LargestSetting {
+            node_name: name.chars().take(MAX_MARKED_NAME_LENGTH).collect(),
+            retained_rounds: setting.retained_rounds,
+            last_round: rounds.max().unwrap_or_default(),
+            is_established: self.first_round.is_some(),
+        })
     }
 
     /// Takes the later boundary, and each node's larger setting.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::Document;
-use onesum_storage::{Ledger, StoreId, StoreSet, Transaction};
+use onesum_storage::{Ledger, StoreId, StoreSet, Transaction, Version};
 
 use super::head::require_unchanged;
 use super::keys;
@@ -15,7 +15,8 @@ use crate::error::Result;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoreIdentity {
     /// Where the store was first bound. Its binding keeps this value when the store moves, so it
-    /// distinguishes the store from any other that a node has configured at the same index.
+    /// distinguishes the store from any other that a node has configured at the same index. It is
+    /// empty if only a backup has named the store.
     pub first_location: String,
     /// The paths and URLs at which a node has found the store.
     pub locations: BTreeSet<String>,
@@ -35,28 +36,64 @@ impl StoreIdentity {
     }
 }
 
-/// One read of the [`StoreIdentity`] of an id, which has none until a store is bound.
-pub(crate) struct StoredIdentity {
-    key: String,
-    record: Option<Versioned<StoreIdentity>>,
+/// The blob by which nodes on several hosts recognize one directory.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DirectoryToken {
+    pub digest: [u8; 32],
+    /// The names of the nodes that have seen it.
+    pub observers: BTreeSet<String>,
+    /// Whether an observer no longer sees it, and is about to replace it.
+    pub is_contested: bool,
 }
 
-impl StoredIdentity {
+impl Document for DirectoryToken {
+    const NAME: &'static str = "directory token";
+    const MAGIC: [u8; 4] = *b"1SLO";
+}
+
+/// A record that the ledger has for each store.
+pub(crate) trait PerStore: Document {
+    const KEY_PREFIX: &'static str;
+}
+
+impl PerStore for StoreIdentity {
+    const KEY_PREFIX: &'static str = keys::STORE_IDENTITY_PREFIX;
+}
+
+impl PerStore for DirectoryToken {
+    const KEY_PREFIX: &'static str = keys::DIRECTORY_PREFIX;
+}
+
+/// One read of a record of an id, which has none until a store is bound.
+pub(crate) struct StoredRecord<T> {
+    key: String,
+    record: Option<Versioned<T>>,
+}
+
+pub(crate) type StoredIdentity = StoredRecord<StoreIdentity>;
+pub(crate) type StoredToken = StoredRecord<DirectoryToken>;
+
+impl<T: PerStore> StoredRecord<T> {
     pub async fn read(ledger: &dyn Ledger, id: StoreId) -> Result<Self> {
-        let key = format!("{}{}", keys::STORE_IDENTITY_PREFIX, id.0);
+        let key = format!("{}{}", T::KEY_PREFIX, id.0);
         let record = ledger.get(&key).await?;
         let record = record.as_ref().map(Versioned::decode).transpose()?;
         Ok(Self { key, record })
     }
 
-    pub fn value(&self) -> Option<&StoreIdentity> {
+    pub fn value(&self) -> Option<&T> {
         self.record.as_ref().map(|record| &record.value)
     }
 
     /// Builds the transaction that replaces the record, unless that has changed.
-    pub fn build_change(&self, identity: &StoreIdentity) -> Transaction {
+    pub fn build_change(&self, value: &T) -> Transaction {
         require_unchanged(Transaction::new(), &self.key, &self.record)
-            .put(&self.key, identity.to_bytes())
+            .put(&self.key, value.to_bytes())
+    }
+
+    /// Notes that [`Self::build_change`] has applied with `version`.
+    pub fn record_change(&mut self, value: T, version: Version) {
+        self.record = Some(Versioned { value, version });
     }
 }
 

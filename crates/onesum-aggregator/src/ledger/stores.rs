@@ -16,6 +16,20 @@ impl Document for StoreRecord {
     const MAGIC: [u8; 4] = *b"1SLT";
 }
 
+/// How many stores every node must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoreCount {
+    /// The stores, less the added and plus the removed ones.
+    pub initial_count: i64,
+    /// The largest `archive_store_count` of any node.
+    pub archive_count: u64,
+}
+
+impl Document for StoreCount {
+    const NAME: &'static str = "store count record";
+    const MAGIC: [u8; 4] = *b"1SLN";
+}
+
 /// Reads how the stores differ from those in the configuration.
 pub(crate) async fn read_store_changes(ledger: &dyn Ledger) -> Result<StoreChanges> {
     match ledger.get(keys::STORES).await? {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
-use onesum_storage::CommitStatus;
+use onesum_storage::{CommitStatus, StoreId};
 use tokio::time::{Instant, sleep};
 
 use super::marks::{LedgerMarks, describe_replica_error};
@@ -85,6 +85,19 @@ impl LedgerMarks {
         }
     }
 
+    /// Returns no store if fewer than a quorum answer. The adoption then fails.
+    pub async fn fetch_removed_stores(&self) -> Result<BTreeSet<StoreId>> {
+        let mut summaries = Vec::new();
+        for held in self.fetch_marks().await.unwrap_or_default().values() {
+            summaries.extend(self.open_mark(held)?);
+        }
+        let latest = (summaries.into_iter())
+            .max_by_key(|marked| (marked.lineage.generation, marked.store_change_count));
+        Ok(latest
+            .map(|marked| marked.removed_stores)
+            .unwrap_or_default())
+    }
+
     /// Contests the marks that name another ledger than that of `head`. Fails with
     /// [`AggregatorError::OtherLedgerInUse`] if an aggregator clears one within [`CONTEST_DURATION`].
     async fn require_idle_other_ledger(&self, head: &Head) -> Result<()> {
@@ -145,6 +158,7 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
         Err(AggregatorError::LedgerMismatch(
             LedgerMismatch::OtherLedger
             | LedgerMismatch::LostRevocations(_)
+            | LedgerMismatch::LostStoreChanges
             | LedgerMismatch::OtherModel(_),
         )) => Ok(true),
         result => result.map(|()| false),

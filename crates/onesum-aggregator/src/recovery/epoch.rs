@@ -3,7 +3,7 @@
 use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Statement, Task, TaskParameters};
 
 /// A recovery begins at the round after a multiple of this.
-pub(crate) const ROUND_BLOCK_SIZE: u64 = 1_000_000;
+const ROUND_BLOCK_SIZE: u64 = 1_000_000;
 
 /// The fewest rounds between the last known round and the new epoch. A restored backup knows
 /// nothing of the rounds after it, and their numbers must not be used again. At 180 s a round, this

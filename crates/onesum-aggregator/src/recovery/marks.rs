@@ -71,7 +71,7 @@ impl LedgerMarks {
         Ok((self.find_lost_records(&self.summarize(&head).await?, &head, marks)).err())
     }
 
-    /// Returns a head that includes `marks`, after writing the halt and the models that the ledger has
+    /// Returns a head that includes `marks`, after writing the halt, retention and models that the ledger has
     /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
         loop {
@@ -80,6 +80,13 @@ impl LedgerMarks {
             if let Some(witness) = &lost.halt {
                 if self.ledger.commit(build_halt(&head, witness)).await? != CommitStatus::Conflict {
                     tracing::error!("restored the halt that the ledger had lost");
+                }
+            } else if let Some(setting) = &lost.retention {
+                let mut retention = head.get_recorded_retention();
+                retention.restore_setting(setting);
+                let change = head.put_retention(Transaction::new(), &retention);
+                if self.ledger.commit(change).await? != CommitStatus::Conflict {
+                    tracing::warn!(?setting, "restored the retention that the ledger had lost");
                 }
             } else if lost.models.is_empty() {
                 return Ok(head);
@@ -301,6 +308,7 @@ impl LedgerMarks {
             if let Some(marked) = self.open_mark(held)? {
                 let lost = summary.find_lost_records(&marked, head.open_round())?;
                 all_lost.models.extend(lost.models);
+                all_lost.retention = all_lost.retention.or(lost.retention);
                 all_lost.halt = all_lost.halt.or(lost.halt);
             }
         }

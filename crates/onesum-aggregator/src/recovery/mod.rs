@@ -17,7 +17,7 @@ mod witnesses;
 
 pub use adoption::LostRevocations;
 pub(crate) use device_confirmations::DeviceConfirmations;
-pub(crate) use epoch::{KnownState, ROUND_BLOCK_SIZE, plan_epoch};
+pub(crate) use epoch::{KnownState, plan_epoch};
 pub(crate) use history::{History, build_witness};
 pub(crate) use marks::LedgerMarks;
 pub(crate) use reconciler::Reconciler;

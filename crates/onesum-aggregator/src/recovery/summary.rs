@@ -1,16 +1,18 @@
 //! The content of a ledger mark, and its comparison with a ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
-use onesum_storage::LedgerId;
+use onesum_storage::{LedgerId, StoreId};
 
 use crate::error::LedgerMismatch;
-use crate::ledger::{Head, Lineage, LineageV1, LineageV2};
+use crate::ledger::{Head, LargestSetting, Lineage, LineageV1, LineageV2};
 
 /// Only the keys that were in use during an unfinished round matter.
 pub(super) const MAX_EARLIER_KEY_COUNT: usize = 4;
+
+const MAX_REMOVED_STORE_COUNT: usize = 64;
 
 /// Which ledger the task uses, and the acknowledged writes that no watermark covers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,6 +29,11 @@ pub(super) struct LedgerSummary {
     /// The keys that signed earlier marks, latest first. Watermarks under them count, also for a node
     /// whose trust file has retired one or has yet to list it.
     pub earlier_keys: Vec<PublicKey>,
+    pub retention: LargestSetting,
+    /// How many stores have been added, plus how many removed.
+    pub store_change_count: u64,
+    /// The removed stores with the highest ids.
+    pub removed_stores: BTreeSet<StoreId>,
 }
 
 impl Document for LedgerSummary {
@@ -35,7 +42,7 @@ impl Document for LedgerSummary {
     const VERSION: u8 = 3;
 }
 
-/// The fields of [`LedgerSummary`], with an earlier lineage.
+/// The fields of [`LedgerSummary`] before `retention`, with an earlier lineage.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct LedgerSummaryV2 {
     ledger_id: LedgerId,
@@ -63,6 +70,9 @@ impl From<LedgerSummaryV2> for LedgerSummary {
             halt: old.halt,
             is_contested: old.is_contested,
             earlier_keys: old.earlier_keys,
+            retention: LargestSetting::default(),
+            store_change_count: 0,
+            removed_stores: BTreeSet::new(),
         }
     }
 }
@@ -91,6 +101,9 @@ impl From<LedgerSummaryV1> for LedgerSummary {
             halt: None,
             is_contested: false,
             earlier_keys: Vec::new(),
+            retention: LargestSetting::default(),
+            store_change_count: 0,
+            removed_stores: BTreeSet::new(),
         }
     }
 }
@@ -100,23 +113,33 @@ impl From<LedgerSummaryV1> for LedgerSummary {
 pub(super) struct LostRecords {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     pub halt: Option<Witness>,
+    pub retention: Option<LargestSetting>,
 }
 
 impl LostRecords {
     pub fn is_empty(&self) -> bool {
-        self.models.is_empty() && self.halt.is_none()
+        self.models.is_empty() && self.halt.is_none() && self.retention.is_none()
     }
 }
 
 impl LedgerSummary {
     pub fn new(ledger_id: LedgerId, head: &Head) -> Self {
         let models = head.models.range(head.pending_round()..);
+        let changes = head.get_store_changes();
         Self {
             ledger_id,
             lineage: head.get_lineage(),
             pending_round: head.pending_round(),
             models: (models.map(|(&round, model)| (round, model.value.0))).collect(),
             halt: (head.rollback.as_ref()).map(|witness| truncate_witness(&witness.value)),
+            retention: head.get_recorded_retention().find_largest_setting(),
+            store_change_count: (changes.added.len() + changes.removed.len()) as u64,
+            removed_stores: (changes
+                .removed
+                .into_iter()
+                .rev()
+                .take(MAX_REMOVED_STORE_COUNT))
+            .collect(),
             is_contested: false,
             earlier_keys: Vec::new(),
         }
@@ -142,7 +165,7 @@ impl LedgerSummary {
         (self.find_lost_records(marked, first_round)).is_ok_and(|lost| lost.is_empty())
     }
 
-    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt and the models
+    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt, the retention and the models
     /// from `first_round` on that the ledger lacks, or else the difference that only an operator can resolve.
     pub fn find_lost_records(
         &self,
@@ -154,6 +177,9 @@ impl LedgerSummary {
         if marked.measure_halt() > self.measure_halt() {
             lost.halt = marked.halt.clone();
         }
+        if self.retention.has_lost(&marked.retention) {
+            lost.retention = Some(marked.retention.clone());
+        }
         if marked.lineage.generation < self.lineage.generation {
             return Ok(lost);
         }
@@ -164,6 +190,9 @@ impl LedgerSummary {
         let lost_count = (self.lineage.commands).count_lost_commands(&marked.lineage.commands);
         if lost_count > 0 {
             return Err(LedgerMismatch::LostRevocations(lost_count));
+        }
+        if marked.store_change_count > self.store_change_count {
+            return Err(LedgerMismatch::LostStoreChanges);
         }
         for (&round, &model) in marked.models.range(first_round..) {
             match self.models.get(&round) {
@@ -197,7 +226,7 @@ mod tests {
     use onesum_quorum::MAX_LEDGER_MARK_BYTES;
 
     use super::*;
-    use crate::ledger::{CommandHistory, DecisionVersion};
+    use crate::ledger::{CommandHistory, DecisionVersion, Retention};
     use crate::models::MAX_LEAD_ROUND_COUNT;
 
     /// More than a published outcome exceeds an aborted one by.
@@ -210,6 +239,9 @@ mod tests {
         let round = fixture.derive_round(RoundNumber::FIRST);
         let outcome =
             fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
+        let mut retention = Retention::default();
+        let (name, task) = ("\u{10000}".repeat(1_000), &fixture.trust.task);
+        retention.renew_setting(&name, 1, task, RoundNumber::FIRST);
         // The epochs of the task, and as many of a fork.
         let mut commands = CommandHistory::from_count(0, Some(Digest::default()));
         (0..130).for_each(|epoch| {
@@ -232,6 +264,9 @@ mod tests {
             }),
             is_contested: false,
             earlier_keys: vec![fixture.receipt_key.public_key(); MAX_EARLIER_KEY_COUNT],
+            retention: retention.find_largest_setting(),
+            store_change_count: 0,
+            removed_stores: (0..).map(StoreId).take(MAX_REMOVED_STORE_COUNT).collect(),
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
     }
@@ -239,7 +274,7 @@ mod tests {
     #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 3: ccd29d0c");
+        assert_eq!(actual, "ledger summary 3: b42f762f");
         let actual = fingerprint_layout::<LedgerSummaryV2>();
         assert_eq!(actual, "ledger summary 2: 30a68b50");
     }

@@ -2,11 +2,15 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_fs::FileIdentity;
 use onesum_protocol::{Document, Task};
 use onesum_runtime::run_blocking;
-use onesum_storage::{BlobName, CommitStatus, Ledger, StoreAccess, StoreHandle, StoreId, StoreSet};
+use onesum_storage::{
+    BlobName, CommitStatus, Ledger, LedgerId, StoreAccess, StoreHandle, StoreId, StoreSet,
+};
+use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
 use crate::error::{Result, StoreMismatch};
@@ -14,6 +18,12 @@ use crate::ledger::{StoreIdentity, StoredIdentity};
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
+
+/// Holds a blob for each path or URL that has been compared with an added store's.
+const ALIAS_DIRECTORY: &str = "aliases";
+
+/// An added store that does not answer within this time counts as moved.
+const ALIAS_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct StoreBinder {
     pub task: Task,
@@ -35,11 +45,13 @@ pub(super) struct Inspection {
 impl Inspection {
     pub fn check_match(&self) -> Result<(), StoreMismatch> {
         (self.expected).check_store(&self.stored, &self.location, self.identity.value())?;
-        // A new etcd cluster on an isolated network can have the live one's id, and reach its bucket.
+        // An etcd cluster on an isolated network can have the live one's id and records, and reach its
+        // bucket. Only the epoch tells such a drill from the live task.
+        let is_etcd = matches!(self.expected.owner.ledger_id, LedgerId::Etcd { .. });
         let is_other_epoch =
             |one: &StoreBinding| one.owner.epoch_digest != self.expected.owner.epoch_digest;
         if self.is_bucket
-            && self.identity.value().is_none()
+            && (is_etcd || self.identity.value().is_none())
             && self.stored.iter().any(is_other_epoch)
         {
             return Err(StoreMismatch::OtherLedger);
@@ -57,7 +69,7 @@ impl Inspection {
     }
 
     /// Returns the id that the store has in this task, if it is bound.
-    fn find_bound_id(&self) -> Option<StoreId> {
+    pub fn find_bound_id(&self) -> Option<StoreId> {
         let is_own = |one: &&StoreBinding| one.owner.task_digest == self.expected.owner.task_digest;
         self.stored.iter().find(is_own).map(|one| one.store_id)
     }
@@ -116,8 +128,8 @@ impl StoreBinder {
             },
             store_id: store.id(),
             first_location: match identity.value() {
-                Some(identity) => identity.first_location.clone(),
-                None => select_first_location(&stored, &location),
+                Some(known) if !known.first_location.is_empty() => known.first_location.clone(),
+                _ => select_first_location(&stored, &location),
             },
             relative_location,
             directory_ids: directory_ids.flatten(),
@@ -134,12 +146,55 @@ impl StoreBinder {
 
     /// Gives `store` the id in its binding, from the next [`StoreSet::apply_changes`] on. Returns
     /// whether that call is needed.
-    pub(super) fn adopt_bound_id(&self, store: &StoreHandle, inspection: &Inspection) -> bool {
+    pub(super) async fn adopt_bound_id(
+        &self,
+        store: &StoreHandle,
+        inspection: &Inspection,
+    ) -> Result<bool> {
         // A binding with another id at a recorded location is that of a copied disk.
-        let is_recorded = (inspection.identity.value())
-            .is_some_and(|identity| identity.locations.contains(&inspection.location));
-        (inspection.find_bound_id().filter(|_| !is_recorded))
-            .is_some_and(|id| self.stores.assign_id(store.name(), id) && id != store.id())
+        let identity = (inspection.identity.value())
+            .filter(|identity| identity.locations.contains(&inspection.location));
+        let bound_id = inspection.find_bound_id().filter(|_| identity.is_none());
+        let id = bound_id.unwrap_or(store.id());
+        let mut configured =
+            (self.stores.list_configured_names().into_iter()).zip((0..).map(StoreId));
+        let index_id = configured.find_map(|(name, id)| (name == store.name()).then_some(id));
+        if let Some(index_id) = index_id.filter(|&index_id| index_id != id)
+            && self.would_displace_added_store(store, id).await
+        {
+            if id != store.id() {
+                return Ok(false);
+            }
+            // It took the id while the ledger had lost the added store.
+            if let Some(mut identity) = identity.cloned() {
+                identity.locations.remove(&inspection.location);
+                let change = inspection.identity.build_change(&identity);
+                let _read_back = self.ledger.commit(change).await?;
+            }
+            return Ok(self.stores.assign_id(store.name(), index_id));
+        }
+        Ok(bound_id.is_some_and(|id| self.stores.assign_id(store.name(), id) && id != store.id()))
+    }
+
+    /// Whether the store that was added as `id` answers, and is not `store` under another URL.
+    async fn would_displace_added_store(&self, store: &StoreHandle, id: StoreId) -> bool {
+        let Some(added) =
+            (self.stores.open_added_store(id)).filter(|one| one.name() != store.name())
+        else {
+            return false;
+        };
+        let is_own = |one: &StoreBinding| {
+            one.store_id == id && one.owner.task_digest == self.task.root().digest()
+        };
+        let Ok(Ok((_, bindings))) = timeout(ALIAS_CHECK_TIMEOUT, read_bindings(&added)).await
+        else {
+            return false;
+        };
+        let comparison = async {
+            let name = (store.put(ALIAS_DIRECTORY, store.name().to_owned().into())).await?;
+            added.get(&name).await
+        };
+        bindings.iter().any(is_own) && matches!(comparison.await, Ok(None))
     }
 
     /// Writes the expected binding and its record, and deletes any other binding. Another process may

@@ -1,11 +1,13 @@
 //! The checks and changes of the bindings that an operator's commands make.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures::future::join_all;
-use onesum_storage::{StoreAccess, StoreHandle};
+use onesum_storage::{CommitStatus, StoreAccess, StoreHandle, StoreId, Transaction};
 
 use super::binder::{Inspection, StoreBinder};
 use crate::error::{AggregatorError, Result, StoreMismatch};
-use crate::ledger::Head;
+use crate::ledger::{Head, StoreIdentity, StoredIdentity, StoredToken};
 
 /// What a restore does with a store of this task that is bound to another ledger, or is not the one
 /// that the ledger has recorded under its id.
@@ -26,6 +28,76 @@ impl StoreBinder {
                 Err(error) => StoreAccess::Denied(error.to_string()),
             });
         }
+        let Some(head) = Head::read(&*self.ledger, &self.task).await? else {
+            return Ok(());
+        };
+        self.stores.apply_changes(&head.get_store_changes())?;
+        (self.check_count(&head).await?.map(drop)).map_err(AggregatorError::StoreSetMismatch)
+    }
+
+    /// Records the count of stores. Fails if the ledger has another, unless `foreign_stores` replaces that.
+    async fn record_count(&self, foreign_stores: ForeignStores) -> Result<()> {
+        while let Some(head) = Head::read(&*self.ledger, &self.task).await? {
+            let changes = head.get_store_changes();
+            self.stores.apply_changes(&changes)?;
+            let count = match (self.check_count(&head).await?, foreign_stores) {
+                (Ok(Some(count)), _) => count,
+                (Ok(None), _) => break,
+                (Err(_), ForeignStores::TakeOver) => self.count_stores(&changes),
+                (Err(mismatch), _) => return Err(AggregatorError::StoreSetMismatch(mismatch)),
+            };
+            let change = head.put_store_count(Transaction::new(), count);
+            if self.ledger.commit(change).await? != CommitStatus::Conflict {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the directories of this process the ledger's.
+    async fn take_over_directories(&self) -> Result<()> {
+        for store in (self.stores.list_handles().iter()).filter(|store| self.needs_token(store)) {
+            loop {
+                let stored = StoredToken::read(&*self.ledger, store.id()).await?;
+                if self.replace_token(store, "restore", &stored).await? != CommitStatus::Conflict {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records each configured store whose id in `ids` is not its index, unless the ledger has that id.
+    /// A node could otherwise learn the id only while the store answers. Returns whether it wrote.
+    pub async fn record_ids(&self, ids: &BTreeMap<String, StoreId>) -> Result<bool> {
+        let (names, mut is_changed) = (self.stores.list_configured_names(), false);
+        for (name, index_id) in names.into_iter().zip((0..).map(StoreId)) {
+            // A directory's location is not its path.
+            let id = ids
+                .get(&name)
+                .filter(|&&id| id != index_id && !name.starts_with('/'));
+            let Some(&id) = id else { continue };
+            let stored = StoredIdentity::read(&*self.ledger, id).await?;
+            if stored.value().is_none() {
+                let mut identity = StoreIdentity::new(String::new());
+                identity.locations.insert(name);
+                let _recorded_by_a_node =
+                    self.ledger.commit(stored.build_change(&identity)).await?;
+                is_changed = true;
+            }
+        }
+        Ok(is_changed)
+    }
+
+    /// Fails if this process would use a store that answers with one of `removed_ids`.
+    pub async fn check_removed_stores(&self, removed_ids: &BTreeSet<StoreId>) -> Result<()> {
+        for (store, inspection) in self.inspect_stores().await? {
+            if removed_ids.contains(&store.id())
+                && inspection.is_ok_and(|one| one.find_bound_id() == Some(store.id()))
+            {
+                return Err(describe_mismatch(&store, StoreMismatch::Removed));
+            }
+        }
         Ok(())
     }
 
@@ -45,6 +117,9 @@ impl StoreBinder {
     /// that is down, unless it must be taken over.
     pub async fn bind_stores(&self, foreign_stores: ForeignStores) -> Result<()> {
         let should_take_over = foreign_stores == ForeignStores::TakeOver;
+        // The stores must have their ids before they are counted, and be counted before they are bound.
+        self.inspect_stores().await?;
+        self.record_count(foreign_stores).await?;
         loop {
             let mut is_changed = false;
             let mut store_error = None;
@@ -81,8 +156,11 @@ impl StoreBinder {
                     result => is_changed |= result?,
                 }
             }
-            if !is_changed {
-                return store_error.filter(|_| should_take_over).map_or(Ok(()), Err);
+            match store_error {
+                _ if is_changed => {}
+                _ if !should_take_over => return Ok(()),
+                Some(error) => return Err(error),
+                None => return self.take_over_directories().await,
             }
         }
     }
@@ -107,7 +185,9 @@ impl StoreBinder {
             let (mut inspections, mut is_renumbered) = (Vec::new(), false);
             for (store, result) in stores.into_iter().zip(reads) {
                 match result {
-                    Ok(ref inspection) => is_renumbered |= self.adopt_bound_id(&store, inspection),
+                    Ok(ref inspection) => {
+                        is_renumbered |= self.adopt_bound_id(&store, inspection).await?
+                    }
                     Err(AggregatorError::Blob(_)) => {}
                     Err(error) => return Err(error),
                 }

@@ -7,6 +7,8 @@
 mod binder;
 mod binding;
 mod commands;
+mod count;
+mod directories;
 mod monitor;
 
 pub(crate) use binder::StoreBinder;

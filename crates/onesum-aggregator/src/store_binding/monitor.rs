@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
-use onesum_storage::{BlobName, StoreAccess, StoreHandle, StoreId};
+use onesum_storage::{BlobName, StoreAccess, StoreHandle, StoreId, Transaction};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -27,6 +27,7 @@ const STEP: &str = "check stores";
 
 pub(crate) struct StoreMonitor {
     binder: StoreBinder,
+    node_name: String,
     view: Arc<LedgerView>,
     lifecycle: Arc<Lifecycle>,
     failures: FailureLog,
@@ -47,6 +48,7 @@ impl StoreMonitor {
     /// From now on, a call to a store waits until [`Self::run`] has checked that store.
     pub fn new(
         binder: StoreBinder,
+        node_name: String,
         view: Arc<LedgerView>,
         lifecycle: Arc<Lifecycle>,
         failures: FailureLog,
@@ -54,6 +56,7 @@ impl StoreMonitor {
         binder.stores.require_access_checks();
         Self {
             binder,
+            node_name,
             view,
             lifecycle,
             failures,
@@ -66,7 +69,8 @@ impl StoreMonitor {
     pub async fn run(self) -> Result<()> {
         let get_state = |head: &Head| {
             let version = head.stores.as_ref().map(|record| record.version);
-            (version, head.get_lineage().generation)
+            let count_version = head.store_count.as_ref().map(|record| record.version);
+            (version, count_version, head.get_lineage().generation)
         };
         loop {
             let head = self.view.wait_for(|_| true).await;
@@ -93,8 +97,7 @@ impl StoreMonitor {
             .await?;
         loop {
             let handles = stores.list_handles();
-            let checks = (handles.iter())
-                .map(|store| Box::pin(self.follow_store(store, head.get_lineage().generation)));
+            let checks = (handles.iter()).map(|store| Box::pin(self.follow_store(store, head)));
             select_all(checks).await.0?;
             if let Err(error) = stores.apply_changes(&head.get_store_changes()) {
                 return self.failures.back_off("change stores", error.into()).await;
@@ -103,9 +106,9 @@ impl StoreMonitor {
     }
 
     /// Returns when `store` has another id.
-    async fn follow_store(&self, store: &StoreHandle, generation: u64) -> Result<()> {
+    async fn follow_store(&self, store: &StoreHandle, head: &Head) -> Result<()> {
         loop {
-            match self.check_store(store, generation).await {
+            match self.check_store(store, head).await {
                 Ok(NextStep::Recheck) => {}
                 Ok(NextStep::Renumber) => return Ok(()),
                 Ok(NextStep::WaitForChange(names)) => self.wait_for_change(store, &names).await,
@@ -120,32 +123,77 @@ impl StoreMonitor {
         }
     }
 
-    async fn check_store(&self, store: &StoreHandle, generation: u64) -> Result<NextStep> {
-        let inspection = self.binder.inspect_store(store, generation).await?;
-        if self.binder.adopt_bound_id(store, &inspection) {
+    async fn check_store(&self, store: &StoreHandle, head: &Head) -> Result<NextStep> {
+        let (binder, is_started) = (&self.binder, self.lifecycle.is_started());
+        let inspection = (binder.inspect_store(store, head.get_lineage().generation)).await?;
+        if binder.adopt_bound_id(store, &inspection).await? {
             return Ok(NextStep::Renumber);
         }
-        store.set_access(inspection.select_access());
-        let verdict = inspection.check_match();
-        let is_decided = verdict.is_err() || inspection.is_recorded();
-        self.publish_verdict(store.id(), is_decided.then_some(verdict));
-        if let Err(mismatch) = verdict {
-            let name = store.name().to_owned();
-            (self.failures)
-                .report_failure(STEP, &AggregatorError::StoreMismatch { name, mismatch });
+        if let Err(mismatch) = inspection.check_match() {
+            self.refuse_store(store, inspection.select_access(), mismatch);
             sleep(ARCHIVE_CHECK_INTERVAL).await;
-        } else if inspection.is_bound() {
-            return Ok(NextStep::WaitForChange(inspection.names));
-        } else if self.lifecycle.is_started() {
-            self.binder.bind_store(store, &inspection).await?;
-            sleep(START_POLL_INTERVAL).await;
+            return Ok(NextStep::Recheck);
+        }
+        let new_count = match binder.check_count(head).await? {
+            Ok(new_count) => new_count,
+            Err(mismatch) => {
+                self.refuse_store(store, StoreAccess::ReadOnly(mismatch.to_string()), mismatch);
+                sleep(ARCHIVE_CHECK_INTERVAL).await;
+                return Ok(NextStep::Recheck);
+            }
+        };
+        let missing_token = match binder.needs_token(store) {
+            true => binder.find_missing_token(store, &self.node_name).await?,
+            false => None,
+        };
+        let is_other_directory = (missing_token.as_ref()).is_some_and(|one| one.value().is_some());
+        if is_other_directory {
+            // The start reads the stores, and precedes any claim.
+            let mismatch = StoreMismatch::OtherDirectory;
+            let access = match is_started {
+                true => StoreAccess::Denied(mismatch.to_string()),
+                false => StoreAccess::ReadOnly(mismatch.to_string()),
+            };
+            self.refuse_store(store, access, mismatch);
         } else {
+            store.set_access(StoreAccess::Full);
+            let is_recorded =
+                inspection.is_recorded() && new_count.is_none() && missing_token.is_none();
+            self.publish_verdict(store.id(), is_recorded.then_some(Ok(())));
+            if is_recorded && inspection.is_bound() && binder.needs_token(store) {
+                sleep(ARCHIVE_CHECK_INTERVAL).await;
+                return Ok(NextStep::Recheck);
+            } else if is_recorded && inspection.is_bound() {
+                return Ok(NextStep::WaitForChange(inspection.names));
+            }
+        }
+        if !is_started {
             // Only a ledger that the replicas accept may bind a store.
             while !self.lifecycle.is_started() {
                 sleep(START_POLL_INTERVAL).await;
             }
+        } else if let Some(count) = new_count {
+            let change = head.put_store_count(Transaction::new(), count);
+            let _read_back = binder.ledger.commit(change).await?;
+            self.view.refresh().await?;
+        } else if let Some(stored) = missing_token {
+            (binder.claim_directory(store, &self.node_name, stored)).await?;
+        } else {
+            binder.bind_store(store, &inspection).await?;
         }
+        sleep(match is_started && is_other_directory {
+            true => ARCHIVE_CHECK_INTERVAL,
+            false => START_POLL_INTERVAL,
+        })
+        .await;
         Ok(NextStep::Recheck)
+    }
+
+    fn refuse_store(&self, store: &StoreHandle, access: StoreAccess, mismatch: StoreMismatch) {
+        store.set_access(access);
+        self.publish_verdict(store.id(), Some(Err(mismatch)));
+        let name = store.name().to_owned();
+        (self.failures).report_failure(STEP, &AggregatorError::StoreMismatch { name, mismatch });
     }
 
     /// The health probe reports a store whose listing fails.

@@ -1,20 +1,15 @@
 //! Promises that the README's known issues break. Each test panics at its promise's assertion.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
 use futures::future::join_all;
 use onesum_crypto::ClippedUpdate;
 use onesum_crypto::testing::{Part, prepare_altered_upload};
 use onesum_protocol::testing::sign_custom_upload;
-use onesum_protocol::{Round, RoundNumber, api};
+use onesum_protocol::{Round, api};
 use onesum_quorum::testing::TestReplicas;
-use onesum_storage::Backend;
-use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, TestNode, crash};
-use crate::blobs::CHECKPOINTS;
+use crate::LostRevocations;
 
 /// Returns whether the final answer to the upload of `phone` is a receipt.
 async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
@@ -26,40 +21,17 @@ async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a lost checkpoint blocks the round")]
-async fn a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator() {
-    const MAX_ATTEMPT_COUNT: usize = 8;
-    let cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    cluster.fill_round(&node, 1_000).await;
-    crash(node).await;
-    for store in &cluster.stores {
-        for name in store.list(CHECKPOINTS).await.unwrap() {
-            store.delete(&name).await.unwrap();
-        }
-    }
-    let node = cluster.start_node().await;
-
-    // Each attempt to finalize looks for an operator's abort. The fault only counts these reads.
-    let attempt_count = Arc::new(AtomicUsize::new(0));
-    let counter = Arc::clone(&attempt_count);
-    node.faults.inject_always(Fault::FailBefore, move |call| {
-        counter.fetch_add(
-            call.matches(CallKind::Get, "/abort").into(),
-            Ordering::Relaxed,
-        );
-        false
-    });
-    cluster.close_round().await;
-    let path = api::build_outcome_path(RoundNumber::FIRST);
-    wait_for_value(async || {
-        assert!(
-            attempt_count.load(Ordering::Relaxed) <= MAX_ATTEMPT_COUNT,
-            "known issue: a lost checkpoint blocks the round after {MAX_ATTEMPT_COUNT} attempts"
-        );
-        node.get(&path).await.ok()
-    })
-    .await;
+#[should_panic(expected = "known issue: a drill adopts its ledger")]
+async fn a_drill_on_the_live_replicas_is_refused_while_every_aggregator_is_down() {
+    let mut cluster = Cluster::new(2);
+    crash(cluster.start_node().await).await;
+    cluster.ledger = cluster.ledger.create_snapshot();
+    let (admin, duration) = (
+        cluster.connect_ledger_admin(),
+        cluster.settings.round_duration,
+    );
+    let result = admin.adopt_ledger(duration, LostRevocations::Refuse).await;
+    assert!(result.is_err(), "known issue: a drill adopts its ledger");
 }
 
 /// Replaces the update of `phone` by `first_value` and zeros, with an honest proof.

@@ -2,11 +2,14 @@
 
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
+use onesum_storage::testing::{FaultInjector, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
 use super::harness::*;
-use crate::ledger::keys;
+use crate::backup::BackupManifest;
+use crate::ledger::{Retention, keys};
+use crate::{LostRevocations, ResultRetention, StorageAdmin};
 
 async fn finish_rounds(cluster: &Cluster, node: &TestNode, round_count: u64) {
     for round in (1..=round_count).map(RoundNumber) {
@@ -58,7 +61,6 @@ async fn nothing_is_deleted_just_after_the_ledger_lost_the_largest_setting() {
     let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
     cluster.stores[0].clear();
 
-    cluster.settings.name = "added".into();
     cluster.settings.retained_rounds = 1;
     let _node = cluster.start_node().await;
     // Each pass of maintenance deletes before it repairs.
@@ -67,4 +69,77 @@ async fn nothing_is_deleted_just_after_the_ledger_lost_the_largest_setting() {
     assert_eq!(wait_for_value(count_changed_copies).await, 3);
     cluster.close_round().await;
     wait_for_deletion(&cluster, "results/1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_setting_outlasts_a_rollback_or_the_loss_of_the_ledger() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.retained_rounds = 1;
+    let small_settings = cluster.settings.clone();
+    crash(cluster.start_node().await).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    cluster.settings.name = "added".into();
+    cluster.settings.retained_rounds = 100;
+    let node = cluster.start_node().await;
+    finish_rounds(&cluster, &node, 3).await;
+    crash(node).await;
+    let admin = cluster.connect_ledger_admin();
+    let adoption = admin.adopt_ledger(small_settings.round_duration, LostRevocations::Refuse);
+    assert!(!adoption.await.unwrap());
+
+    cluster.settings = small_settings;
+    for ledger in [snapshot, MemoryLedger::new()] {
+        cluster.ledger.restore_snapshot(&ledger);
+        let node = cluster.start_node().await;
+        assert!((cluster.read_head().await.retention).has_setting("added", 100));
+        (node.get(&api::build_members_path(RoundNumber::FIRST)).await).unwrap();
+        crash(node).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_drops_the_boundary_of_a_forked_epoch() {
+    let (cluster, directory) = (Cluster::new(1), tempfile::tempdir().unwrap());
+    let (original, settings) = (&cluster.enclave.fixture, cluster.settings.clone());
+    let fork = original.recover(None, RoundNumber(1_000_002));
+    let own =
+        (original.recover(None, RoundNumber(1_000_001))).recover(None, RoundNumber(2_000_001));
+    let manifest = BackupManifest {
+        epochs: fork.trust.task.to_chain(),
+        retention: Retention::from_boundary(Some(RoundNumber(1_000_500))),
+        ..BackupManifest::new(original.trust.task.digest())
+    };
+    let path = directory.path().join("backup.bin");
+    std::fs::write(&path, manifest.encode_file()).unwrap();
+    let (chain, duration) = (own.trust.task.to_chain(), settings.round_duration);
+    (cluster.connect_admin().begin_epoch(&chain, duration).await).unwrap();
+
+    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let admin = StorageAdmin::new(dependencies, own.trust, settings.receipt_key, duration, 100);
+    (admin
+        .write_backup(directory.path(), ResultRetention::All)
+        .await)
+        .unwrap();
+    let manifest = BackupManifest::decode_file(&std::fs::read(path).unwrap()).unwrap();
+    assert!(!manifest.retention.is_expired(RoundNumber(1_000_001)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() {
+    let (mut cluster, directory) = (Cluster::new(1), tempfile::tempdir().unwrap());
+    cluster.settings.retained_rounds = 1;
+    let node = cluster.start_node().await;
+    finish_rounds(&cluster, &node, 2).await;
+    wait_for_deletion(&cluster, "results/1").await;
+    crash(node).await;
+    let deletion = Transaction::new().delete(keys::RETENTION);
+    let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
+    crash(cluster.start_node().await).await;
+
+    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let settings = cluster.settings.clone();
+    let (trust, key) = (settings.trust, settings.receipt_key);
+    let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1);
+    let report = admin.write_backup(directory.path(), ResultRetention::All);
+    assert_eq!(report.await.unwrap().lost_rounds, []);
 }

@@ -305,6 +305,22 @@ async fn a_reinstatement_two_recoveries_ago_undoes_no_later_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refused_backup_does_not_outrank_a_later_one() {
+    let mut model = Model::new(0).await;
+    model.run_command((0, true)).await;
+    model.run_command((0, false)).await;
+    model.write_backup(0).await;
+    model.run_command((0, true)).await;
+    model.write_backup(1).await;
+    model.recover_task(false).await;
+    model.roll_back_ledger(0).await;
+    for index in 0..2 {
+        model.restore_backup(index, LostRevocations::Refuse).await;
+        model.assert_devices().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reinstatement_by_release_0_3_outlasts_an_earlier_backup() {
     let mut model = Model::new(0).await;
     (model.run_old_release(&[((0, true), 0), ((0, false), usize::MAX)])).await;

@@ -1,15 +1,17 @@
 //! Blob stores and spill files that fail, hang, fill up, or lose or corrupt a copy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault, MemoryBackend};
-use onesum_storage::{Backend, BlobName};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::{Backend, BlobName, BlobStore, StoreSet};
 use onesum_testing::wait_for_value;
 use tokio::time::Instant;
 
-use super::harness::{Cluster, crash, get_code};
+use super::halts::wait_for_reason;
+use super::harness::{Cluster, TestNode, crash, get_code};
 use crate::{Admin, AggregatorError};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -173,4 +175,79 @@ async fn an_upload_lost_in_staging_extends_an_underfilled_round() {
     node.state.upgrade().unwrap().losses.record_loss();
     cluster.pass_deadline().await;
     cluster.wait_for_extension().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    cluster.stores.iter().for_each(MemoryBackend::clear);
+
+    cluster.settings.round_duration = Duration::from_secs(2);
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
+}
+
+/// Spawns a node on `stores`, whose last one has `faults`.
+async fn spawn_on_stores(
+    cluster: &Cluster,
+    stores: &[MemoryBackend],
+    archive_count: usize,
+    faults: &FaultInjector,
+) -> TestNode {
+    let mut backends = Vec::from_iter(stores.iter().map(|one| Arc::new(one.clone()) as _));
+    let last = faults.wrap_backend(backends.pop().unwrap());
+    backends.push(last);
+    let stores = StoreSet::from_backends(backends, archive_count, |_, _| unreachable!()).unwrap();
+    (cluster.spawn_node_with(|dependencies| dependencies.blobs = BlobStore::new(stores))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_fewer_or_more_stores_or_a_smaller_archive_stays_unready() {
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    let _node = cluster.start_node().await;
+    let stores = [&cluster.stores[..], &["d", "e"].map(MemoryBackend::new)].concat();
+    for (store_count, archive_count) in [(1, 1), (3, 1), (5, 3), (5, 5)] {
+        let node = spawn_on_stores(&cluster, &stores[..store_count], archive_count, &faults).await;
+        wait_for_reason(&node, "the number of stores").await;
+    }
+    assert_eq!(stores[3].list("").await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_takes_only_the_test_write_counts_as_failing() {
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
+    let node = spawn_on_stores(&cluster, &cluster.stores, 3, &faults).await;
+    wait_for_value(async || node.get("/readyz").await.ok()).await;
+    cluster.close_round().await;
+    wait_for_value(async || {
+        let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
+        let mut counts = text
+            .lines()
+            .filter_map(|line| line.split_once("step=\"store\"} "));
+        counts.next().filter(|(_, count)| *count != "0").map(drop)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_node_repairs_a_store_that_the_leader_cannot_reach() {
+    let (mut cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    let leader = spawn_on_stores(&cluster, &cluster.stores, 3, &faults).await;
+    wait_for_value(async || leader.get("/readyz").await.ok()).await;
+    wait_for_value(async || cluster.read_head().await.clock.value.leader).await;
+    cluster.settings.name = "follower".into();
+    let _follower = cluster.start_node().await;
+    faults.inject_always(Fault::FailBefore, |_| true);
+    for round in 1..=2 {
+        cluster.close_round().await;
+        cluster.fetch_outcome(&leader, RoundNumber(round)).await;
+    }
+    wait_for_value(async || (cluster.count_blobs("results").await == 6).then_some(())).await;
 }

@@ -9,6 +9,10 @@ mod policy;
 mod syscall_filter;
 
 use std::fs::File;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use onesum_fs::FileIdentity;
 
 pub use policy::AccessPolicy;
 
@@ -23,6 +27,32 @@ pub enum Confinement {
     /// The kernel is older than Linux 5.13 or has Landlock disabled, so only file modes limit
     /// which files the node can open.
     Unsupported,
+}
+
+/// The directories that a confined node may write, as they were when it was confined.
+#[derive(Clone, Debug)]
+pub struct WritableDirectories(Vec<(PathBuf, Option<FileIdentity>)>);
+
+impl WritableDirectories {
+    /// Identifies the directories of `policy`. Call it directly after [`confine_node`].
+    pub fn identify(policy: &AccessPolicy) -> Self {
+        let identify = |path: &PathBuf| (path.clone(), FileIdentity::from_path(path).ok());
+        Self(policy.writable_directories.iter().map(identify).collect())
+    }
+
+    /// Returns a path that now names a directory which the node may not open. A rule belongs to an
+    /// inode and cannot be added later, so only a restart permits a replaced directory.
+    pub fn find_replaced_directory(&self) -> Option<PathBuf> {
+        let is_replaced = |(path, original): &&(PathBuf, Option<FileIdentity>)| {
+            FileIdentity::from_path(path)
+                .is_ok_and(|current| original.is_none_or(|one| !one.is_same_file(&current)))
+                && File::open(path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+        };
+        self.0
+            .iter()
+            .find(is_replaced)
+            .map(|(path, _)| path.clone())
+    }
 }
 
 /// Restricts the calling thread, and the threads and programs that it starts later, permanently.

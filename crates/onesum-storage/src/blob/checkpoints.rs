@@ -1,6 +1,7 @@
 //! Short-lived blobs, each on two of any number of stores.
 //!
-//! Invariant: a put returns only once its blob is durable on two stores, unless there is only one.
+//! Invariant: a put returns only once its blob is durable on two stores, or on the only
+//! store of the archive. The task cannot outlast that store, so a second one must not stop it.
 //! The holders that it returns only save requests: a read goes on through every other store, so it
 //! also finds a copy that a repair wrote, or that an earlier release placed.
 
@@ -61,6 +62,11 @@ impl CheckpointStore {
         Self(stores)
     }
 
+    /// The stores that hold the checkpoints.
+    pub fn stores(&self) -> &StoreSet {
+        &self.0
+    }
+
     /// Returns once `content` is durable on two stores. It writes to another only if one fails or is slow.
     pub async fn put(
         &self,
@@ -68,13 +74,23 @@ impl CheckpointStore {
         content: Bytes,
     ) -> Result<WrittenCheckpoint, BlobError> {
         let name = name_content(directory, &content).await?;
-        let mut targets = list_targets(&self.0.get_members(), &name, Holders::default());
+        let members = self.0.get_members();
+        let mut targets = list_targets(&members, &name, Holders::default());
         targets.sort_by_cached_key(|replica| replica.is_degraded());
         let (copy_count, hedge_delay) = (COPY_COUNT.min(targets.len()), self.0.hedge_delay());
         let mut writes = FanOut::start(targets, copy_count, hedge_delay.get_delay(), |replica| {
             replica.put(name.clone(), content.clone())
         });
-        writes.wait_for_successes(copy_count).await?;
+        if let [sole_store] = members.archive() {
+            writes.wait_for_prompt_successes(copy_count).await;
+            while writes.successes.len() < copy_count
+                && !(writes.successes.iter()).any(|(one, ())| one.id == sole_store.id)
+            {
+                (writes.wait_for_successes(writes.successes.len() + 1)).await?;
+            }
+        } else {
+            writes.wait_for_successes(copy_count).await?;
+        }
         hedge_delay.record_write(writes.first_success_duration.unwrap_or_default());
         let get_holder = |index: usize| {
             writes
@@ -112,11 +128,13 @@ impl CheckpointStore {
         reads.wait_for_copy(name).await
     }
 
-    /// Returns whether a store that answers has a copy. That takes one request if a holder has.
+    /// Returns whether a store that answers and is not draining has a copy. That takes one request if a holder has.
     pub async fn has_copy(&self, location: &CheckpointLocation) -> Result<bool, BlobError> {
         let (name, hedge_delay) = (&location.name, self.0.hedge_delay().get_delay());
         let check = |replica: Arc<Replica>| replica.check_copy(name.clone());
-        let mut checks = FanOut::start(self.list_sources(location, 0)?, 1, hedge_delay, check);
+        let (members, mut sources) = (self.0.get_members(), self.list_sources(location, 0)?);
+        sources.retain(|replica| !members.is_draining(replica));
+        let mut checks = FanOut::start(sources, 1, hedge_delay, check);
         Ok(checks.wait_for_successes(1).await.is_ok())
     }
 
@@ -169,41 +187,39 @@ impl CheckpointStore {
 
     /// Returns the names in `directory` and below it, in all stores that answer promptly.
     pub async fn list(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
-        let listings = self.list_each_store(directory).await?.into_iter();
-        Ok(listings.flat_map(|(_, names)| names).collect())
-    }
-
-    /// Deletes the blobs in `directory` that are `is_obsolete`, from each store that lists them.
-    /// A store that fails keeps the rest of its blobs, and delays no other.
-    pub async fn delete_where(
-        &self,
-        directory: &str,
-        is_obsolete: impl Fn(&BlobName) -> bool,
-    ) -> Result<(), BlobError> {
-        let mut listings = self.list_each_store(directory).await?;
-        (listings.iter_mut()).for_each(|(_, names)| names.retain(&is_obsolete));
-        join_all(listings.into_iter().map(async |(replica, names)| {
-            for name in names {
-                if replica.clone().delete(name).await.is_err() {
-                    break;
-                }
-            }
-        }))
-        .await;
-        Ok(())
-    }
-
-    async fn list_each_store(
-        &self,
-        directory: &str,
-    ) -> Result<Vec<(Arc<Replica>, Vec<BlobName>)>, BlobError> {
         let directory = parse_list_directory(directory)?;
         let mut listings = FanOut::start_all(self.0.get_members().replicas.clone(), |replica| {
             replica.list(directory.to_owned())
         });
         listings.wait_for_successes(1).await?;
         listings.wait_for_remaining().await;
-        Ok(listings.successes)
+        Ok((listings.successes.into_iter().flat_map(|(_, names)| names)).collect())
+    }
+
+    /// Deletes the blobs in `directory` that are `is_obsolete`, from each store that lists them, however
+    /// slowly. A store that fails keeps the rest of its blobs, and delays no other's deletions.
+    pub async fn delete_where(
+        &self,
+        directory: &str,
+        is_obsolete: impl Fn(&BlobName) -> bool,
+    ) -> Result<(), BlobError> {
+        let directory = parse_list_directory(directory)?;
+        let replicas = self.0.get_members().replicas.clone();
+        let clean_store = async |replica: &Arc<Replica>| {
+            let mut names = replica.clone().list(directory.to_owned()).await?;
+            names.retain(&is_obsolete);
+            for name in names {
+                replica.clone().delete(name).await?;
+            }
+            Ok(())
+        };
+        let results = join_all(replicas.iter().map(clean_store)).await;
+        let failures = (replicas.iter().zip(results))
+            .filter_map(|(replica, result)| Some(replica.describe_failure(result.err()?)));
+        match Vec::from_iter(failures) {
+            failures if failures.len() == replicas.len() => Err(BlobError::Unavailable(failures)),
+            _ => Ok(()),
+        }
     }
 
     /// Orders all stores for a read: the holders first, and a degraded holder after the other.

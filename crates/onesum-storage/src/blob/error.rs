@@ -28,6 +28,9 @@ pub enum BlobError {
     /// Too few backends succeeded. A failed put or delete may have taken effect on some.
     #[error("too few blob backends are available: {}", join_failures(.0))]
     Unavailable(Vec<BackendFailure>),
+    /// The blob was written, but the removal of a store may miss it. A retry writes it to the current stores.
+    #[error("the stores may have changed during a write ({0}); repeat it")]
+    StoresChanged(String),
 }
 
 /// A failed call to one backend.

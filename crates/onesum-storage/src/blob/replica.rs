@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, watch};
 use tokio::time::Instant;
 
 use super::hedge::MIN_HEDGE_DELAY;
-use super::name::compute_digest;
+use super::name::{compute_digest, is_health_blob};
 use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE, StoreId};
 
 /// Bounds a call, before the allowance for its content.
@@ -52,6 +52,8 @@ pub(super) struct Replica {
     pub access: watch::Sender<Option<StoreAccess>>,
     failing_until: Mutex<Instant>,
     slow_until: Mutex<Instant>,
+    /// The latest failure of a write other than the health check's.
+    write_error: Mutex<Option<BackendError>>,
     background_budget: Arc<Semaphore>,
     /// Each write in flight holds its blob's lock for reading.
     write_locks: Mutex<HashMap<BlobName, Weak<RwLock<()>>>>,
@@ -66,6 +68,7 @@ impl Replica {
             access: watch::Sender::new(Some(StoreAccess::Full)),
             failing_until: Mutex::new(Instant::now()),
             slow_until: Mutex::new(Instant::now()),
+            write_error: Mutex::default(),
             background_budget: Arc::new(Semaphore::new(BACKGROUND_BUDGET_MIB as usize)),
             write_locks: Mutex::default(),
         }
@@ -92,9 +95,16 @@ impl Replica {
             let _guard = guard;
             self.check_access(CallEffect::Write).await?;
             let timeout = get_transfer_timeout(content.len());
-            self.run_call(timeout, self.backend.put(&name, content))
-                .await
+            let result = (self.run_call(timeout, self.backend.put(&name, content))).await;
+            if result.is_err() && !is_health_blob(&name) {
+                *self.write_error.lock() = result.clone().err();
+            }
+            result
         }
+    }
+
+    pub fn take_write_error(&self) -> Option<BackendError> {
+        self.write_error.lock().take()
     }
 
     /// Returns the content of this replica's copy if it matches the digest in `name`.

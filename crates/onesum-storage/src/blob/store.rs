@@ -7,16 +7,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use onesum_transport::ClientTls;
 
 use super::fan_out::{FanOut, read_intact_copy};
 use super::hedge::MAX_HEDGE_DELAY;
 use super::name::{is_health_blob, name_content, parse_list_directory, validate_directory};
-use super::{Backend, BackendConfig, BlobError, BlobName, StoreSet};
+use super::{Backend, BackendConfig, BlobError, BlobName, StoreChanges, StoreSet};
 
 /// A blob of this many bytes goes to a majority first. The other copies would share the writer's link,
 /// and delay that majority by more than a slow store is likely to.
 const MIN_STAGGERED_SIZE: usize = 32 << 20;
+
+type ChangeReader = dyn Fn() -> BoxFuture<'static, Result<StoreChanges, String>> + Send + Sync;
 
 /// Immutable blobs on a majority of the archive's stores. Clones share their connections.
 ///
@@ -26,6 +29,7 @@ const MIN_STAGGERED_SIZE: usize = 32 << 20;
 pub struct BlobStore {
     stores: StoreSet,
     reader_index: usize,
+    read_changes: Option<Arc<ChangeReader>>,
 }
 
 /// The result of [`BlobStore::read_listing`].
@@ -44,6 +48,7 @@ impl BlobStore {
         Self {
             stores,
             reader_index: 0,
+            read_changes: None,
         }
     }
 
@@ -65,6 +70,21 @@ impl BlobStore {
     pub fn with_reader_index(self, reader_index: usize) -> Self {
         Self {
             reader_index,
+            ..self
+        }
+    }
+
+    /// Makes each put end with `read_changes`, a linearizable read of the record that a removal writes
+    /// before it lists the blobs. The put fails unless it began with those removals.
+    pub fn with_change_reader(
+        self,
+        read_changes: impl Fn() -> BoxFuture<'static, Result<StoreChanges, String>>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Self {
+        Self {
+            read_changes: Some(Arc::new(read_changes)),
             ..self
         }
     }
@@ -91,6 +111,12 @@ impl BlobStore {
         writes.wait_for_successes(majority_count).await?;
         writes.start_remaining();
         writes.detach_remaining(content.len());
+        if let Some(read_changes) = &self.read_changes {
+            let changes = read_changes().await.map_err(BlobError::StoresChanged)?;
+            if !changes.has_same_removals(&members.changes) {
+                return Err(BlobError::StoresChanged("`onesum remove-store` ran".into()));
+            }
+        }
         Ok(name)
     }
 

@@ -59,6 +59,11 @@ pub struct StoreChanges {
 }
 
 impl StoreChanges {
+    /// Returns whether `other` drains and has removed the same stores.
+    pub fn has_same_removals(&self, other: &Self) -> bool {
+        self.draining == other.draining && self.removed == other.removed
+    }
+
     /// Adds the changes of `other`, an earlier or later state of the same record.
     pub fn merge(&mut self, other: &Self) {
         for (&id, url) in &other.added {
@@ -79,6 +84,9 @@ pub struct BackendHealth {
     pub name: String,
     /// The cause of the failure, or `None` if the write succeeded.
     pub error: Option<String>,
+    /// The cause of the latest other write that has failed since the previous check. A full disk can
+    /// still take the test write.
+    pub write_error: Option<String>,
 }
 
 /// The stores behind a [`BlobStore`](super::BlobStore) and a
@@ -108,7 +116,7 @@ pub(super) struct Members {
     pub replicas: Vec<Arc<Replica>>,
     /// The archive is this many of the first `replicas`.
     archive_length: usize,
-    draining: Option<StoreId>,
+    pub changes: StoreChanges,
 }
 
 impl StoreSet {
@@ -175,7 +183,7 @@ impl StoreSet {
             .map(|(backend, id)| Arc::new(Replica::new(id, wrap_backend(id, backend.clone()))));
         // Added stores may complete the archive, so only `apply_changes` requires all of it.
         let initial_count = archive_count.min(configured.len().max(1));
-        let members = Members::new(replicas.collect(), initial_count, None)?;
+        let members = Members::new(replicas.collect(), initial_count, StoreChanges::default())?;
         Ok(Self(Arc::new(Shared {
             configured,
             assigned_ids: Mutex::default(),
@@ -210,7 +218,7 @@ impl StoreSet {
                 Arc::new(replica)
             })
         });
-        let members = Members::new(replicas.collect(), shared.archive_count, changes.draining)?;
+        let members = Members::new(replicas.collect(), shared.archive_count, changes.clone())?;
         *shared.members.write() = Arc::new(members);
         Ok(())
     }
@@ -249,20 +257,36 @@ impl StoreSet {
         self.0.assigned_ids.lock().insert(name.to_owned(), id) != Some(id)
     }
 
+    /// The configured size of the archive, to which a draining store adds one.
+    pub fn archive_count(&self) -> usize {
+        self.0.archive_count
+    }
+
+    /// Returns the changes that were last applied.
+    pub fn get_changes(&self) -> StoreChanges {
+        self.get_members().changes.clone()
+    }
+
+    /// Opens the store that was added as `id`, also if a configured store has taken that id.
+    pub fn open_added_store(&self, id: StoreId) -> Option<StoreHandle> {
+        let backend = (self.0.open_url)(id, self.get_members().changes.added.get(&id)?).ok()?;
+        Some(StoreHandle::new(Arc::new(Replica::new(id, backend))))
+    }
+
     /// Lists the path or URL of each configured store, including those that are removed.
     pub fn list_configured_names(&self) -> Vec<String> {
         (self.0.configured.iter().map(|backend| backend.get_name())).collect()
     }
 
-    /// Returns whether each configured URL has its index as its id in `ids`. A directory's path differs
-    /// between nodes, so it matches any directory.
-    pub fn has_configured_order(&self, ids: &BTreeMap<String, StoreId>) -> bool {
+    /// Returns whether `ids` has each configured URL. A directory's path differs between nodes, so it
+    /// matches any directory whose id is its index.
+    pub fn has_configured_stores(&self, ids: &BTreeMap<String, StoreId>) -> bool {
         (self.0.configured.iter().zip((0..=u16::MAX).map(StoreId))).all(|(backend, id)| {
             match backend.get_path() {
                 Some(_) => ids
                     .iter()
                     .any(|(name, &other)| other == id && name.starts_with('/')),
-                None => ids.get(&backend.get_name()) == Some(&id),
+                None => ids.contains_key(&backend.get_name()),
             }
         })
     }
@@ -302,11 +326,13 @@ impl StoreSet {
         let replicas = members.replicas.iter();
         let selected = replicas.filter(|replica| is_selected(replica.id));
         join_all(selected.map(|replica| async {
+            let write_error = replica.take_write_error();
             let write = replica.clone().put(name.clone(), content.clone());
             BackendHealth {
                 id: replica.id,
                 name: replica.name.clone(),
                 error: write.await.err().map(|error| error.to_string()),
+                write_error: write_error.map(|error| error.to_string()),
             }
         }))
         .await
@@ -325,7 +351,7 @@ impl Members {
     fn new(
         replicas: Vec<Arc<Replica>>,
         archive_count: usize,
-        draining: Option<StoreId>,
+        changes: StoreChanges,
     ) -> Result<Self, BlobError> {
         let mut names = HashSet::new();
         if let Some(replica) = replicas.iter().find(|replica| !names.insert(&replica.name)) {
@@ -335,7 +361,7 @@ impl Members {
             )));
         }
         let mut active_indices =
-            (0..replicas.len()).filter(|&index| Some(replicas[index].id) != draining);
+            (0..replicas.len()).filter(|&index| Some(replicas[index].id) != changes.draining);
         let active_count = active_indices.clone().count();
         let last_archive_index = active_indices.nth(archive_count - 1).ok_or_else(|| {
             BlobError::Configuration(format!(
@@ -345,7 +371,7 @@ impl Members {
         Ok(Self {
             replicas,
             archive_length: last_archive_index + 1,
-            draining,
+            changes,
         })
     }
 
@@ -358,7 +384,7 @@ impl Members {
     }
 
     pub fn is_draining(&self, replica: &Replica) -> bool {
-        self.draining == Some(replica.id)
+        self.changes.draining == Some(replica.id)
     }
 
     pub fn find_replica(&self, id: StoreId) -> Option<Arc<Replica>> {

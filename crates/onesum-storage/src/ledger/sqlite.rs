@@ -25,6 +25,7 @@ use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::history::{COMMIT_ID_KEY, CompactionMargin, collect_commits};
 use super::pause_timer::PauseTimer;
+use super::reserve::{allocate_reserve, release_reserve};
 use super::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId, Operation,
     Position, Record, Snapshot, Transaction, Version, get_prefix_end,
@@ -55,7 +56,11 @@ const WATCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The WAL file is truncated to this many bytes when it restarts.
 const WAL_SIZE_LIMIT: i64 = 16 << 20;
 
+/// A commit releases the reserve only this soon after the start. Later, checkpoints would take its space.
+const START_DURATION: Duration = Duration::from_secs(60);
+
 pub(super) struct SqliteLedger {
+    opened_at: Instant,
     path: PathBuf,
     may_create_file: bool,
     /// Empty until a connection has succeeded. Every call tries again until then.
@@ -82,6 +87,7 @@ impl SqliteLedger {
     /// Fails only if retrying cannot help. A full, failing or locked disk fails later calls instead.
     pub async fn open(path: PathBuf, may_create_file: bool) -> Result<Self, LedgerError> {
         let ledger = Self {
+            opened_at: Instant::now(),
             path,
             may_create_file,
             connections: OnceCell::new(),
@@ -216,6 +222,9 @@ impl Connections {
                 Some(
                     ErrorCode::DatabaseBusy | ErrorCode::DiskFull | ErrorCode::SystemIoFailure,
                 ) => {
+                    if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) {
+                        release_reserve(path);
+                    }
                     return Err(error.into());
                 }
                 _ => return Err(reject(&error)),
@@ -316,6 +325,10 @@ impl Ledger for SqliteLedger {
         let result = self.run_write(query).await;
         self.poll_trigger.send_replace(());
         if matches!(result, Err(LedgerError::Full(_))) {
+            if self.opened_at.elapsed() < START_DURATION {
+                let path = self.path.clone();
+                run_blocking(move || release_reserve(&path)).await;
+            }
             // After a checkpoint, the next commit reuses the WAL instead of extending it.
             let _ = self.checkpoint_wal().await;
         }
@@ -332,6 +345,10 @@ impl Ledger for SqliteLedger {
 
     async fn maintain(&self) -> Result<(), LedgerError> {
         let current = self.read_snapshot(&[]).await?.position.version;
+        let path = self.path.clone();
+        if let Err(error) = run_blocking(move || allocate_reserve(&path)).await {
+            tracing::debug!(%error, "cannot allocate the ledger's reserve file");
+        }
         if let Some(version) = self.compaction_margin.advance_to(current) {
             // SQLite reuses the free pages by itself.
             let query = move |connection: &mut Connection| {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, ready};
 use onesum_storage::CopyCheck::{Digest, Presence};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{
@@ -28,6 +29,10 @@ struct Fixture {
 
 impl Fixture {
     fn new(configured_count: usize) -> Self {
+        Self::with_archive(configured_count, 3)
+    }
+
+    fn with_archive(configured_count: usize, archive_count: usize) -> Self {
         let backends = std::array::from_fn(|index| MemoryBackend::new(index.to_string()));
         let faults = std::array::from_fn(|_| FaultInjector::new());
         let wrapped: Vec<_> = (faults.iter().zip(backends.clone()))
@@ -35,7 +40,7 @@ impl Fixture {
             .collect();
         let configured = wrapped[..configured_count].to_vec();
         let open_url = move |_, url: &str| Ok(wrapped[url.parse::<usize>().unwrap()].clone());
-        let stores = StoreSet::from_backends(configured, 3, open_url).unwrap();
+        let stores = StoreSet::from_backends(configured, archive_count, open_url).unwrap();
         Self {
             checkpoints: CheckpointStore::new(stores.clone()),
             stores,
@@ -219,6 +224,76 @@ async fn obsolete_blobs_are_deleted_beside_a_hung_store() {
         deletion.await.unwrap();
         assert_eq!(fixture.list_holders(&name).await.len(), expected_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn obsolete_blobs_are_deleted_from_a_slow_store() {
+    let fixture = Fixture::new(3);
+    let name = fixture.put_checkpoint().await.name;
+    let faults = &fixture.faults[fixture.list_holders(&name).await[0]];
+    let delay = faults.inject_always(Fault::BlockBefore, |_| true);
+    let (result, ()) = tokio::join!(fixture.checkpoints.delete_where("", |_| true), async {
+        sleep(Duration::from_secs(5)).await;
+        delay.release().await;
+    });
+    result.unwrap();
+    assert_eq!(fixture.list_holders(&name).await, [0_usize; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_store_does_not_stop_an_archive_of_one() {
+    for fault in [Fault::FailBefore, Fault::BlockBefore] {
+        let fixture = Fixture::with_archive(2, 1);
+        assert_eq!(
+            fixture
+                .put_checkpoint()
+                .await
+                .holders
+                .0
+                .iter()
+                .flatten()
+                .count(),
+            2
+        );
+        let outage = fixture.faults[1].inject_always(fault, |_| true);
+        assert_eq!(
+            fixture.put_checkpoint().await.holders,
+            Holders([Some(0), None])
+        );
+        outage.release().await;
+        fixture.faults[0].inject_always(fault, |_| true);
+        assert!(
+            fixture
+                .checkpoints
+                .put("checkpoints", CONTENT)
+                .await
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_counts_that_the_removal_of_a_store_may_have_missed() {
+    let fixture = Fixture::with_archive(1, 1);
+    let changes = StoreChanges {
+        added: [(StoreId(1), "1".into())].into(),
+        draining: Some(StoreId(0)),
+        ..StoreChanges::default()
+    };
+    let recorded = changes.clone();
+    let archive = BlobStore::new(fixture.stores.clone())
+        .with_change_reader(move || ready(Ok(recorded.clone())).boxed());
+    let location = fixture.put_checkpoint().await;
+    let result = archive.put("results", CONTENT).await;
+    assert!(
+        matches!(result, Err(BlobError::StoresChanged(_))),
+        "{result:?}"
+    );
+
+    fixture.stores.apply_changes(&changes).unwrap();
+    assert_eq!(fixture.checkpoints.has_copy(&location).await, Ok(false));
+    let name = archive.put("results", CONTENT).await.unwrap();
+    assert_eq!(fixture.list_holders(&name).await, [0, 1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -68,7 +68,7 @@ pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
         false => ForeignStores::Refuse,
     };
     let report = run_copy(&arguments.aggregator, async |config| {
-        let admin = StorageAdmin::connect_for_restore(config).await?;
+        let admin = StorageAdmin::connect_for_restore(config, directory.as_deref()).await?;
         admin
             .restore_storage(directory.as_deref(), lost_revocations, foreign_stores)
             .await

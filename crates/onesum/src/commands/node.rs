@@ -3,12 +3,13 @@
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::{Command, ExitCode};
+use std::time::Duration;
 
 use anyhow::Context;
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{
-    AccessPolicy, ClusterError, Confinement, confine_node, find_etcd_program, measure_memory_share,
-    read_toml,
+    AccessPolicy, ClusterError, Confinement, WritableDirectories, confine_node, find_etcd_program,
+    measure_memory_share, read_toml,
 };
 use onesum_launcher::LauncherConfig;
 use onesum_storage::StoreConfig;
@@ -23,6 +24,8 @@ const RESERVED_FILE_COUNT: u64 = 512;
 
 /// The threads of an aggregator's background tasks, which mostly wait. Uploads and additions have their own.
 const BACKGROUND_THREAD_COUNT: usize = 2;
+
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[group(id = "node")]
@@ -46,7 +49,7 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
     let mut config: AggregatorConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
     let host_share_bytes = measure_memory_share(Path::new(".."))?;
-    arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
+    let directories = arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
     heap::configure_for_aggregator();
     if let Some(thread_count) = config.thread_count {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get());
@@ -55,7 +58,10 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
     let serving = serve_node(config, async |config, shutdown| {
         onesum_aggregator::run_aggregator(config, host_share_bytes, shutdown).await
     });
-    runtime::block_on_threads(BACKGROUND_THREAD_COUNT, serving)
+    runtime::block_on_threads(
+        BACKGROUND_THREAD_COUNT,
+        watch_directories(directories, serving),
+    )
 }
 
 pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -69,10 +75,11 @@ pub fn run_enclave(arguments: Arguments) -> anyhow::Result<ExitCode> {
 pub fn run_store(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> {
     let mut config: StoreConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
-    arguments.confine_process(&AccessPolicy::for_store(&config))?;
+    let directories = arguments.confine_process(&AccessPolicy::for_store(&config))?;
     // One thread serves every connection, while up to hundreds do file I/O and allocate little.
     heap::use_single_arena();
-    runtime::block_on(serve_node(config, onesum_storage::run_store))
+    let serving = serve_node(config, onesum_storage::run_store);
+    runtime::block_on(watch_directories(directories, serving))
 }
 
 /// Replaces this process with etcd, which inherits its confinement.
@@ -108,7 +115,7 @@ impl Arguments {
 
 impl ConfinedArguments {
     /// Confinement covers only threads that start afterwards, so this must precede the runtime.
-    fn confine_process(&self, policy: &AccessPolicy) -> Result<(), ClusterError> {
+    fn confine_process(&self, policy: &AccessPolicy) -> Result<WritableDirectories, ClusterError> {
         match confine_node(policy) {
             Ok(Confinement::Enforced) => {}
             Ok(Confinement::Unsupported) => {
@@ -119,7 +126,31 @@ impl ConfinedArguments {
             }
             Err(error) => return Err(error),
         }
-        Ok(())
+        Ok(WritableDirectories::identify(policy))
+    }
+}
+
+/// Runs `serving`, and fails once one of `directories` has been replaced.
+async fn watch_directories(
+    directories: WritableDirectories,
+    serving: impl Future<Output = anyhow::Result<ExitCode>>,
+) -> anyhow::Result<ExitCode> {
+    let watching = async {
+        loop {
+            tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
+            let directories = directories.clone();
+            let check = tokio::task::spawn_blocking(move || directories.find_replaced_directory());
+            if let Some(path) = check.await? {
+                anyhow::bail!(
+                    "the directory {} was replaced; restart the process so that its confinement permits the new one",
+                    path.display()
+                );
+            }
+        }
+    };
+    tokio::select! {
+        result = serving => result,
+        result = watching => result,
     }
 }
 

@@ -39,7 +39,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     print_line(format_args!(
         "Epoch {} begins with round {}, once the replicas have generated its keys.\n\
          The rounds from {} up to that one count as aborted, unless they have a certificate.\n\
-         Running nodes follow by themselves, and devices keep their trust file.",
+         Running nodes follow by themselves, and devices keep their trust file.\n\
+         With etcd and an S3 bucket, run `onesum restore --take-over-stores` next, unless this is a drill.",
         task.epoch_number(),
         gap.end,
         gap.start,

@@ -158,6 +158,8 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
         empty_directory(&service.cluster.get_data_directory(name));
     }
     service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
+    service.run_operator_command("restore");
     service.start_nodes().await;
     assert_store_names(&service, ["store-0", "store-2", "store-3"]).await;
 
@@ -169,7 +171,7 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
 
 /// An etcd cluster with the same token and peer URLs has the same id, as in a drill on an isolated network.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucket() {
+async fn a_recovery_on_an_etcd_snapshot_with_the_same_id_must_take_over_the_bucket() {
     let mut service = Service::create(build_options(Backend::Cluster));
     let (_minio, bucket) = start_minio(&service.workspace);
     for name in AGGREGATORS {
@@ -179,11 +181,76 @@ async fn a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucke
     }
     (service.cluster).set_environment_variable("NO_PROXY", "127.0.0.1");
     service.start_nodes().await;
+    save_etcd_ledger(&service);
+    replace_etcd_ledger(&mut service);
     stop_nodes(&mut service);
-    for name in ETCD_MEMBERS.iter().chain(&ENCLAVES) {
+    for name in ENCLAVES {
         empty_directory(&service.cluster.get_data_directory(name));
     }
     service.workspace.expect_success("recover task --force");
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "--take-over-stores").await;
+    service.run_operator_command("restore --take-over-stores");
+    wait_for_epoch(&mut service, 1).await;
+}
+
+/// Each aggregator reaches the store through a link in its own directory, as through a mount.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_mount_is_refused_and_a_replaced_directory_is_not() {
+    let mut service = Service::create(build_options(Backend::Cluster));
+    let shared = service.workspace.resolve("store");
+    fs::create_dir(&shared).unwrap();
+    let links = AGGREGATORS.map(|name| {
+        service
+            .cluster
+            .get_config_path(name)
+            .with_file_name("mount")
+    });
+    (links.iter()).for_each(|link| std::os::unix::fs::symlink(&shared, link).unwrap());
+    configure_directory(&service, &AGGREGATORS, Path::new("/proc/self/cwd/mount"));
+    service.start_nodes().await;
+
+    service.kill_nodes(&AGGREGATORS[2..]);
+    fs::remove_file(&links[2]).unwrap();
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 2, "does not name the directory").await;
+    // The other nodes clear each contest, which lasts 6 s.
+    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
+    assert_eq!(
+        fs::read_dir(links[2].join("binding"))
+            .ok()
+            .map(Iterator::count),
+        None
+    );
+    service.run_operator_command("close 1");
+    service.wait_for_outcome(1).await;
+
+    service.kill_nodes(&AGGREGATORS[1..]);
+    // The directory itself stays, so the node needs no restart.
+    for name in ["binding", "tokens"] {
+        fs::remove_dir_all(shared.join(name)).unwrap();
+    }
+    onesum_testing::wait_until("the directory is bound", || shared.join("binding").exists());
+    service.run_operator_command("close 2");
+    service.wait_for_outcome(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_does_not_return_the_task_to_a_removed_store() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    save_etcd_ledger(&service);
+    service.workspace.expect_success("add-store task");
+    service.cluster.load_added_nodes().unwrap();
+    service.start_nodes().await;
+    service.run_operator_command("remove-store store-0");
+    service.run_operator_command("backup saved");
+
+    service.kill_nodes(&AGGREGATORS);
+    replace_etcd_ledger(&mut service);
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
+    service.expect_operator_failure("restore", "`onesum remove-store` removed it");
+    service.run_operator_command("restore saved");
+    service.start_nodes().await;
+    assert_store_names(&service, ["store-1", "store-2", "store-3"]).await;
 }
