@@ -18,8 +18,14 @@ impl Participant {
             .update_privacy_budget(max_zcdp, dishonest_share)?)
     }
 
+    /// Lets a directory that was copied or restored spend its budget again, although it may lack rounds.
+    /// Call it on a decision of the user or the operator, never at every launch.
+    pub fn renew_privacy_budget(&self) -> Result<(), OnesumError> {
+        Ok(self.open_device()?.renew_privacy_budget()?)
+    }
+
     /// Returns the zCDP of the rounds that the device has prepared an upload for. It is infinite if
-    /// one had no noise.
+    /// one had no noise, or if the directory was restored and its budget not renewed.
     pub fn get_spent_zcdp(&self) -> Result<f64, OnesumError> {
         Ok(self.open_device()?.compute_spent_privacy()?.zcdp)
     }

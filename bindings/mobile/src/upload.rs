@@ -58,6 +58,10 @@ pub struct UploadInfo {
     /// Whether the update was scaled down to the task's `normBound`. Never send this to a server.
     #[uniffi(default = false)]
     pub is_clipped: bool,
+    /// Whether the upload holds zero with noise, because its tensors were in another round. Never send
+    /// this to a server.
+    #[uniffi(default = false)]
+    pub is_repeated: bool,
 }
 
 #[uniffi::export]
@@ -101,6 +105,15 @@ impl Participant {
             let Some(Record { state, is_clipped }) = self.read_record(round)? else {
                 continue;
             };
+            let entry_digest = match &state {
+                State::Pending(ticket) => Some(ticket.entry.digest()),
+                State::Saved(receipt) => Some(receipt.statement.entry_digest),
+                State::Refused(..) => None,
+            };
+            let is_repeated = match entry_digest {
+                Some(digest) => self.open_device()?.load_history()?.is_repeated(digest),
+                None => false,
+            };
             let status = match state {
                 State::Pending(_) => UploadStatus::Pending,
                 State::Saved(_) => UploadStatus::Saved,
@@ -111,6 +124,7 @@ impl Participant {
                 round: round.0,
                 status,
                 is_clipped,
+                is_repeated,
             });
         }
         Ok(uploads)

@@ -6,6 +6,7 @@ mod confirmation;
 mod download;
 mod epochs;
 mod model;
+mod privacy;
 mod setup;
 #[path = "../support/mod.rs"]
 mod support;
@@ -51,10 +52,11 @@ impl App {
     }
 
     fn create_with_size(element_count: usize) -> Self {
-        let (directory, schema) = (
-            TempDir::new().unwrap(),
-            support::build_schema(element_count),
-        );
+        Self::create_with_schema(support::build_schema(element_count))
+    }
+
+    fn create_with_schema(schema: onesum_tensors::Schema) -> Self {
+        let directory = TempDir::new().unwrap();
         let fixture = support::create_fixture(&schema);
         let config = support::build_config(directory.path(), &fixture.trust, &schema);
         Self {

@@ -281,7 +281,8 @@ fn assert_status(app: &App, status: UploadStatus) {
         Ok(vec![UploadInfo {
             round,
             status,
-            is_clipped: false
+            is_clipped: false,
+            is_repeated: false,
         }])
     );
 }
