@@ -105,19 +105,16 @@ impl Validation {
         self.query_meter.measure_call(call).await
     }
 
-    /// Fetches the replies that a valid upload needs, and stops at a failure.
+    /// Returns the replies that a valid upload needs, or none after a failure.
     async fn prefetch_replies(
         &self,
         queries: &[ValidationQuery; REPLICA_COUNT],
     ) -> Vec<IndexedReply> {
-        let (mut replies, mut asked_indexes) = (Vec::new(), Vec::new());
-        while replies.len() < REQUIRED_PASS_COUNT
-            && let Ok(reply) = self.fetch_reply(queries, &asked_indexes).await
-        {
-            asked_indexes.push(reply.0);
-            replies.push(reply);
-        }
-        replies
+        let select_query = |replica_index| &queries[usize::from(replica_index)];
+        let call = self.quorum.fetch_validation_reply_pair(select_query);
+        let replies: Result<[_; REQUIRED_PASS_COUNT], _> =
+            self.query_meter.measure_call(call).await;
+        replies.map(Vec::from).unwrap_or_default()
     }
 
     /// Reports the replicas whose replies contradict the verdict.

@@ -389,3 +389,13 @@ async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
     drop(uploads);
     assert_eq!(admission.compute_window_size(), 40);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_verdict_after_the_close_is_explained_by_the_discarded_queue() {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
+    advance(Duration::from_secs(3)).await;
+    uploads[20..].iter().for_each(WindowGuard::abandon_upload);
+    uploads.clear();
+    assert_eq!(admission.compute_window_size(), MIN_WINDOW_SIZE);
+}

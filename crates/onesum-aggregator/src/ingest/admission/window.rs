@@ -43,6 +43,7 @@ pub(super) struct Window {
     /// The upload of the latest late verdict, and the time of that verdict.
     last_late_verdict: Option<(PendingUpload, Instant)>,
     verdict_count: usize,
+    abandoned_count: usize,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
@@ -52,6 +53,7 @@ pub(super) struct Window {
 struct PendingUpload {
     completed_at: Instant,
     earlier_verdict_count: usize,
+    earlier_abandoned_count: usize,
 }
 
 impl Window {
@@ -66,6 +68,7 @@ impl Window {
             expired_verdict_at: None,
             last_late_verdict: None,
             verdict_count: 0,
+            abandoned_count: 0,
             next_id: 0,
             last_retry_at: Instant::now(),
         }
@@ -105,6 +108,7 @@ impl Window {
         let upload = PendingUpload {
             completed_at: Instant::now(),
             earlier_verdict_count: self.verdict_count,
+            earlier_abandoned_count: self.abandoned_count,
         };
         self.pending.insert(self.next_id, upload);
         self.next_id
@@ -118,7 +122,9 @@ impl Window {
         };
         let latency = upload.completed_at.elapsed();
         self.verdict_count += 1;
-        let upload_count = self.pending.len() + self.verdict_count - upload.earlier_verdict_count;
+        let upload_count = self.pending.len()
+            + (self.verdict_count - upload.earlier_verdict_count)
+            + (self.abandoned_count - upload.earlier_abandoned_count);
         if let Some(peak_count) = self.target.record_verdict(latency, upload_count) {
             // The window shrank without need.
             self.capacity = self.capacity.max(peak_count);
@@ -150,6 +156,7 @@ impl Window {
         let Some(upload) = self.pending.remove(&id) else {
             return;
         };
+        self.abandoned_count += 1;
         let wait = upload.completed_at.elapsed();
         let capacity = self.measure_capacity_since(upload);
         if wait >= MIN_QUEUED_VALIDATION_TIME && self.pending.len() > capacity.max(MIN_WINDOW_SIZE)

@@ -15,6 +15,6 @@ pub(crate) type SharedQuery = Arc<Mutex<Option<StartedQuery>>>;
 pub(crate) struct StartedQuery {
     /// By replica index.
     pub queries: Arc<[ValidationQuery; REPLICA_COUNT]>,
-    /// Those of different replicas, as many as an upload needs unless a query failed.
+    /// Those of different replicas, as many as an upload needs, or none if a query failed.
     pub replies: AbortOnDropHandle<Vec<IndexedReply>>,
 }
