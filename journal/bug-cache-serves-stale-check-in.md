@@ -6,9 +6,11 @@
 
 **Cause.** Requests get an expired reply while one of them refreshes it, and that refresh waited for nginx's default of 60 s.
 
-**Fix.** The refresh of a check-in times out after 2 s, and the error replaces the reply. Those replies also have a zone of their own that drops them when they are unused, since one could be an hour old after a quiet period.
-Never serving an expired reply would send the origin every request that arrives during a refresh, which grows with the fleet.
+**Fix.** The key of a check-in includes the current second, so there is no expired entry to serve, and requests still share one fetch. That fetch times out after 2 s.
 
-**Test.** `a_cache_stops_serving_a_check_in_once_its_origin_is_silent`. The quiet period has none.
+The first attempt had only the timeout, and relied on the error to replace the reply. [That failed](bug-busy-cache-serves-stale-check-in.md) in nginx's first minute.
+Turning `proxy_cache_use_stale` off would send the origin every request that arrives during a refresh, which grows with the fleet.
 
-**Cost.** An origin that takes over 2 s sends devices to the aggregators. A reply can still be about 5 s old, and about 12 s after a quiet period, by nginx's timers.
+**Test.** `a_cache_stops_serving_a_check_in_once_its_origin_is_silent`.
+
+**Cost.** A request that arrives during a fetch waits for nginx's next look at the lock, 500 ms later. An origin that takes over 2 s sends devices to the aggregators.

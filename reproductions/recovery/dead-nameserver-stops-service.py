@@ -1,4 +1,4 @@
-"""With DNS names, aggregators that restart become ready while the first of two nameservers is silent.
+"""With DNS names, aggregators that restart become ready, and commands succeed, while the first of two nameservers is silent.
 
 The deployment is that of deploy/kubernetes/hosts.toml. The resolver moves to the second nameserver after its default 5 s, but a
 node's connect timeout of 3 s includes the lookup. With --control, the silent nameserver is the second. Needs root.
@@ -30,9 +30,11 @@ def test_nameserver():
         for index in range(3):
             cluster.delete_pod(f"aggregator-{index}")
             cluster.create_pod(f"aggregator-{index}")
-        if wait_until(lambda: cluster.fetch("/readyz")[0] == 200, 60):
-            return expected, expected
-        return expected, f"names resolve, but /readyz answers {cluster.fetch('/readyz')}"
+        if not wait_until(lambda: cluster.fetch("/readyz")[0] == 200, 60):
+            return expected, f"names resolve, but /readyz answers {cluster.fetch('/readyz')}"
+        commands = [["revoke", "0" * 32], ["backup", cluster.root / "saved"]]
+        failures = [command[0] for command in commands if cluster.run_admin(*command).returncode]
+        return "failed commands: []", f"failed commands: {failures}"
 
 
 enter_namespaces()

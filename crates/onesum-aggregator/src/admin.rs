@@ -285,6 +285,7 @@ impl Admin {
         enclave_urls: &[Url; REPLICA_COUNT],
         tls: &ClientTls,
     ) -> Result<Quorum, AggregatorError> {
+        onesum_transport::resolve_url_names(enclave_urls).await;
         Ok(Quorum::connect(
             self.read_trust().await?,
             enclave_urls,

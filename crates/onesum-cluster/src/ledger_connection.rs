@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -114,9 +114,14 @@ impl Deployment {
     fn read_ledger_config(&self) -> Result<(LedgerConfig, ClientTls), ClusterError> {
         let (config, directory) = self.read_aggregator_config()?;
         let ledger = match config.ledger {
-            LedgerConfig::Sqlite { path } => LedgerConfig::Sqlite {
-                path: directory.join(path),
-            },
+            LedgerConfig::Sqlite { path } => {
+                let path = directory.join(path);
+                if let Some((user, group)) = find_node_owner(&directory)? {
+                    create_missing_file(&path, user, group)
+                        .map_err(files::map_io_error("create", &path))?;
+                }
+                LedgerConfig::Sqlite { path }
+            }
             etcd @ LedgerConfig::Etcd { .. } => etcd,
         };
         let tls = ClientTls {
@@ -164,15 +169,32 @@ impl Deployment {
             .filter(|node| node.role == role && ports::check_ports(node).is_ok())
             .map(|node| {
                 let mut command = build_node_command(&self.directory, program, &node)?;
-                // The node's own user could not replace the files that it created as root.
-                if geteuid().is_root() {
-                    let directory = self.directory.join(&node.name);
-                    let owner =
-                        (directory.metadata()).map_err(files::map_io_error("read", &directory))?;
-                    command.uid(owner.uid()).gid(owner.gid());
+                if let Some((user, group)) = find_node_owner(&self.directory.join(&node.name))? {
+                    command.uid(user).gid(group);
                 }
                 Ok((node.name, NodeProcess::spawn(command)?))
             })
             .collect()
     }
+}
+
+/// Returns the user and group of the node in `directory`, if root runs this command for another user.
+/// That user could not replace a file that root has created.
+fn find_node_owner(directory: &Path) -> Result<Option<(u32, u32)>, ClusterError> {
+    let owner = (directory.metadata()).map_err(files::map_io_error("read", directory))?;
+    Ok((geteuid().is_root() && owner.uid() != 0).then(|| (owner.uid(), owner.gid())))
+}
+
+/// Creates an empty file and its parents, as far as they are missing. SQLite takes that file for a new
+/// database, and gives its own files the same owner.
+fn create_missing_file(path: &Path, user: u32, group: u32) -> io::Result<()> {
+    let missing_paths = Vec::from_iter(path.ancestors().take_while(|path| !path.exists()));
+    for &missing_path in missing_paths.iter().rev() {
+        match missing_path == path {
+            true => drop(File::create_new(path)?),
+            false => std::fs::create_dir(missing_path)?,
+        }
+        chown(missing_path, Some(user), Some(group))?;
+    }
+    Ok(())
 }

@@ -18,6 +18,7 @@ use crate::{ClusterError, Deployment, Role, layout};
 impl Deployment {
     /// Generates the next receipt key, unless one is staged, and adds it to the trust file.
     pub fn stage_receipt_key(&mut self) -> Result<Vec<PathBuf>, ClusterError> {
+        self.require_current_release()?;
         let path = self.get_staged_key_path();
         if !path.exists() {
             files::write_new_file(&path, SigningKey::generate().to_file_bytes(), Mode::Secret)?;
@@ -32,6 +33,7 @@ impl Deployment {
     /// Makes the staged receipt key that of every aggregator. The trust file keeps the old public
     /// key, so old receipts stay valid. The challenge key, which the same hosts held, is replaced too.
     pub fn activate_receipt_key(&mut self) -> Result<Vec<PathBuf>, ClusterError> {
+        self.require_current_release()?;
         let staged_path = self.get_staged_key_path();
         let key = staged_path.exists().then(|| files::read_key(&staged_path));
         let key = key

@@ -54,6 +54,7 @@ pub async fn supervise(
         cluster,
         histories: BTreeMap::new(),
         written_entries: Vec::new(),
+        last_maintenance: Instant::now(),
     };
     supervisor.remove_process_list();
     let result = shutdown.run_until_cancelled(supervisor.run(on_ready)).await;
@@ -66,6 +67,7 @@ struct Supervisor {
     cluster: Cluster,
     histories: BTreeMap<String, NodeHistory>,
     written_entries: Vec<ProcessEntry>,
+    last_maintenance: Instant,
 }
 
 struct NodeHistory {
@@ -84,20 +86,21 @@ impl Supervisor {
         self.write_process_list()?;
         on_ready(&self.written_entries);
 
-        let mut last_maintenance = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
             self.restart_exited_nodes();
-            // A full disk or a mistyped manifest must not stop nodes that work.
-            let mut result = self.write_process_list();
-            if last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
-                last_maintenance = Instant::now();
-                result = result
-                    .and(self.rotate_logs())
-                    .and(self.cluster.load_added_nodes());
-                if let Err(error) = result {
-                    tracing::warn!("{error}");
-                }
+            let result = self.write_process_list();
+            self.run_maintenance_if_due(result);
+        }
+    }
+
+    /// Logs the error of `result` too. A full disk or a mistyped manifest must not stop nodes that work.
+    fn run_maintenance_if_due(&mut self, result: Result<(), ClusterError>) {
+        if self.last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
+            self.last_maintenance = Instant::now();
+            let result = (result.and(self.rotate_logs())).and(self.cluster.load_added_nodes());
+            if let Err(error) = result {
+                tracing::warn!("{error}");
             }
         }
     }
@@ -120,6 +123,8 @@ impl Supervisor {
     async fn wait_until_ready(&mut self) -> Result<(), ClusterError> {
         let mut last_log_time = Instant::now();
         loop {
+            // This wait can be long, and can need an added node.
+            self.run_maintenance_if_due(Ok(()));
             self.restart_exited_nodes();
             let (failing, starting): (Vec<&Node>, Vec<&Node>) = (self.cluster.get_nodes().iter())
                 .partition(|node| {

@@ -34,6 +34,14 @@ pub async fn resolve_name(name: String) -> io::Result<std::vec::IntoIter<SocketA
     Ok(addresses.into_iter())
 }
 
+/// Waits for the lookup of each URL's name, so that the first connection has an answer. A command
+/// needs this, since it does not repeat its calls. Those calls report a name that has none.
+pub async fn resolve_url_names(urls: impl IntoIterator<Item = impl AsRef<str>>) {
+    let names = (urls.into_iter())
+        .filter_map(|url| Some(reqwest::Url::parse(url.as_ref()).ok()?.domain()?.to_owned()));
+    futures::future::join_all(names.map(resolve_name)).await;
+}
+
 /// [`resolve_name`] for `reqwest`.
 pub(crate) struct ReqwestResolver;
 

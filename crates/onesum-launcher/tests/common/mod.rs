@@ -111,6 +111,11 @@ impl Cluster {
 
     pub async fn start_replica(&mut self, index: usize) {
         let (config, shutdown) = (&self.configs[index], CancellationToken::new());
+        // Another test's fork holds a copy of an earlier listener until it executes its enclave.
+        wait_until_async("nothing listens on the launcher's address", async || {
+            std::net::TcpStream::connect(config.server.listen).is_err()
+        })
+        .await;
         let task = tokio::spawn(run_launcher(config.clone(), shutdown.clone()));
         wait_until_async("the launcher has started or failed", async || {
             config.pid_file.exists() || task.is_finished()

@@ -110,6 +110,26 @@ fn restarts_no_node_that_was_removed_from_the_manifest() {
 }
 
 #[test]
+fn starts_an_added_node_while_it_waits_for_readiness() {
+    let workspace = Workspace::with_deployment("--aggregators 1");
+    let manifest = workspace.read_text("task/nodes.toml");
+    let tables = (manifest.split("[[node]]")).filter(|table| !table.contains("enclave-3"));
+    workspace.write_file("task/nodes.toml", Vec::from_iter(tables).join("[[node]]"));
+    let mut supervisor = workspace.start_supervisor("task");
+    wait_until("the nodes have started", || {
+        workspace.resolve("task/logs/aggregator-0.log").exists()
+    });
+    // The first start needs all four replicas.
+    workspace.write_file("nodes.toml", manifest);
+    fs::rename(
+        workspace.resolve("nodes.toml"),
+        workspace.resolve("task/nodes.toml"),
+    )
+    .unwrap();
+    assert_eq!(supervisor.wait_until_ready().len(), 5);
+}
+
+#[test]
 fn killed_supervisor_leaves_nothing_and_can_start_again() {
     let workspace = Workspace::with_deployment("--backend cluster --aggregators 1");
     let mut supervisor = workspace.start_supervisor("task");

@@ -256,14 +256,17 @@ async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
     .await;
 
     service.cluster.pause(AGGREGATORS[0]).unwrap();
-    let pause_time = Instant::now();
-    // Every request gets the expired reply until the one that refreshes it has failed.
-    wait_until_async("the refresh has failed", async || {
+    wait_until_async("the reply has expired", async || {
         fetch_status().await != 200
     })
     .await;
-    // The default timeout of nginx is twice this.
-    assert!(pause_time.elapsed() < Duration::from_secs(30));
+    // Requests that overlap further refreshes must not get it either.
+    let fetch_later = async |index| {
+        tokio::time::sleep(Duration::from_millis(250) * index).await;
+        fetch_status().await
+    };
+    let statuses = join_all((0..20).map(fetch_later)).await;
+    assert!(statuses.iter().all(|&status| status != 200), "{statuses:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -99,6 +99,8 @@ pub fn assert_commands_are_refused(workspace: &Workspace, extra_commands: &[&str
         &format!("repair {CONFIG_ARGUMENT}"),
         &format!("aggregator {CONFIG_ARGUMENT}"),
         "upgrade-enclave task --activate",
+        "rotate-receipt-key task",
+        "rotate-receipt-key task --activate",
         "add-aggregator task",
         "recover task --force",
     ];
