@@ -14,7 +14,7 @@ Everything else that depended on the tensors had to go too:
 | It depended on them | Now |
 |---|---|
 | The time before the upload | The zero update is drawn for every update with noise. |
-| A lookup of the earlier receipt, without a named round | Only the very same noisy values count as a rerun. A round that has any attempt is taken at once. |
+| A lookup of the earlier receipt, without a named round | Only the very same noisy values count as a rerun. A round that has any attempt is taken at once, unless it has neither a receipt nor time left. |
 | A lookup after a named round has closed | Any attempt in that round causes it. |
 | `InconsistentModel`, if a server offers two models for one round | Zero is sent. |
 | `StaleUpdate`, for refused tensors that come with a new token | Zero is sent. |
@@ -25,4 +25,7 @@ budget on zero. Device files have version 5.
 **Test.** The three tests `with_noise_...` in the client's `repeated_tensors.rs` that concern a repetition failed before the fix. The Python test of a round with noise checks that 1,000 repeated updates leave only fresh noise of the
 right size in a real sum. The script that first showed it passed, and was then deleted.
 
-**What remains.** Tensors that a copy has refused are masked twice, which delays that one upload.
+**What remains.** Tensors that a copy has refused are masked twice, which delays that one upload. A new update without a named round gets `ConflictingUpdate` in the last seconds of a round that has
+the device's receipt, instead of waiting for the next: waiting only for new tensors would reveal them as new. It stays usable.
+
+A model-run test of the fix found that a rerun from the stored values reported `is_repeated` as false. `a_rerun_from_stored_values_learns_that_zero_was_sent` covers that.

@@ -6,7 +6,8 @@
 
 **Cause.** The history was reloaded only after a list of errors.
 
-**Fix.** It is reloaded after every error that precedes the upload. A round that another process has seen end is chosen again. With noise, the slower run takes the round of the new attempt, whatever its tensors.
+**Fix.** It is reloaded after every error that precedes the upload. A round that another process has seen end is chosen again. With noise, the slower run looks up the new attempt's receipt, whatever its tensors, and keeps its own error unless that receipt is for them.
+The first version took that attempt's round instead, and a model-run test got a false `ConflictingUpdate` from it.
 
 **Cost.** One more read of the device file after an error.
 

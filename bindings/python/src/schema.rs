@@ -168,6 +168,13 @@ impl Schema {
         metrics: Option<BTreeMap<String, f64>>,
     ) -> PyResult<EncodedUpdate> {
         let py = tensors.py();
+        // With noise, no weight is too large.
+        let has_noise = self.noise_multiplier() > 0.0;
+        let weight = if has_noise {
+            weight.min(u32::MAX.into())
+        } else {
+            weight
+        };
         let weight = u32::try_from(weight).map_err(|_| {
             let max_weight = self.max_weight();
             InvalidUpdateError::new_err(format!(

@@ -70,7 +70,16 @@ impl Client {
     pub async fn wait_for_upload_time(&self, selection: &Selection) -> Result<(), ClientError> {
         let round = selection.round;
         loop {
-            let schedule = (self.retry_during_outage(|| self.fetch_cached_schedule())).await?;
+            // Retries at a cache that has just failed could outlast the upload time.
+            let (aggregators, fetch) = (self.begin_operation().await?, |urls| {
+                self.fetch_schedule_from(urls)
+            });
+            let schedule = match self.fetch_through_caches(aggregators, false, fetch).await {
+                Err(error) if error.is_outage() => {
+                    (self.retry_during_outage(|| self.fetch_cached_schedule())).await?
+                }
+                result => result?,
+            };
             let is_open = schedule.open_round() >= round;
             let remaining = schedule.compute_upload_delay(selection);
             let delay = match is_open {

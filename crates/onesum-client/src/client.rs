@@ -1,6 +1,7 @@
 //! The asynchronous client. `check_in.rs`, `submit.rs`, `fetch.rs` and `trainer.rs` hold its operations.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode};
@@ -28,6 +29,8 @@ pub struct Client {
     pub(crate) latest_trust: LatestTrust,
     pub(crate) aggregators: Aggregators,
     caches: Option<Aggregators>,
+    /// Whether the last operation at the caches needed the aggregators, and those answered.
+    have_caches_failed: Arc<AtomicBool>,
     pub(crate) device: Option<Arc<dyn DeviceStore>>,
 }
 
@@ -85,6 +88,7 @@ impl Client {
             caches: (!options.download_urls.is_empty())
                 .then(|| create(options.download_urls.clone(), download_transport))
                 .transpose()?,
+            have_caches_failed: Arc::default(),
             latest_trust: LatestTrust::new(Arc::clone(&trust)),
             trust,
             device: None,
@@ -144,16 +148,39 @@ impl Client {
         aggregators: Aggregators,
         fetch: impl Fn(Aggregators) -> F,
     ) -> Result<T, ClientError> {
-        if let Some(caches) = &self.caches {
-            match fetch(aggregators.redirect_to(caches)).await {
-                Err(error) if !error.code().is_some_and(ErrorCode::is_retryable) => {}
-                Err(ClientError::RequestsFailed(_)) => {
-                    return fetch(aggregators.without_retries()).await;
-                }
-                result => return result,
+        let has_failed = self.have_caches_failed.load(Ordering::Relaxed);
+        self.fetch_through_caches(aggregators, !has_failed, fetch)
+            .await
+    }
+
+    /// Like [`Self::fetch_cacheable`]. Without `retries_caches`, each download URL is tried only once.
+    pub(crate) async fn fetch_through_caches<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        aggregators: Aggregators,
+        retries_caches: bool,
+        fetch: impl Fn(Aggregators) -> F,
+    ) -> Result<T, ClientError> {
+        let Some(caches) = &self.caches else {
+            return fetch(aggregators).await;
+        };
+        let caches = aggregators.redirect_to(caches);
+        let caches = if retries_caches {
+            caches
+        } else {
+            caches.without_retries()
+        };
+        let aggregators = match fetch(caches).await {
+            Err(error) if !error.code().is_some_and(ErrorCode::is_retryable) => aggregators,
+            Err(ClientError::RequestsFailed(_)) => aggregators.without_retries(),
+            result => {
+                self.have_caches_failed.store(false, Ordering::Relaxed);
+                return result;
             }
-        }
-        fetch(aggregators).await
+        };
+        let result = fetch(aggregators).await;
+        let is_outage = result.as_ref().is_err_and(ClientError::is_outage);
+        self.have_caches_failed.store(!is_outage, Ordering::Relaxed);
+        result
     }
 
     /// Repeats `operation` for `outage_timeout` while no URL gives it a usable reply. It is for a

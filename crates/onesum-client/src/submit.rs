@@ -93,10 +93,9 @@ impl Client {
         .await?;
         // The mutex only makes the update shareable with the preparing thread.
         let (update, is_clipped) = (Arc::new(Mutex::new(update)), checked.is_clipped);
-        let mut options = options.clone();
         let receipt = loop {
             let (writer, update) = (Arc::clone(&store), Arc::clone(&update));
-            match (client.prepare_checked(writer, update, checked, &history, &options)).await {
+            match (client.prepare_checked(writer, update, checked, &history, options)).await {
                 Ok(Preparation::Saved(receipt)) => break receipt,
                 Ok(Preparation::Prepared(upload)) => {
                     break client.send_upload(&upload, true).await?;
@@ -111,20 +110,28 @@ impl Client {
                     history = latest;
                     // It has drawn other noise, and its tensors must not decide the requests.
                     if checked.has_noise
+                        && options.round.is_none()
                         && history.find_rerun_attempt(&checked, None).is_none()
                         && let Some(last) = history.attempts().last()
                         && last.task_digest == client.get_latest_trust().task.digest()
                     {
-                        options.round.get_or_insert(last.round);
+                        let lookup = client.fetch_receipt(last.round, store.device().id()).await;
+                        let is_own = |receipt: &Receipt| {
+                            history.is_receipt_for(&receipt.statement, checked.identity)
+                        };
+                        break lookup.ok().flatten().filter(is_own).ok_or(error)?;
                     }
                 }
             }
         };
+        if checked.has_noise {
+            history = load_history(&store).await?;
+        }
         let entry_digest = receipt.statement.entry_digest;
         Ok(SubmitReport {
             receipt,
             is_clipped,
-            is_repeated: checked.has_noise && load_history(&store).await?.is_repeated(entry_digest),
+            is_repeated: history.is_repeated(entry_digest),
         })
     }
 
@@ -354,7 +361,8 @@ impl Client {
     /// Waits for a round that selects the device and has time for the upload. Fails if that round
     /// announces another model than `model_digest`, or still awaits one after `retry_timeout`.
     ///
-    /// A round that has an attempt in `history` is taken at once, since the submission may be its rerun.
+    /// A round that has an attempt in `history` is taken at once, since the submission may be its rerun,
+    /// unless it has neither a receipt nor time left.
     async fn choose_round(
         &self,
         device_id: DeviceId,
@@ -386,7 +394,11 @@ impl Client {
                     });
                 }
                 Some(requested) => requested == round,
-                None if has_attempt => true,
+                None if has_attempt => {
+                    let look_up = || self.fetch_receipt(round, device_id);
+                    open.has_time_for_upload(uplink)
+                        || self.retry_during_outage(look_up).await?.is_some()
+                }
                 None => {
                     open.has_time_for_upload(uplink) && (is_selected || !options.wait_for_selection)
                 }

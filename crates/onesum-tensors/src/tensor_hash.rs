@@ -10,7 +10,7 @@ const HASH_KEY_CONTEXT: &str = "onesum v1 tensor hash key";
 /// Elements hashed at a time: 16 BLAKE3 chunks, which fill the widest SIMD implementation.
 const BLOCK_LENGTH: usize = 2048;
 
-/// Returns `None` if every element is zero. The hash depends on neither the tensors' names, order and
+/// Returns `None` if every element is zero. The hash depends on neither the tensors' order and
 /// shapes, nor the width of their types, nor any tensor that is zero.
 pub(crate) fn hash_tensors(device_key: &SigningKey, tensors: &[&Tensor<'_>]) -> Option<Digest> {
     let key = Zeroizing::new(blake3::derive_key(HASH_KEY_CONTEXT, &*device_key.to_seed()));
@@ -24,9 +24,17 @@ pub(crate) fn hash_tensors(device_key: &SigningKey, tensors: &[&Tensor<'_>]) -> 
         Values::Int32(values) => hash_elements(&key, values, |value| i64::from(value) as u64),
         Values::Int64(values) => hash_elements(&key, values, |value| value as u64),
     };
-    let mut hashes: Vec<_> = tensors.iter().filter_map(hash_tensor).collect();
+    let mut hashes: Vec<_> = (tensors.iter())
+        .filter_map(|tensor| {
+            Some([
+                blake3::hash(tensor.name.as_bytes()).into(),
+                hash_tensor(tensor)?,
+            ])
+        })
+        .collect();
     hashes.sort_unstable();
-    (!hashes.is_empty()).then(|| blake3::keyed_hash(&key, hashes.as_flattened()).into())
+    (!hashes.is_empty())
+        .then(|| blake3::keyed_hash(&key, hashes.as_flattened().as_flattened()).into())
 }
 
 fn hash_elements<T: Copy>(
@@ -53,7 +61,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_nonzero_tensors_elements_change_the_hash() {
+    fn only_the_nonzero_tensors_names_and_elements_change_the_hash() {
         let key = SigningKey::generate();
         let hash = |tensors: &[Tensor<'_>]| hash_tensors(&key, &tensors.iter().collect::<Vec<_>>());
         let zeros = Tensor::new("c", [2], vec![0.0, -0.0]);
@@ -62,12 +70,15 @@ mod tests {
             Tensor::new("b", [1], vec![-3_i32]),
         ]);
         let mut tensors = [
-            Tensor::new("a", [1], vec![-3_i64]),
-            Tensor::new("b", [1, 2], vec![0.5, -0.0]),
+            Tensor::new("b", [1], vec![-3_i64]),
+            Tensor::new("a", [1, 2], vec![0.5, -0.0]),
             zeros.clone(),
         ];
         assert_eq!(hash(&tensors), expected);
-        tensors[0] = Tensor::new("a", [1], vec![3_i64]);
+        tensors[0].name = "c".into();
+        tensors[2].name = "b".into();
+        assert_ne!(hash(&tensors), expected);
+        tensors[0] = Tensor::new("b", [1], vec![3_i64]);
         assert_ne!(hash(&tensors), expected);
         assert_eq!(hash(&[zeros]), None);
     }

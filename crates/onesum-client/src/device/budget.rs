@@ -43,7 +43,7 @@ pub enum BudgetError {
         max_zcdp: f64,
     },
     #[error(
-        "the device file was copied or restored from a backup, so rounds that it does not record may have spent its privacy budget; nothing was sent. To spend the budget again, call renew_privacy_budget, or pass --renew-privacy-budget to `onesum submit` once"
+        "the device file was copied or restored from a backup, so rounds that it does not record may have spent a privacy budget; nothing was sent. To go on, set the budget again if there was one, and call renew_privacy_budget, or pass --renew-privacy-budget to `onesum submit` once"
     )]
     Restored,
 }

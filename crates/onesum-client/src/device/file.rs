@@ -386,9 +386,10 @@ impl<'a> LockedFile<'a> {
         }
         if let Some(budget) = privacy_budget {
             budget.admit_attempt(history, &attempt)?;
-            if generation.is_spending_unknown() {
-                return Err(BudgetError::Restored.into());
-            }
+        }
+        // A copy without a budget may be from before the original got one.
+        if attempt.zcdp.is_some() && generation.is_spending_unknown() {
+            return Err(BudgetError::Restored.into());
         }
         history.push(attempt)?;
         Ok(self.save_contents()?)

@@ -160,6 +160,27 @@ async fn a_cache_with_an_unready_origin_stops_neither_a_check_in_nor_a_result() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failed_cache_delays_neither_a_second_call_nor_an_upload() {
+    for fault in [
+        Fault::RefuseConnection,
+        Fault::Reject(ErrorCode::Unavailable, None),
+    ] {
+        let mock = Mock::new(1);
+        mock.inject_always("node9", fault);
+        serve_schedule(&mock);
+        let client = mock.build_cached_client();
+        check_in_without_training(&client, &mock).await;
+        let started_at = Instant::now();
+        let CheckIn::Selected(selection) = check_in_without_training(&client, &mock).await else {
+            panic!("expected a selection");
+        };
+        let client = mock.build_cached_client();
+        client.wait_for_upload_time(&selection).await.unwrap();
+        assert!(started_at.elapsed() < selection.deadline_in);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wait_leaves_a_cache_whose_origin_becomes_unready() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     let client = mock.build_cached_client();

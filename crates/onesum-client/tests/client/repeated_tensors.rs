@@ -264,6 +264,7 @@ fn with_noise_neither_another_model_nor_an_earlier_refusal_reveals_a_repetition(
         );
     }
     phone.begin_training();
+    phone.file.renew_privacy_budget().unwrap();
     for _ in 0..2 {
         assert!(prepare_update(&phone, 2, 0.2, 1).unwrap());
     }
@@ -324,4 +325,68 @@ async fn the_slower_of_two_overlapping_submissions_reports_the_receipt_and_not_t
             false => assert_eq!(slow_result.unwrap(), report),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_before_the_budget_sends_no_update_with_noise() {
+    let mut phone = Phone::new(2.0);
+    (phone
+        .submit_update(None, phone.encode_update(0.1, 50))
+        .await)
+        .unwrap();
+    phone.mock.close_round();
+    phone.replace_file_with_copy();
+    phone.begin_training();
+    let update = phone.encode_update(0.2, 50);
+    let error = phone.submit_update(None, update.clone()).await.unwrap_err();
+    assert!(error.to_string().contains("renew"), "{error}");
+    phone.file.renew_privacy_budget().unwrap();
+    phone.submit_update(None, update).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_from_stored_values_learns_that_zero_was_sent() {
+    let phone = Phone::new(2.0);
+    (phone
+        .submit_update(None, phone.encode_update(0.1, 50))
+        .await)
+        .unwrap();
+    phone.mock.close_round();
+    let update = phone.encode_update(0.1, 50);
+    let values = update.values.to_vec();
+    phone.submit_update(None, update).await.unwrap();
+    assert!(
+        phone
+            .submit_update(Some(2), values)
+            .await
+            .unwrap()
+            .is_repeated
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_noise_an_unsaved_attempt_does_not_put_an_update_into_a_round_without_time() {
+    let phone = Phone::new(2.0);
+    let round = phone.mock.fixture.derive_round(RoundNumber::FIRST);
+    prepare_upload(&phone.file, &round, &phone.encode_update(0.1, 50)).unwrap();
+    phone.mock.set_remaining_time(Duration::from_millis(500));
+    let report = phone
+        .submit_update(None, phone.encode_update(0.2, 50))
+        .await;
+    assert_eq!(report.unwrap().receipt.statement.round, RoundNumber(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overlapping_submission_of_other_tensors_keeps_its_own_error() {
+    let phone = Phone::new(2.0);
+    phone.mock.inject_once("/current", Fault::Hang);
+    let submit_value = |value| phone.submit_update(None, phone.encode_update(value, 50));
+    let (slow_result, ()) = tokio::join!(submit_value(0.1), async {
+        sleep(Duration::from_secs(1)).await;
+        submit_value(0.2).await.unwrap();
+        phone.mock.abort_round();
+        (phone.mock.state.lock().models).insert(RoundNumber(2), ModelDigest([1; 32]));
+    });
+    let is_wrong_model = matches!(slow_result, Err(ClientError::WrongModel { .. }));
+    assert!(is_wrong_model, "{slow_result:?}");
 }
