@@ -237,8 +237,8 @@ async fn requests_to_the_origin_of_a_cache_do_not_grow_with_the_phones() {
     assert!(!cache.read_log().unwrap().contains(&base_path));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
+/// Starts a cache of the first aggregator. Returns a function that fetches the status of `path` there.
+async fn start_cache_of(path: &str) -> (Service, impl AsyncFn() -> u16 + use<>) {
     let service = Service::start(InitOptions {
         tls: true,
         ..build_options(Backend::Local)
@@ -247,9 +247,22 @@ async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
     let origin_port = service.cluster.get_aggregator_urls()[0].port().unwrap();
     let cache = Cache::start(service.cluster.get_directory(), origin_port, 1).unwrap();
     let trust = service.cluster.get_trust();
-    let url = (cache.url).join(&(trust.build_base_path().unwrap() + CHECK_IN_PATH));
-    let (http, url) = (build_http_client(trust), url.unwrap());
-    let fetch_status = async || http.get(url.clone()).send().await.unwrap().status();
+    let (http, path) = (
+        build_http_client(trust),
+        trust.build_base_path().unwrap() + path,
+    );
+    let fetch_status = async move || {
+        // The whole cache must move here, since dropping it stops nginx.
+        let cache = &cache;
+        let request = http.get(cache.url.join(&path).unwrap());
+        request.send().await.unwrap().status().as_u16()
+    };
+    (service, fetch_status)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
+    let (service, fetch_status) = start_cache_of(CHECK_IN_PATH).await;
     wait_until_async("the cache has a check-in", async || {
         fetch_status().await == 200
     })
@@ -267,6 +280,23 @@ async fn a_cache_stops_serving_a_check_in_once_its_origin_is_silent() {
     };
     let statuses = join_all((0..20).map(fetch_later)).await;
     assert!(statuses.iter().all(|&status| status != 200), "{statuses:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_stops_calling_an_outcome_pending_once_its_origin_is_silent() {
+    let (service, fetch_status) = start_cache_of("/rounds/1/outcome").await;
+    wait_until_async("the cache has the reply", async || {
+        fetch_status().await == 404
+    })
+    .await;
+    service.cluster.pause(AGGREGATORS[0]).unwrap();
+    let pause_time = Instant::now();
+    wait_until_async("the refresh has failed", async || {
+        fetch_status().await != 404
+    })
+    .await;
+    // The default timeout of nginx is 60 s.
+    assert!(pause_time.elapsed() < Duration::from_secs(55));
 }
 
 #[tokio::test(flavor = "multi_thread")]
