@@ -8,12 +8,12 @@ After a recovery that loses commands, two counts are of different commands.
 
 ## Design
 
-- **Order.** Each device's record holds the version of its latest decision: the epoch, and a sequence number. A merge keeps the larger, so it is
-  commutative and can be repeated. `backup` merges too, and fails if that would change a device.
+- **Order.** Each device's record holds the version of its latest decision: the epoch, and a sequence number. A merge keeps the larger, or the revocation
+  if [epoch and sequence disagree](bug-forked-epoch-undoes-revocation.md). It is commutative and can be repeated. `backup` merges too, and fails if that would change a device.
 - **Completeness.** The lineage, and so the mark, holds the last sequence number of *each* epoch. Within an epoch a command is confirmed only on a ledger that has
   all earlier ones, so one number describes a prefix. No epoch's number stands for another's.
 - **The sequence** is one more than any that the ledger knows, and at least the Unix time in microseconds. The clock decides only where nothing else can:
-  between two copies of a deployment in one epoch, and between a command that failed and the one that follows a rollback. The model test draws its clock at random.
+  between two copies of a deployment in one epoch, and between a command that failed and the one that follows a rollback. Half of the model's seeds draw the clock at random.
 - **Concurrent writers.** Each raises `decision-clock` and then requires it unchanged, so the order of writes is that of versions.
 - **Earlier builds.** `migrate` gives every record a version below all new ones. Where the order is unknown, the revocation wins.
 
@@ -36,7 +36,7 @@ A transaction holds 41 to 61 devices instead of 63, and one more condition. `mig
 ## What remains
 
 Release 0.2.0 recorded neither a count nor a reinstatement, so a device that its backup lists and its ledger lacks may be either. `backup` then asks the operator,
-and `restore` revokes the device. The same holds for 0.3.0 if the ledger was adopted or is not the one that had the reinstatement, and for a reinstatement by the first build of 0.4.0 from before a recovery.
+and `restore` revokes the device. The same holds for 0.3.0 if the ledger was adopted, or if neither it nor the restored backup had the reinstatement, and for a reinstatement by the first build of 0.4.0 from before a recovery.
 
 ## Tests
 

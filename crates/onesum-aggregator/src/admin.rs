@@ -125,7 +125,7 @@ impl Admin {
     /// Returns the revoked devices, in ascending order.
     pub async fn list_revoked_devices(&self) -> Result<Vec<DeviceId>, AggregatorError> {
         (self.read_head().await?).ok_or(AggregatorError::EmptyLedger)?;
-        read_revoked_devices(&*self.ledger, "").await
+        read_revoked_devices(&*self.ledger).await
     }
 
     /// Returns the round that takes uploads.

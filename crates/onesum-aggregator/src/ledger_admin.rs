@@ -12,8 +12,9 @@ use onesum_storage::{BlobStore, CommitStatus, Ledger, StoreId};
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
-    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_epoch_start, merge_decisions,
-    read_latest_version, read_revoked_devices, write_command,
+    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_epoch_start,
+    has_uncounted_merge, merge_decisions, read_decisions, read_latest_version, read_shards,
+    set_uncounted_merge, write_command,
 };
 use crate::recovery::{History, LedgerMarks, LostRevocations};
 
@@ -114,35 +115,48 @@ impl LedgerAdmin {
         lost_revocations: LostRevocations,
     ) -> Result<bool> {
         self.initialize_ledger(round_duration).await?;
-        let (old_decisions, decisions) = merge_decisions(&*self.ledger, saved_decisions).await?;
-        let (old_commands, commands) = self.merge_commands(saved_commands).await?;
+        let old_commands = self.require_head().await?.get_lineage().commands;
+        let mut commands = old_commands.clone();
+        commands.merge(saved_commands);
+        let old_decisions = read_decisions(&*self.ledger).await?;
+        let decisions = old_decisions.merge(saved_decisions);
+        // No history may stand for two sets of devices, or a later restore would take one for the other.
+        let devices = decisions.list_revoked_devices();
+        if (commands == old_commands && devices != old_decisions.list_revoked_devices())
+            || (commands == *saved_commands && devices != saved_decisions.list_revoked_devices())
+        {
+            set_uncounted_merge(&*self.ledger, true).await?;
+        }
+        if decisions != old_decisions {
+            merge_decisions(&*self.ledger, saved_decisions).await?;
+        }
+        self.merge_commands(saved_commands).await?;
         let adoption = (self.marks).adopt_ledger(saved_commands.uncounted_digest, lost_revocations);
         let is_adopted = adoption.await?;
 
-        // No history may stand for two sets of devices, or a later restore would take one for the other.
-        let devices = decisions.list_revoked_devices();
         let adopted_commands = self.require_head().await?.get_lineage().commands;
-        let is_history_reused = (lost_revocations == LostRevocations::Accept
-            && commands.count_lost_commands(&adopted_commands) > 0)
-            || (commands == old_commands && devices != old_decisions.list_revoked_devices())
-            || (commands == *saved_commands && devices != saved_decisions.list_revoked_devices());
-        while is_history_reused && !self.confirm_revocations(&[], true).await? {}
+        let has_accepted_loss = lost_revocations == LostRevocations::Accept
+            && commands.count_lost_commands(&adopted_commands) > 0;
+        if has_accepted_loss || has_uncounted_merge(&*self.ledger).await? {
+            while !self.confirm_revocations(&[], true).await? {}
+            set_uncounted_merge(&*self.ledger, false).await?;
+        }
         Ok(is_adopted)
     }
 
-    /// Adds `saved` to the ledger's commands, and returns those before and after that.
-    async fn merge_commands(
-        &self,
-        saved: &CommandHistory,
-    ) -> Result<(CommandHistory, CommandHistory)> {
+    /// Adds `saved` to the ledger's commands.
+    async fn merge_commands(&self, saved: &CommandHistory) -> Result<()> {
         loop {
             let head = self.require_head().await?;
-            let (old, mut lineage) = (head.get_lineage(), head.get_lineage());
+            let mut lineage = head.get_lineage();
             lineage.commands.merge(saved);
-            let change = head.build_lineage_change(lineage.clone());
-            if lineage == old || self.ledger.commit(change).await? != CommitStatus::Conflict {
-                return Ok((old.commands, lineage.commands));
+            if lineage == head.get_lineage() {
+                return Ok(());
             }
+            let _read_back = self
+                .ledger
+                .commit(head.build_lineage_change(lineage))
+                .await?;
         }
     }
 
@@ -231,7 +245,7 @@ impl LedgerAdmin {
         latest: DecisionVersion,
         commands: &CommandHistory,
     ) -> DecisionVersion {
-        (latest.max(commands.find_last_version()))
+        (latest.join(commands.find_last_version()))
             .advance_to(self.trust.task.recovery_count(), (self.wall_clock)())
     }
 
@@ -241,7 +255,8 @@ impl LedgerAdmin {
         // Counting on a ledger that has lost a command would hide that loss.
         let marks = self.marks.fetch_marks().await?;
         let head = self.marks.reconcile_ledger(&marks).await?;
-        let revoked = read_revoked_devices(&*self.ledger, "").await?;
+        let first_bytes = device_ids.iter().map(|device_id| device_id.0[0]).collect();
+        let revoked = read_shards(&*self.ledger, first_bytes).await?;
         if (device_ids.iter()).any(|id| revoked.binary_search(id).is_ok() != is_revoked) {
             return Ok(false);
         }

@@ -10,7 +10,7 @@ use onesum_protocol::{
 use onesum_storage::{BlobName, StoreChanges, StoreId};
 
 use crate::blobs::{RESULTS, parse_round};
-use crate::ledger::{CommandHistory, Decision, DecisionVersion, Decisions, Retention};
+use crate::ledger::{Baseline, CommandHistory, Decision, DecisionVersion, Decisions, Retention};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BackupManifest {
@@ -123,7 +123,13 @@ impl BackupManifest {
         let old = (BackupManifestV1::from_bytes(bytes).map(|fields| BackupManifestV2(fields, 0)))
             .or_else(|_| BackupManifestV2::from_bytes(bytes));
         if let Ok(old) = old {
-            return Ok(Self::from_version_2(old, Vec::new()));
+            let mut manifest = Self::from_version_2(old, Vec::new());
+            let command_count = manifest.commands.migrated_count;
+            manifest.decisions.unverified_baseline = Some(Baseline {
+                version: DecisionVersion::from_command_count(manifest.pending_round, command_count),
+                shards: (0..=u8::MAX).collect(),
+            });
+            return Ok(manifest);
         }
         let (document, digest) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
         let manifest = (BackupManifestV3::from_bytes(document).map(Self::from))

@@ -17,7 +17,7 @@ use super::decisions::{Baseline, Decision, DecisionVersion, Decisions};
 use super::head::{Head, require_unchanged};
 use super::keys;
 use super::records::Lineage;
-use super::revocations::{read_shard_versions, write_fence};
+use super::revocations::{map_shards, read_shard_versions, write_fence};
 use super::versioned::Versioned;
 use crate::error::Result;
 
@@ -33,27 +33,66 @@ impl Document for DecisionClock {
     const MAGIC: [u8; 4] = *b"1SLE";
 }
 
-/// Reads all decisions from one snapshot.
+/// Reads every decision that was written before this call, or a later one of its device.
 pub(crate) async fn read_decisions(ledger: &dyn Ledger) -> Result<Decisions> {
-    let prefixes = [
-        keys::DECISION_CLOCK,
-        keys::REINSTATED_PREFIX,
-        keys::REVOKED_PREFIX,
-    ];
-    let mut decisions = Decisions::default();
-    for record in ledger.read_snapshot(&prefixes).await?.records {
-        if record.key == keys::DECISION_CLOCK {
-            decisions.baseline = Versioned::<DecisionClock>::decode(&record)?.value.baseline;
-        } else if let Some((device_id, is_revoked)) = parse_device_key(&record) {
+    let mut decisions = Decisions {
+        baseline: (read_clock(ledger).await?).and_then(|clock| clock.value.baseline),
+        ..Decisions::default()
+    };
+    let first_bytes = read_shard_versions(ledger).await?.into_keys();
+    let read_shard = async |first_byte| {
+        let records = read_device_records(ledger, first_byte).await?;
+        let decode = |(device_id, is_revoked, record)| {
             let version = Versioned::decode(&record)?.value;
-            let decision = Decision {
-                version,
-                is_revoked,
-            };
-            decisions.devices.insert(device_id, decision);
-        }
-    }
+            Ok((
+                device_id,
+                Decision {
+                    version,
+                    is_revoked,
+                },
+            ))
+        };
+        records.into_iter().map(decode).collect::<Result<Vec<_>>>()
+    };
+    (decisions.devices).extend(
+        map_shards(first_bytes, &read_shard)
+            .await?
+            .into_iter()
+            .flatten(),
+    );
     Ok(decisions)
+}
+
+/// Reads one shard from one snapshot: the reinstatements, and then the revocations, which are `true`.
+async fn read_device_records(
+    ledger: &dyn Ledger,
+    first_byte: u8,
+) -> Result<Vec<(DeviceId, bool, Record)>> {
+    let [reinstated, revoked] =
+        [keys::REINSTATED_PREFIX, keys::REVOKED_PREFIX].map(|one| format!("{one}{first_byte:02x}"));
+    let records = ledger
+        .read_snapshot(&[&reinstated, &revoked])
+        .await?
+        .records;
+    let parse = |record: Record| {
+        let (device_id, is_revoked) = parse_device_key(&record)?;
+        Some((device_id, is_revoked, record))
+    };
+    Ok(records.into_iter().filter_map(parse).collect())
+}
+
+/// Whether a restore has changed devices, and has yet to count that as a command.
+pub(crate) async fn has_uncounted_merge(ledger: &dyn Ledger) -> Result<bool> {
+    Ok(ledger.get(keys::UNCOUNTED_MERGE).await?.is_some())
+}
+
+pub(crate) async fn set_uncounted_merge(ledger: &dyn Ledger, is_set: bool) -> Result<()> {
+    let change = match is_set {
+        true => Transaction::new().put(keys::UNCOUNTED_MERGE, Bytes::new()),
+        false => Transaction::new().delete(keys::UNCOUNTED_MERGE),
+    };
+    let _unconditional = ledger.commit(change).await?;
+    Ok(())
 }
 
 /// Returns a version that no decision in the ledger exceeds.
@@ -93,21 +132,13 @@ pub(crate) async fn write_command(
     write_fence(ledger).await
 }
 
-/// Gives the ledger each decision of `saved` that is later than its own. Returns the ledger's
-/// decisions before and after that.
-pub(crate) async fn merge_decisions(
-    ledger: &dyn Ledger,
-    saved: &Decisions,
-) -> Result<(Decisions, Decisions)> {
-    let original = read_decisions(ledger).await?;
-    if original.merge(saved) == original {
-        return Ok((original.clone(), original));
-    }
+/// Gives the ledger each decision of `saved` that is later than its own.
+pub(crate) async fn merge_decisions(ledger: &dyn Ledger, saved: &Decisions) -> Result<()> {
     let versions = saved.devices.values().map(|decision| decision.version);
-    let latest = versions.max().unwrap_or_default();
+    let latest = versions.fold(Default::default(), DecisionVersion::join);
     loop {
         let (transaction, _) =
-            raise_clock(ledger, |clock| clock.latest = clock.latest.max(latest)).await?;
+            raise_clock(ledger, |clock| clock.latest = clock.latest.join(latest)).await?;
         let CommitStatus::Applied(version) = ledger.commit(transaction).await? else {
             continue;
         };
@@ -127,8 +158,7 @@ pub(crate) async fn merge_decisions(
         })
         .await?;
         if ledger.commit(transaction).await? != CommitStatus::Conflict {
-            write_fence(ledger).await?;
-            return Ok((original, merged));
+            return write_fence(ledger).await;
         }
     }
 }
@@ -142,12 +172,11 @@ pub(crate) async fn migrate_decisions(ledger: &dyn Ledger, head: &Head) -> Resul
         DecisionVersion::from_command_count(head.pending_round(), lineage.commands.migrated_count);
     let epoch_version = ledger.get(keys::EPOCHS).await?.map(|record| record.version);
     // Those builds left a reinstatement in place when they revoked the device again.
-    let prefixes = [keys::REINSTATED_PREFIX, keys::REVOKED_PREFIX];
+    let shards = map_shards(0..=u8::MAX, |first_byte| {
+        read_device_records(ledger, first_byte)
+    });
     let mut decisions = Decisions::default();
-    for record in ledger.read_snapshot(&prefixes).await?.records {
-        let Some((device_id, is_revoked)) = parse_device_key(&record) else {
-            continue;
-        };
+    for (device_id, is_revoked, record) in shards.await?.into_iter().flatten() {
         let version = if !record.value.is_empty() {
             Versioned::decode(&record)?.value
         } else if is_revoked || Some(record.version) > epoch_version {

@@ -1,7 +1,7 @@
 //! Which devices are revoked, as a value that a ledger and a backup can merge in any order.
 //!
 //! Each device has one *decision*: the latest `onesum revoke` or `onesum revoke --undo` that named it.
-//! Decisions are totally ordered, and a merge keeps the later one. A [`CommandHistory`] says which
+//! A merge keeps the later of two, and the revocation if their order is unknown. A [`CommandHistory`] says which
 //! commands they include. The replicas hold a copy of that, so a ledger that lacks one is noticed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +18,8 @@ pub(crate) enum DecisionVersion {
     /// An earlier build made the decision. It was in force in `epoch`, after `command_count` commands.
     Migrated { epoch: u64, command_count: u64 },
     /// `epoch` is a `recovery_count`. `sequence` exceeds every one that the ledger had, and is at least
-    /// the Unix time in microseconds. So the clock orders only commands of which neither ledger had
-    /// the other, as in two copies of a deployment.
+    /// the Unix time in microseconds. So the clock matters only for commands of which neither ledger had
+    /// the other, as in two copies of a deployment. The epochs of two copies have no order either.
     Command { epoch: u64, sequence: u64 },
 }
 
@@ -48,15 +48,46 @@ impl DecisionVersion {
                 sequence: sequence.saturating_add(1),
             },
         };
-        successor.max(Self::Command { epoch, sequence })
+        successor.join(Self::Command { epoch, sequence })
+    }
+
+    /// Returns the least version whose epoch and sequence are at least those of both.
+    pub fn join(self, other: Self) -> Self {
+        match (self.max(other), self.min(other)) {
+            (
+                Self::Command { epoch, sequence },
+                Self::Command {
+                    sequence: other, ..
+                },
+            ) => Self::Command {
+                epoch,
+                sequence: sequence.max(other),
+            },
+            (later, _) => later,
+        }
     }
 }
 
-/// Of two with one version, the revocation is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Decision {
     pub version: DecisionVersion,
     pub is_revoked: bool,
+}
+
+impl Decision {
+    /// Returns the later one. If the versions are equal, or if the epochs and the sequences disagree,
+    /// the result revokes the device if either does.
+    fn merge(self, other: Self) -> Self {
+        let version = self.version.join(other.version);
+        match (self.version == version, other.version == version) {
+            (true, false) => self,
+            (false, true) => other,
+            _ => Self {
+                version,
+                is_revoked: self.is_revoked || other.is_revoked,
+            },
+        }
+    }
 }
 
 impl Document for DecisionVersion {
@@ -97,6 +128,10 @@ impl Baseline {
 pub(crate) struct Decisions {
     pub devices: BTreeMap<DeviceId, Decision>,
     pub baseline: Option<Baseline>,
+    /// What a backup of release 0.3 shows about the ledger that it is merged with. It is not kept, since
+    /// that backup may have followed an accepted loss, which another backup can still make up for.
+    #[borsh(skip)]
+    pub unverified_baseline: Option<Baseline>,
 }
 
 impl Decisions {
@@ -105,15 +140,17 @@ impl Decisions {
         let mut devices = BTreeMap::new();
         for (own, other) in [(self, other), (other, self)] {
             for (&device_id, &decision) in &own.devices {
+                let mut baselines = other.baseline.iter().chain(&other.unverified_baseline);
                 let rival = (other.devices.get(&device_id).copied()).or_else(|| {
-                    (other.baseline.as_ref())?.infer_reinstatement(device_id, decision)
+                    baselines.find_map(|one| one.infer_reinstatement(device_id, decision))
                 });
-                devices.insert(device_id, decision.max(rival.unwrap_or(decision)));
+                devices.insert(device_id, decision.merge(rival.unwrap_or(decision)));
             }
         }
         Self {
             devices,
             baseline: self.baseline.clone().max(other.baseline.clone()),
+            unverified_baseline: None,
         }
     }
 
@@ -168,10 +205,11 @@ impl CommandHistory {
     }
 
     pub fn find_last_version(&self) -> DecisionVersion {
-        (self.epochs.last_key_value()).map_or_else(Default::default, |(&epoch, commands)| {
+        let versions = self.epochs.iter().map(|(&epoch, commands)| {
             let sequence = commands.last_sequence;
             DecisionVersion::Command { epoch, sequence }
-        })
+        });
+        versions.fold(Default::default(), DecisionVersion::join)
     }
 
     /// Adds a command whose `version` is later than [`Self::find_last_version`].

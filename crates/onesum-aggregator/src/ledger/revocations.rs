@@ -34,8 +34,8 @@ pub(crate) struct Revocations {
     ledger: Arc<dyn Ledger>,
     /// The ids in ascending order, by their first byte.
     shards: RwLock<BTreeMap<u8, Vec<DeviceId>>>,
-    /// The shards' versions before they were last read, once they have been.
-    shard_versions: Mutex<Option<BTreeMap<u8, Version>>>,
+    /// The shards' versions before they were last read.
+    shard_versions: Mutex<BTreeMap<u8, Version>>,
     /// The copy holds every change up to this `revocations_version` of a head, and possibly later ones.
     loaded_version: Mutex<Option<Version>>,
 }
@@ -120,29 +120,33 @@ impl Revocations {
     pub async fn load_changes(&self) -> Result<()> {
         let versions = read_shard_versions(&*self.ledger).await?;
         let known_versions = self.shard_versions.lock().clone();
-        if let Some(known_versions) = known_versions {
-            // A restore of the ledger can remove a shard.
-            let changed: BTreeSet<u8> = (versions.keys().chain(known_versions.keys()).copied())
-                .filter(|first_byte| known_versions.get(first_byte) != versions.get(first_byte))
-                .collect();
-            (stream::iter(changed).map(|first_byte| self.load_shard(first_byte)))
-                .buffer_unordered(CONCURRENT_READ_COUNT)
-                .try_collect::<()>()
-                .await?;
-        } else {
-            let device_ids = read_revoked_devices(&*self.ledger, "").await?;
-            let shards = device_ids.chunk_by(|left, right| left.0[0] == right.0[0]);
-            *self.shards.write() = shards.map(|ids| (ids[0].0[0], ids.to_vec())).collect();
-        }
-        *self.shard_versions.lock() = Some(versions);
+        // A restore of the ledger can remove a shard.
+        let changed: BTreeSet<u8> = (versions.keys().chain(known_versions.keys()).copied())
+            .filter(|first_byte| known_versions.get(first_byte) != versions.get(first_byte))
+            .collect();
+        map_shards(changed, |first_byte| self.load_shard(first_byte)).await?;
+        *self.shard_versions.lock() = versions;
         Ok(())
     }
 
     async fn load_shard(&self, first_byte: u8) -> Result<()> {
-        let shard = read_revoked_devices(&*self.ledger, &format!("{first_byte:02x}")).await?;
+        let shard = read_shard(&*self.ledger, first_byte).await?;
         self.shards.write().insert(first_byte, shard);
         Ok(())
     }
+}
+
+/// Runs `read` for each of the shards `first_bytes`, and returns the results in their order. etcd visits
+/// all remaining keys for each page of a scan, so one scan of a long list would exceed its timeout.
+pub(super) async fn map_shards<T, F: Future<Output = Result<T>>>(
+    first_bytes: impl IntoIterator<Item = u8>,
+    read: impl FnMut(u8) -> F,
+) -> Result<Vec<T>> {
+    let reads = Vec::from_iter(first_bytes.into_iter().map(read));
+    (stream::iter(reads)
+        .buffered(CONCURRENT_READ_COUNT)
+        .try_collect())
+    .await
 }
 
 pub(super) async fn read_shard_versions(ledger: &dyn Ledger) -> Result<BTreeMap<u8, Version>> {
@@ -154,14 +158,26 @@ pub(super) async fn read_shard_versions(ledger: &dyn Ledger) -> Result<BTreeMap<
     Ok(versions.collect())
 }
 
-/// Reads the revoked devices whose hexadecimal id begins with `id_prefix`, in ascending order.
-pub(crate) async fn read_revoked_devices(
+/// Reads the revoked devices, in ascending order.
+pub(crate) async fn read_revoked_devices(ledger: &dyn Ledger) -> Result<Vec<DeviceId>> {
+    read_shards(
+        ledger,
+        read_shard_versions(ledger).await?.into_keys().collect(),
+    )
+    .await
+}
+
+/// Like [`read_revoked_devices`], for the ids that begin with one of `first_bytes`.
+pub(crate) async fn read_shards(
     ledger: &dyn Ledger,
-    id_prefix: &str,
+    first_bytes: BTreeSet<u8>,
 ) -> Result<Vec<DeviceId>> {
-    let records = ledger
-        .scan(&[keys::REVOKED_PREFIX, id_prefix].concat(), "")
-        .await?;
+    Ok((map_shards(first_bytes, |first_byte| read_shard(ledger, first_byte)).await?).concat())
+}
+
+async fn read_shard(ledger: &dyn Ledger, first_byte: u8) -> Result<Vec<DeviceId>> {
+    let prefix = format!("{}{first_byte:02x}", keys::REVOKED_PREFIX);
+    let records = ledger.scan(&prefix, "").await?;
     let device_ids = records
         .iter()
         .filter_map(|record| record.key.strip_prefix(keys::REVOKED_PREFIX)?.parse().ok());

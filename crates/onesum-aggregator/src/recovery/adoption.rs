@@ -52,7 +52,7 @@ impl LedgerMarks {
                 .filter_map(|held| self.open_mark(held).transpose())
                 .collect::<Result<Vec<_>, _>>()?;
             let head = self.read_head().await?;
-            let list_digest = hash_revoked_devices(&read_revoked_devices(&*self.ledger, "").await?);
+            let list_digest = hash_revoked_devices(&read_revoked_devices(&*self.ledger).await?);
             let lineage = plan_lineage(
                 &head,
                 &summaries,

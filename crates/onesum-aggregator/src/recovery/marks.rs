@@ -343,10 +343,15 @@ impl LedgerMarks {
         marks: &HeldMarks,
     ) -> Result<(), LedgerMismatch> {
         let is_missing = |held: &&Signed<LedgerMark>| {
+            let is_of_this_epoch = held.statement.task_digest == self.trust.task.digest();
+            let is_included = |marked: LedgerSummary| match is_of_this_epoch {
+                true => summary.has_records_of(&marked, head.open_round()),
+                false => {
+                    (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
+                }
+            };
             !self.trust.receipt_keys.contains(&held.signer)
-                && held.statement.task_digest == self.trust.task.digest()
-                && !LedgerSummary::decode(&held.statement.content)
-                    .is_ok_and(|marked| summary.has_records_of(&marked, head.open_round()))
+                && !LedgerSummary::decode(&held.statement.content).is_ok_and(is_included)
                 && held.verify(&[held.signer]).is_ok()
         };
         let missing = marks.values().flatten().filter(is_missing);

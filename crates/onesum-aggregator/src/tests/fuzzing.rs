@@ -68,7 +68,7 @@ fn mutated_documents_are_refused_or_round_trip() {
             devices: [1, 2, 3]
                 .map(|byte| (DeviceId([byte; 16]), decision))
                 .into(),
-            baseline: None,
+            ..Decisions::default()
         },
         ..BackupManifest::new(fixture.trust.task.digest())
     });

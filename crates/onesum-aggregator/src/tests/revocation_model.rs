@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber};
+use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber, SigningKey};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -14,10 +14,10 @@ use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::harness::Cluster;
-use crate::ledger::{Clock, build_epoch_start, keys, read_decisions};
+use crate::ledger::{Clock, build_epoch_start, keys, merge_decisions, read_decisions};
 use crate::{AggregatorError, ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
 
-const SEED_COUNT: u64 = 15;
+const SEED_COUNT: u64 = 16;
 const STEP_COUNT: usize = 30;
 const DEVICE_COUNT: u8 = 3;
 
@@ -40,6 +40,8 @@ struct Model {
     backups: [(TempDir, Option<CommandSet>); 2],
     is_adopted: bool,
     has_lost_ledger: bool,
+    /// Whether each command draws its time, instead of following the previous one.
+    is_clock_random: bool,
     steps: Vec<String>,
 }
 
@@ -60,14 +62,17 @@ impl Model {
             backups: [(); 2].map(|()| (TempDir::new().unwrap(), None)),
             is_adopted: false,
             has_lost_ledger: false,
+            is_clock_random: seed % 2 == 1,
             steps: vec![format!("seed {seed}")],
         }
     }
 
-    /// Its clock is random, so no result may depend on that.
     fn connect_admin(&mut self) -> StorageAdmin {
         let mut dependencies = self.cluster.open_dependencies(&FaultInjector::new());
-        let unix_time = Duration::from_secs(self.random.random_range(0..3));
+        let unix_time = Duration::from_secs(match self.is_clock_random {
+            true => self.random.random_range(0..3),
+            false => self.steps.len() as u64,
+        });
         dependencies.wall_clock = Arc::new(move || unix_time);
         let settings = self.cluster.settings.clone();
         let (trust, key) = (settings.trust, settings.receipt_key);
@@ -114,7 +119,7 @@ impl Model {
             let _applied = ledger.commit(change).await.unwrap();
             self.save_snapshot();
             if let Some((directory, saved)) = self.backups.get_mut(backup_index) {
-                let revoked = crate::ledger::read_revoked_devices(&ledger, "").await;
+                let revoked = crate::ledger::read_revoked_devices(&ledger).await;
                 let digest = self.cluster.trust().task.digest();
                 let fields = (*b"1SBK\x02", digest, 1_u64, revoked.unwrap(), count);
                 let bytes = borsh::to_vec(&fields).unwrap();
@@ -207,6 +212,11 @@ impl Model {
     }
 
     async fn recover_task(&mut self, is_state_lost: bool) {
+        self.begin_epoch(is_state_lost).await;
+        (self.restore_backup(usize::MAX, LostRevocations::Refuse)).await;
+    }
+
+    async fn begin_epoch(&mut self, is_state_lost: bool) {
         self.steps.push(format!("recover {is_state_lost}"));
         let enclave = &mut self.cluster.enclave;
         if is_state_lost {
@@ -220,8 +230,6 @@ impl Model {
         wait_for_value(async || quorum.fetch_replica_states(REPLICA_COUNT).await.ok()).await;
         self.cluster.settings.trust.task = enclave.fixture.trust.task.clone();
         self.update_ledger().await;
-        self.restore_backup(usize::MAX, LostRevocations::Refuse)
-            .await;
     }
 
     async fn assert_devices(&self) {
@@ -229,9 +237,10 @@ impl Model {
         for device_id in (0..DEVICE_COUNT).map(|byte| DeviceId([byte; 16])) {
             let latest = (self.in_ledger.iter()).rfind(|&&one| self.commands[one].0 == device_id);
             let expected = latest.is_some_and(|&one| self.commands[one].1);
-            // Only the ledger that release 0.3.0 used shows its reinstatements.
-            let may_stay_revoked =
-                self.has_lost_ledger && latest.is_some_and(|&one| one < self.old_count);
+            // Release 0.3.0 recorded no reinstatement, and a wrong clock hides the order of two epochs.
+            let may_stay_revoked = self.has_lost_ledger
+                && (latest.is_some_and(|&one| one < self.old_count)
+                    || (self.is_clock_random && self.cluster.trust().task.epoch().is_some()));
             let actual = decisions.is_revoked(device_id);
             assert!(
                 actual == expected || (actual && may_stay_revoked),
@@ -328,6 +337,90 @@ async fn a_reinstatement_by_release_0_3_outlasts_an_earlier_backup() {
     model.restore_backup(0, LostRevocations::Refuse).await;
     model.assert_devices().await;
     model.write_backup(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_backup_of_release_0_3_reinstates_a_device() {
+    let mut model = Model::new(0).await;
+    (model.run_old_release(&[((0, true), usize::MAX), ((0, false), 0)])).await;
+    model.roll_back_ledger(1).await;
+    model.restore_backup(0, LostRevocations::Refuse).await;
+    let decisions = read_decisions(&model.cluster.ledger).await.unwrap();
+    assert_eq!(decisions.list_revoked_devices(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reinstatement_in_a_higher_epoch_of_a_fork_undoes_no_later_revocation() {
+    let (mut fork, mut model) = (Model::new(0).await, Model::new(0).await);
+    for _ in 0..2 {
+        fork.recover_task(true).await;
+    }
+    fork.run_command((0, false)).await;
+    model.steps = fork.steps.clone();
+    model.recover_task(true).await;
+    model.run_command((0, true)).await;
+    let saved = read_decisions(&fork.cluster.ledger).await.unwrap();
+    merge_decisions(&model.cluster.ledger, &saved)
+        .await
+        .unwrap();
+    model.assert_devices().await;
+    model.run_command((0, false)).await;
+    merge_decisions(&model.cluster.ledger, &saved)
+        .await
+        .unwrap();
+    model.assert_devices().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_restore_counts_the_devices_that_its_first_run_has_changed() {
+    let mut model = Model::new(0).await;
+    model.run_command((0, true)).await;
+    model.write_backup(0).await;
+    model.roll_back_ledger(0).await;
+    (model.restore_backup(usize::MAX, LostRevocations::Accept)).await;
+    model.write_backup(1).await;
+    let replicas = model.cluster.enclave.replicas.clone();
+    replicas[..2].iter().for_each(|replica| replica.stop());
+    let (admin, path) = (model.connect_admin(), model.backups[0].0.path());
+    let restore = admin.restore_storage(Some(path), LostRevocations::Refuse, ForeignStores::Refuse);
+    restore.await.unwrap_err();
+    replicas[..2].iter().for_each(|replica| replica.restart());
+    model.restore_backup(0, LostRevocations::Refuse).await;
+
+    model.roll_back_ledger(0).await;
+    model.restore_backup(1, LostRevocations::Refuse).await;
+    assert!(!model.is_adopted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_receipt_key_and_a_recovery_hide_no_lost_revocation() {
+    let mut model = Model::new(0).await;
+    model.run_command((0, true)).await;
+    model.roll_back_ledger(0).await;
+    let settings = &mut model.cluster.settings;
+    settings.receipt_key = SigningKey::generate();
+    settings.trust.receipt_keys = vec![settings.receipt_key.public_key()];
+    model.begin_epoch(false).await;
+    let (admin, duration) = (model.connect_admin(), model.cluster.settings.round_duration);
+    let adoption = (admin.ledger_admin).adopt_ledger(duration, LostRevocations::Refuse);
+    let error = adoption.await.unwrap_err().to_string();
+    assert!(error.contains("under the receipt key"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_read_covers_more_than_one_shard() {
+    let mut model = Model::new(0).await;
+    model.run_command((0, true)).await;
+    model.run_command((1, true)).await;
+    let node = model.cluster.start_node().await;
+    let calls = node.faults.take_calls().into_iter();
+    let prefixes = calls.flat_map(|call| call.keys);
+    let prefixes =
+        BTreeSet::from_iter(prefixes.filter(|key| key.starts_with(keys::REVOKED_PREFIX)));
+    assert!(
+        prefixes.iter().eq(["revoked/00", "revoked/01"]),
+        "{prefixes:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
