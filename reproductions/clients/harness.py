@@ -9,7 +9,6 @@ import itertools
 import json
 import os
 import shutil
-import socket
 import struct
 import subprocess
 import sys
@@ -96,17 +95,6 @@ def write_npy(path: Path, values: list[int]) -> Path:
     return path
 
 
-def write_safetensors(path: Path, values: list[float]) -> Path:
-    header = json.dumps(
-        {"weights": {"dtype": "F32", "shape": [len(values)], "data_offsets": [0, 4 * len(values)]}}
-    )
-    header += " " * (-len(header) % 8)
-    path.write_bytes(
-        struct.pack("<Q", len(header)) + header.encode() + array.array("f", values).tobytes()
-    )
-    return path
-
-
 class Cluster:
     def __init__(
         self,
@@ -168,10 +156,6 @@ class Cluster:
             except subprocess.TimeoutExpired:
                 self.supervisor.kill()
             self.supervisor = None
-
-    def get_pid(self, name: str) -> int:
-        processes = json.loads((self.directory / "processes.json").read_text())
-        return next(process["pid"] for process in processes if process["name"] == name)
 
     def build_options(self, urls: list[str] | None = None) -> list:
         return [
@@ -299,10 +283,6 @@ class ProxyRequest(BaseHTTPRequestHandler):
 
     def forward_request(self) -> None:
         self.send_reply(*self.fetch_upstream())
-
-    def drop_connection(self) -> None:
-        self.close_connection = True
-        self.connection.shutdown(socket.SHUT_RDWR)
 
 
 class Proxy(ThreadingHTTPServer):

@@ -3,7 +3,6 @@
 The scripts need a Python environment with the `onesum` package and NumPy, and some with Flower.
 """
 
-import json
 import os
 import re
 import shutil
@@ -16,7 +15,6 @@ import tempfile
 import time
 import traceback
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -34,8 +32,6 @@ BINARY = Path(os.environ.get("ONESUM_BINARY", "target/release/onesum")).resolve(
 BASE_PORT = int(os.environ.get("ONESUM_BASE_PORT", "20000"))
 IS_CONTROL = "--control" in sys.argv
 HOST = "127.0.0.1"
-AGGREGATOR_NAMES = [f"aggregator-{index}" for index in range(3)]
-ENCLAVE_NAMES = [f"enclave-{index}" for index in range(4)]
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -69,19 +65,6 @@ def wait_until(condition, timeout, description):
             raise TimeoutError(f"timeout of {timeout} s: {description}")
         time.sleep(0.1)
     return value
-
-
-def map_concurrently(function, *sequences, thread_count=256):
-    with ThreadPoolExecutor(thread_count) as executor:
-        return list(executor.map(function, *sequences))
-
-
-def load_sample(page, marker):
-    """Executes the Python block of docs/`page` that contains `marker`, and returns its globals."""
-    blocks = re.findall(r"```python\n(.*?)```", Path("docs", page).read_text(), re.DOTALL)
-    namespace = {}
-    exec(next(block for block in blocks if marker in block), namespace)  # noqa: S102
-    return namespace
 
 
 def is_ready(url):
@@ -280,29 +263,3 @@ class Federation:
             lambda: get_digest() or self.has_ended(), 90, f"round {round_number} has no model"
         )
         return get_digest()
-
-    def wait_for_result(self):
-        """Returns the argument of the app's save_result, or None if the run ended without one."""
-        wait_until(self.has_ended, 90, "the Flower run has not ended")
-        path = self.deployment.root / "result.json"
-        return json.loads(path.read_text()) if path.exists() else None
-
-
-def submit_zero_weights(deployment, devices, round_number, model_digest):
-    """Brings a round to its minimum member count without changing its mean."""
-    import numpy as np
-
-    schema = deployment.schema
-    zeros = schema.decode_sum(np.zeros(schema.dimension, np.int64)).tensors
-    metrics = {name: 0 for name in schema.metrics if name != "is_clipped"}
-
-    def submit_update(device):
-        update = schema.encode(zeros, weight=0, device=device, model=model_digest, metrics=metrics)
-        deployment.client.submit(device, update, round_number=round_number)
-
-    map_concurrently(submit_update, devices, thread_count=500)
-
-
-def count_open_members(deployment):
-    status = json.load(OPENER.open(f"{deployment.urls[0]}/v1/status", timeout=10))
-    return status["open_round"]["member_count"]

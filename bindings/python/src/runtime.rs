@@ -1,7 +1,6 @@
 //! Runs the asynchronous client from synchronous Python, without the GIL, and in forked children.
 
 use std::panic::resume_unwind;
-use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -33,8 +32,8 @@ pub(crate) fn block_on_with_timeout<T: Send>(
         .transpose()?
         .unwrap_or(Duration::MAX);
     let (runtime, start_time) = (get_runtime(py)?, Instant::now());
-    let mut future = pin!(future);
-    loop {
+    let mut future = Box::pin(future);
+    let error = loop {
         let interval = timeout
             .saturating_sub(start_time.elapsed())
             .min(SIGNAL_CHECK_INTERVAL);
@@ -42,13 +41,19 @@ pub(crate) fn block_on_with_timeout<T: Send>(
         if let Ok(output) = py.detach(|| runtime.block_on(step)) {
             return output.into_py_result();
         }
-        py.check_signals()?;
-        if start_time.elapsed() >= timeout {
-            return Err(WaitTimeoutError::new_err(format!(
-                "the call did not finish within its timeout of {timeout:?}"
-            )));
+        if let Err(error) = py.check_signals() {
+            break error;
         }
-    }
+        if start_time.elapsed() >= timeout {
+            break WaitTimeoutError::new_err(format!(
+                "the call did not finish within its timeout of {timeout:?}"
+            ));
+        }
+    };
+    // A connection that returns to its pool may spawn a task.
+    let _context = runtime.enter();
+    drop(future);
+    Err(error)
 }
 
 /// Runs `work` on a blocking thread, so that a signal can interrupt the wait for it.

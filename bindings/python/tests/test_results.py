@@ -1,7 +1,8 @@
 """Fetching, verifying and following results."""
 
 import shutil
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import islice
@@ -134,3 +135,16 @@ def test_a_follower_that_does_not_wait_resumes_later(cluster: onesum.LocalCluste
 
     following = client.fetch_result(cluster.close_round())
     assert [outcome.digest for outcome in follower] == [following.digest]
+
+
+def test_a_timeout_at_any_point_of_a_request_raises_only_its_own_error(
+    client: onesum.Client, published_round: PublishedRound
+) -> None:
+    def fetch_result(timeout: float) -> None:
+        # A new client's pool starts a task when it gets its first connection back.
+        new_client = onesum.Client(client.trust, client.urls)
+        with suppress(onesum.WaitTimeoutError):
+            new_client.fetch_result(published_round.number, timeout=timeout)
+
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(fetch_result, np.linspace(0, 0.02, 500)))
