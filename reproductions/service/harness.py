@@ -426,6 +426,14 @@ class SystemdHost:
         for path in sorted(self.deployment.directory.glob("*-[0-9]")):
             self.start_node(path.name)
 
+    def restart_and_check(self):
+        """Restarts the nodes that have exited, as their units do. Returns whether an aggregator is ready."""
+        for name, process in list(self.processes.items()):
+            if process.poll() is not None:
+                self.start_node(name)
+        time.sleep(1)
+        return self.deployment.is_ready(0)
+
     def read_last_log_line(self, name):
         return get_last_line((self.root / f"{name}.log").read_text())
 

@@ -33,17 +33,9 @@ def test(workspace):
         Path("deploy/systemd/tmpfiles.conf").read_text(),
     )
 
-    def restart_and_check():
-        """Restarts the nodes that have exited, as their units do."""
-        for name, process in list(host.processes.items()):
-            if process.poll() is not None:
-                host.start_node(name)
-        time.sleep(1)
-        return deployment.is_ready(0)
-
     host.start_nodes()
     require(
-        wait_until(restart_and_check, 40),
+        wait_until(host.restart_and_check, 40),
         f"not ready: {[host.read_last_log_line(name)[:200] for name in host.processes if name.endswith('-0')]}",
     )
     if not IS_CONTROL:
@@ -62,7 +54,7 @@ def test(workspace):
     require(
         wait_until(
             lambda: (
-                restart_and_check()
+                host.restart_and_check()
                 and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_001]
             ),
             45,
@@ -91,7 +83,9 @@ def test(workspace):
             break
     time.sleep(10)
     if wait_until(
-        lambda: restart_and_check() and deployment.submit(0, "--retry-seconds", 5).returncode == 0,
+        lambda: (
+            host.restart_and_check() and deployment.submit(0, "--retry-seconds", 5).returncode == 0
+        ),
         40,
     ):
         require(

@@ -4,7 +4,6 @@ The replicas' states and the ledger are lost while the nodes are stopped. With -
 """
 
 import shutil
-import time
 from pathlib import Path
 
 from harness import (
@@ -30,16 +29,8 @@ def test(workspace):
         Path("deploy/systemd/tmpfiles.conf").read_text(),
     )
 
-    def restart_and_check():
-        """Restarts the nodes that have exited, as their units do."""
-        for name, process in list(host.processes.items()):
-            if process.poll() is not None:
-                host.start_node(name)
-        time.sleep(1)
-        return deployment.is_ready(0)
-
     host.start_nodes()
-    require(wait_until(restart_and_check, 60), "the deployment is not ready")
+    require(wait_until(host.restart_and_check, 60), "the deployment is not ready")
     for process in host.processes.values():
         stop_process(process)
     for pattern in ["enclave-*/data/*", *([] if IS_CONTROL else ["storage/ledger/*"])]:
@@ -56,7 +47,7 @@ def test(workspace):
     print("owned by root:", names)
     if wait_until(
         lambda: (
-            restart_and_check()
+            host.restart_and_check()
             and read_metric(deployment.urls[0], "onesum_open_round") == [1_000_001]
         ),
         45,
