@@ -12,7 +12,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http::{Request, Response};
 use onesum_client::{BodyStream, Client, ClientOptions, RequestError, Transport};
 use onesum_protocol::Trust;
-use onesum_protocol::api::{EPOCHS_PATH, WITNESS_PATH};
 use onesum_sim::{Behavior, Recorder};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -68,11 +67,7 @@ impl Transport for PhoneTransport {
         let target = Host::Aggregator(parse_aggregator_index(request.uri()));
         let request = request.map(|body| body.map(|body| self.pace_body(body)));
         let direct = DirectTransport(self.cluster.clone());
-        // The history has no record for these.
-        let is_recorded = ![EPOCHS_PATH, WITNESS_PATH]
-            .iter()
-            .any(|path| request.uri().path().ends_with(path));
-        let recorder = self.recorder.clone().filter(|_| is_recorded);
+        let recorder = self.recorder.clone();
         let exchange = async move {
             match recorder {
                 Some(recorder) => recorder.send(Arc::new(direct), request).await,

@@ -1,6 +1,7 @@
 //! The commands that the manual asks of an operator after a restore.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -16,7 +17,8 @@ use crate::trace;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Aborts each round whose checkpoints are lost, and adopts the ledger if an aggregator asks for that.
+/// Aborts each round whose checkpoints are lost, and adopts the ledger or confirms a reboot if an aggregator
+/// asks for that. A seed has too few devices to confirm one.
 pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
     loop {
         sleep(POLL_INTERVAL).await;
@@ -25,6 +27,15 @@ pub async fn run_operator(cluster: &Arc<Cluster>) -> ! {
             && is_command_requested(cluster, "onesum restore").await
         {
             adopt_ledger(cluster).await;
+        }
+        if cluster.has_rebooted.load(Ordering::Relaxed)
+            && has_reply_with(cluster, "v1/status", "onesum confirm").await
+            && connect_ledger_admin(cluster)
+                .confirm_replicas()
+                .await
+                .is_ok()
+        {
+            trace::add_count("reboots confirmed", 1);
         }
         let outdated_host = *cluster.outdated_host.lock();
         if let Some(host) = outdated_host
@@ -71,14 +82,19 @@ async fn abort_unreadable_rounds(cluster: &Cluster) {
 
 /// Whether an aggregator that is not ready names `command` as the remedy.
 async fn is_command_requested(cluster: &Arc<Cluster>, command: &str) -> bool {
+    has_reply_with(cluster, "readyz", command).await
+}
+
+/// Whether any aggregator's reply to `GET path` contains `text`.
+async fn has_reply_with(cluster: &Arc<Cluster>, path: &str, text: &str) -> bool {
     let fetch_reason = async |url: &url::Url| {
-        let request = Request::get(format!("{url}readyz")).body(None).ok()?;
+        let request = Request::get(format!("{url}{path}")).body(None).ok()?;
         let response = DirectTransport(cluster.clone()).send(request).await.ok()?;
         response.into_body().try_next().await.ok()?
     };
     for url in cluster.urls.iter() {
         if let Ok(Some(reason)) = timeout(POLL_INTERVAL, fetch_reason(url)).await
-            && String::from_utf8_lossy(&reason).contains(command)
+            && String::from_utf8_lossy(&reason).contains(text)
         {
             return true;
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use onesum_aggregator::Admin;
 use onesum_protocol::{
@@ -57,6 +57,8 @@ pub struct Cluster {
     pub history: EventLog,
     pub timeline: Mutex<Timeline>,
     pub rollbacks: Rollbacks,
+    /// Whether the operator knows of a reboot without a revert.
+    pub has_rebooted: AtomicBool,
     /// Those of every acknowledged `revoke` command.
     pub revoked_devices: Mutex<Vec<DeviceId>>,
     /// From the last byte of each upload to its receipt.
@@ -110,6 +112,7 @@ impl Cluster {
             history,
             timeline: Mutex::default(),
             rollbacks: Rollbacks::default(),
+            has_rebooted: AtomicBool::default(),
             revoked_devices: Mutex::default(),
             receipt_waits: Mutex::default(),
             ledger_request_count: AtomicU64::default(),

@@ -110,6 +110,13 @@ impl<'a> FaultInjector<'a> {
                 self.roll_back_replica(replica_index, &snapshot.unwrap_or_default(), duration)
                     .await;
             }
+            FaultKind::Reboot {
+                ref replica_indexes,
+                ref other_hosts,
+            } => {
+                self.wait_for_start(fault).await;
+                (self.reboot_hosts(replica_indexes, other_hosts, duration)).await;
+            }
             FaultKind::ReplicaClone {
                 replica_index,
                 is_empty,
@@ -229,6 +236,9 @@ fn classify_fault(kind: &FaultKind) -> String {
         FaultKind::ReplicaRollback { snapshot, .. } => {
             format!("{} replica", name_rollback(snapshot))
         }
+        FaultKind::Reboot {
+            replica_indexes, ..
+        } => format!("reboot of {} replicas", replica_indexes.len()),
         FaultKind::ReplicaClone { .. } => "clone replica".into(),
         FaultKind::StorageRollback { restore, snapshot } => {
             format!("{} {}", name_rollback(snapshot), restore.scope)

@@ -1,12 +1,13 @@
 //! Faults in which replicas lose or duplicate their state.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use onesum_quorum::testing::DiskSnapshot;
 use tokio::time::sleep;
 
 use super::FaultInjector;
-use crate::network::Host;
+use crate::network::{Host, HostFault, Rule};
 use crate::plan::ReplicaDisk;
 use crate::trace;
 
@@ -24,6 +25,22 @@ impl FaultInjector<'_> {
         self.cluster.replicas[index].roll_back(snapshot);
         self.crash_hosts(vec![Host::Replica(index)], downtime).await;
         self.wait_for_catch_up(&[index]).await;
+    }
+
+    pub(super) async fn reboot_hosts(
+        &self,
+        replica_indexes: &[usize],
+        other_hosts: &[Host],
+        downtime: Duration,
+    ) {
+        let replicas = replica_indexes.iter().copied().map(Host::Replica);
+        let hosts = replicas.chain(other_hosts.iter().copied()).collect();
+        let _guard = self.start_rule(Rule::Hosts(HostFault::Crash, hosts));
+        for &index in replica_indexes {
+            self.cluster.replicas[index].get_original().reboot();
+        }
+        self.cluster.has_rebooted.store(true, Ordering::Relaxed);
+        sleep(downtime).await;
     }
 
     pub(super) async fn clone_replica(

@@ -29,11 +29,14 @@ impl FaultInjector<'_> {
     }
 
     /// Restarts every process from `snapshot`.
-    pub async fn revert_deployment(&self, snapshot: DeploymentSnapshot) {
+    pub async fn revert_deployment(&self, snapshot: DeploymentSnapshot, reboots_hosts: bool) {
         trace::record_event("every disk is reverted");
         let _guard = self.start_rule(Rule::Hosts(HostFault::Crash, list_replicas()));
         for (replica, disk) in self.cluster.replicas.iter().zip(&snapshot.replicas) {
             replica.roll_back(disk);
+            if reboots_hosts {
+                replica.get_original().reboot();
+            }
         }
         let restore = Restore {
             scope: StorageScope::LedgerAndStores,

@@ -34,6 +34,8 @@ pub enum DisasterKind {
         snapshot: Trigger,
         /// The time from the revert until that device returns.
         witness_delay: Duration,
+        /// Whether the hosts lose their memory, instead of having it reverted too.
+        reboots_hosts: bool,
     },
     /// Every disk is lost after a backup, and the operator restores that.
     TotalLoss {
@@ -63,6 +65,7 @@ impl Planner {
             false => DisasterKind::SnapshotRevert {
                 snapshot: Trigger::AfterPrefix(self.draw_round_share(0.0..0.7)),
                 witness_delay: self.draw_round_share(0.0..1.5),
+                reboots_hosts: self.rng.random(),
             },
         };
         let kind = match kind {
@@ -70,10 +73,12 @@ impl Planner {
                 start,
                 replica_indexes,
                 disk: ReplicaDisk::SameHost,
-            } if replica_indexes.len() == REPLICA_COUNT => DisasterKind::TotalLoss {
-                start,
-                is_repeated: self.rng.random(),
-            },
+            } if replica_indexes.len() == REPLICA_COUNT && self.rng.random_bool(0.7) => {
+                DisasterKind::TotalLoss {
+                    start,
+                    is_repeated: self.rng.random(),
+                }
+            }
             kind => kind,
         };
         Disaster {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Trigger;
-use crate::network::Rule;
+use crate::network::{Host, Rule};
 
 #[derive(Clone, Debug)]
 pub struct Fault {
@@ -32,6 +32,11 @@ pub enum FaultKind {
     ReplicaRollback {
         replica_index: usize,
         snapshot: Option<Trigger>,
+    },
+    /// The replicas' hosts lose their memory, as do `other_hosts`. No disk is reverted.
+    Reboot {
+        replica_indexes: Vec<usize>,
+        other_hosts: Vec<Host>,
     },
     /// A second instance runs beside the replica. Then one of the two is removed.
     ReplicaClone {

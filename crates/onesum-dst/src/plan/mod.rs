@@ -266,8 +266,16 @@ impl SeedPlan {
                 true => planner.draw_close_delay(0..100),
                 false => planner.draw_trigger(0.0),
             },
+            faults: match profile {
+                Profile::Tolerated
+                | Profile::ContestedDecision
+                | Profile::SiteLoss
+                | Profile::Disaster => {
+                    [faults, planner.draw_list(0..2, Planner::draw_reboot)].concat()
+                }
+                _ => faults,
+            },
             phones,
-            faults,
             assignments,
         }
     }

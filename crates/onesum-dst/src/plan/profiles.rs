@@ -269,6 +269,28 @@ impl Planner {
         }
     }
 
+    /// Half of the reboots are a loss of power on every machine.
+    pub(super) fn draw_reboot(&mut self) -> Fault {
+        let indexes = Vec::from_iter(0..REPLICA_COUNT);
+        let kind = match self.rng.random() {
+            true => FaultKind::Reboot {
+                replica_indexes: indexes,
+                other_hosts: [
+                    self.group.list_aggregators(),
+                    list_stores(),
+                    vec![Host::Ledger],
+                ]
+                .concat(),
+            },
+            false => FaultKind::Reboot {
+                replica_indexes: self.shuffle_replicas()[self.rng.random_range(0..REPLICA_COUNT)..]
+                    .to_vec(),
+                other_hosts: Vec::new(),
+            },
+        };
+        self.schedule_fault(kind)
+    }
+
     pub(super) fn draw_validation_fault(&mut self) -> Fault {
         let replica = self.choose(&list_replicas());
         Fault {

@@ -139,8 +139,9 @@ impl Simulation {
             DisasterKind::SnapshotRevert {
                 snapshot,
                 witness_delay,
+                reboots_hosts,
             } => Some(
-                self.revert_deployment(injector, snapshot, witness_delay)
+                self.revert_deployment(injector, snapshot, witness_delay, reboots_hosts)
                     .await,
             ),
         }
@@ -160,9 +161,15 @@ impl Simulation {
         injector: &FaultInjector<'_>,
         snapshot: Trigger,
         witness_delay: Duration,
+        reboots_hosts: bool,
     ) -> Revert {
         let cluster = &self.cluster;
         injector.wait_for_trigger(snapshot).await;
+        let ledger = cluster.get_admin().read_snapshot(&cluster.trust_file).await;
+        let ledger = ledger
+            .ok()
+            .flatten()
+            .expect("the prefix has written the ledger");
         let (snapshot, round) = (injector.snapshot_deployment(), cluster.get_last_round());
         // This member is missing after the revert, so that a second outcome differs from the first.
         self.phones.run_phone(PhonePlan::RELIABLE).await;
@@ -170,7 +177,7 @@ impl Simulation {
         device.witness_outcome(round).await;
         trace::add_count("faults: revert everything", 1);
         let time = cluster.clock.read();
-        injector.revert_deployment(snapshot).await;
+        injector.revert_deployment(snapshot, reboots_hosts).await;
         sleep(witness_delay).await;
 
         let is_open = async || cluster.get_admin().read_open_round().await.ok() == Some(round);
@@ -185,7 +192,12 @@ impl Simulation {
         if delivery.is_none() && is_open().await {
             trace::record_violation(format!("the witness of round {round} was not delivered"));
         }
-        Revert { time, delivery }
+        Revert {
+            time,
+            delivery,
+            first_removed_round: ledger.pending_round,
+            reboots_hosts,
+        }
     }
 
     /// Requires each certificate of the earlier epoch to stand, and each receipt to get a final answer.
@@ -207,7 +219,7 @@ impl Simulation {
                 Err(_) if checker.is_decided_after_revert(round) => {}
                 Err(error)
                     if error.code() == Some(ErrorCode::OutcomeLost)
-                        && checker.is_decided_before_revert(round) =>
+                        && checker.is_removed_by_revert(round) =>
                 {
                     trace::add_count("receipts whose result a revert removed", 1);
                 }

@@ -1,7 +1,7 @@
 //! Checks the history of an epoch that a disaster ended. No I/O.
 //!
-//! After a revert, the replicas decide a round again unless a witness arrives first. So the checks
-//! of an intact epoch do not apply, and these take their place.
+//! After a revert, the replicas decide a round again unless a witness arrives first, or their hosts have
+//! rebooted. So the checks of an intact epoch do not apply, and these take their place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,9 @@ use crate::trace;
 pub(super) struct Revert {
     pub time: Timestamp,
     pub delivery: Option<WitnessDelivery>,
+    /// The first round without an outcome in the snapshot.
+    pub first_removed_round: RoundNumber,
+    pub reboots_hosts: bool,
 }
 
 pub(super) struct GapChecker {
@@ -75,7 +78,7 @@ impl GapChecker {
             let follows_witness = delivery.is_some_and(|delivery| {
                 round >= delivery.open_round || (is_served_twice && last_time > delivery.time)
             });
-            if self.revert.is_none() {
+            if self.revert.is_none_or(|revert| revert.reboots_hosts) {
                 violations.push(format!("round {round}: its {subject:?} was decided twice"));
             } else if follows_witness {
                 violations.push(format!(
@@ -91,14 +94,21 @@ impl GapChecker {
     /// Lists the outcomes that were served, unless a revert has removed them.
     pub fn list_durable_outcomes(&self) -> impl Iterator<Item = (RoundNumber, Digest)> {
         (self.served_outcomes.iter())
-            .filter(|_| self.revert.is_none())
+            .filter(|&(&round, _)| {
+                self.revert
+                    .is_none_or(|revert| round < revert.first_removed_round)
+            })
             .flat_map(|(&round, digests)| digests.iter().map(move |&digest| (round, digest)))
     }
 
-    /// Whether a revert followed the round's outcome, and so may have removed its files.
-    pub fn is_decided_before_revert(&self, round: RoundNumber) -> bool {
-        (self.list_outcome_times(round))
-            .any(|time| self.revert.is_some_and(|revert| time <= revert.time))
+    /// Whether the round got its outcome between the snapshot and the revert.
+    pub fn is_removed_by_revert(&self, round: RoundNumber) -> bool {
+        self.revert.is_some_and(|revert| {
+            round >= revert.first_removed_round
+                && self
+                    .list_outcome_times(round)
+                    .any(|time| time <= revert.time)
+        })
     }
 
     /// Whether the round has an outcome that knows nothing of the receipts from before the revert.

@@ -61,6 +61,13 @@ impl Recorder {
         transport: Arc<dyn Transport>,
         mut request: http::Request<Option<BodyStream>>,
     ) -> Result<Response<BodyStream>, RequestError> {
+        // The history has no record for these.
+        if [api::CONFIRMATION_PATH, api::EPOCHS_PATH, api::WITNESS_PATH]
+            .iter()
+            .any(|path| request.uri().path().ends_with(path))
+        {
+            return transport.send(request).await;
+        }
         let pending = self.begin_exchange(&mut request);
         let (head, body) = transport.send(request).await?.into_parts();
         if matches!(pending.exchange.request, Request::Sum | Request::Members)
