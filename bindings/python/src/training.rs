@@ -192,6 +192,13 @@ impl Schedule {
         self.0.pending_round.0
     }
 
+    /// Whether results wait for devices to call `check_in` or `fetch_open_round`, after a reboot of the
+    /// replicas' hosts.
+    #[getter]
+    fn needs_confirmation(&self) -> bool {
+        self.0.needs_confirmation
+    }
+
     /// The usual length of a round.
     #[getter]
     fn round_seconds(&self) -> f64 {

@@ -18,7 +18,7 @@ from flwr.supercore.run import Run
 from support import POLL_SECONDS, ROUND_SECONDS, is_member
 
 import onesum
-from onesum.flower import OnesumMod, OnesumStrategy, _averager, name_tensors
+from onesum.flower import OnesumMod, OnesumStrategy, _averager, _confirmation, name_tensors
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
 
@@ -258,3 +258,33 @@ def test_a_second_start_takes_the_round_that_the_first_failed_to_assign(
         with pytest.raises(InterruptedError):
             strategy.start(grid, ArrayRecord(MODEL), num_rounds=1)
     assert max(cluster.client.fetch_schedule().model_digests) == round_number
+
+
+def test_the_server_has_idle_nodes_confirm_a_rebooted_service(
+    cluster: onesum.LocalCluster, device: onesum.Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    round_number = open_next_round(cluster)
+    client, handler = MagicMock(wraps=cluster.client, trust=cluster.client.trust), MagicMock()
+    schedule = MagicMock(pending_round_number=round_number, needs_confirmation=True)
+    node_client = MagicMock(wraps=cluster.client)
+    node_ids = list[int]()
+
+    def push_messages(messages: list[Message]) -> list[str]:
+        if messages and RECORD_KEY in messages[0].content:
+            client.fetch_schedule.return_value = schedule
+        elif messages:
+            node_ids.extend(message.metadata.dst_node_id for message in messages)
+            assert not run_node(node_client, device, messages[0], handler).content
+            cluster.close_round()
+        return [message.object_id for message in messages]
+
+    grid = build_grid(MagicMock())
+    grid.push_messages.side_effect = push_messages
+    monkeypatch.setattr(_confirmation, "CHECK_INTERVAL_SECONDS", POLL_SECONDS)
+    client.fetch_result.side_effect = lambda number, timeout: cluster.client.fetch_result(
+        number, timeout=None if node_ids else timeout
+    )
+    OnesumStrategy(FedAvg(fraction_evaluate=0), client, SCHEMA).start(grid, ArrayRecord(MODEL), 1)
+    assert node_ids == [1, 2]
+    assert node_client.fetch_open_round.call_args.args[0].id == device.id
+    handler.assert_not_called()

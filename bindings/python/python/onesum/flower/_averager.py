@@ -22,6 +22,7 @@ from onesum import (
     Schema,
     VerificationError,
 )
+from onesum.flower._confirmation import wait_for_result
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import describe_train_message, hash_train_message
 from onesum.flower._outage import FIRST_REPLY_TIMEOUT_SECONDS, retry_during_outage
@@ -91,7 +92,8 @@ class Averager:
                 )
                 return None
 
-        result = retry_during_outage(partial(self._client.fetch_result, self._round_number))
+        message_type = messages[0].metadata.message_type
+        result = wait_for_result(self._client, self._round_number, grid, message_type)
         replies = self._pull_replies(grid, message_ids)
         if result.abort_reason is None and result.model_digest != model_digest:
             raise VerificationError(

@@ -18,6 +18,7 @@ from onesum import (
     OnesumError,
     Receipt,
 )
+from onesum.flower._confirmation import CONFIRMATION_RECORD_KEY
 from onesum.flower._guarantees import check_outermost_mod
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import hash_train_message
@@ -90,6 +91,9 @@ class OnesumMod:
         category = message.metadata.message_type.partition(".")[0]
         handle_message = call_next
         if category == MessageType.TRAIN:
+            if CONFIRMATION_RECORD_KEY in message.content:
+                self._client.fetch_open_round(Device(self._get_device_path(context)))
+                return Message(RecordDict(), reply_to=message)
             instruction = Instruction.from_record(message.content.config_records.get(RECORD_KEY))
             instruction.schema.check_task(self._client.trust)
             device = Device(self._get_device_path(context))
