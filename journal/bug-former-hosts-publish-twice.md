@@ -14,5 +14,5 @@ Two replaced states therefore halt the task, and `onesum status` says why. One r
 
 **Test.** `replicas_that_return_to_their_former_hosts_form_no_quorum`.
 
-**Cost.** None for a healthy task. The rule is in the enclave, so it holds for replacements that follow `onesum upgrade-enclave`.
+**Cost.** None for a healthy task. The rule is in the enclave, so it holds for replacements that follow the upgrade.
 Two former hosts together with a replica that is declared new are still two reverted replicas.

@@ -15,12 +15,15 @@ The other devices did fetch the open round, but anonymously, so one poller witho
 | The nonce is only in the open round's reply | A cached check-in has no certificate to compare |
 | A device sends it whether or not it is selected or has uploaded, and remembers nothing | The request then depends on no data, which noise requires |
 | A failure is ignored | No upload or check-in may depend on it. The next reply asks again. |
+| A Flower server sends its nodes a train message that only asks for this | An idle node makes no request, and the mod sees only message types that the app has registered |
 | Uploads still count | Devices of earlier builds send no confirmation |
 
 A timeout was rejected, since nobody at all would then confirm a revert. An anonymous request would need anonymous credentials that still count each device once.
 
 **Tests.** `rebooted_deployment_decides_once_enough_devices_have_polled` on real processes, `distinct_devices_confirm_the_latest_reboot_at_any_node`,
-`only_a_service_that_follows_the_witness_gets_a_confirmation`, and the mobile binding's `each_transfer_confirms_once_unless_the_service_is_behind_the_witness`.
+`only_a_service_that_follows_the_witness_gets_a_confirmation`, `test_the_server_has_idle_nodes_confirm_a_rebooted_service` for Flower, and the mobile binding's `each_transfer_confirms_once_unless_the_service_is_behind_the_witness`.
 
 **Cost.** Up to three more requests for each check-in during a wait, and up to 16 bytes per device and node in the ledger.
 A confirmation names its device, and a hostile server can ask for one at any time. It so learns the address of a device that is not selected.
+
+If eight closed rounds lacked an outcome before the reboot, no round is open, so there is nothing to compare. That task still needs `onesum confirm`.

@@ -185,9 +185,11 @@ impl Admin {
         marks.find_mismatch(&held_marks).await
     }
 
-    /// Returns the open round's duration without extensions, unless the ledger is empty.
+    /// Returns the open round's duration without extensions, unless the ledger is empty, or the wait after
+    /// a reboot may have raised it.
     pub async fn read_round_duration(&self) -> Result<Option<Duration>, AggregatorError> {
         Ok((self.read_head().await?)
+            .filter(|head| head.unconfirmed_start.is_none())
             .map(|head| Duration::from_millis(head.clock.value.duration_ms)))
     }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use onesum_aggregator::Admin;
+use onesum_aggregator::{Admin, AggregatorError};
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, REPLICA_COUNT, SigningKey, Task};
 use url::Url;
 
@@ -135,7 +135,10 @@ impl Deployment {
     ) -> Result<(), ClusterError> {
         let admin = &connection.admin;
         if self.spec.topology.has_separate_hosts()
-            && (admin.read_round_duration().await.map_err(Box::new)?).is_none()
+            && matches!(
+                admin.read_open_round().await,
+                Err(AggregatorError::EmptyLedger)
+            )
         {
             let key_prefix = self.spec.aggregator.resolve_key_prefix();
             return Err(ClusterError::LedgerMissing(key_prefix));

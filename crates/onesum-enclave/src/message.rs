@@ -58,7 +58,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// A request to one replica.
@@ -73,7 +73,7 @@ pub enum Request {
         /// Echoed in the signed status, to show that the status is fresh.
         challenge: Digest,
         /// An empty replica, to which the ratchet is to be encrypted.
-        recipient: Option<Signed<EnclaveIdentity>>,
+        recipient: Option<Recipient>,
     },
     /// Gives the statuses of two or three other replicas, whose challenge is this replica's boot
     /// nonce. Returns [`Reply::Role`].
@@ -256,7 +256,7 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// The answer to [`Request::GetStatus`].
@@ -272,6 +272,36 @@ pub struct StatusReply {
     pub status: Option<Signed<Status>>,
     /// `None` unless the replica is empty and can take part in generating the ratchet.
     pub participant: Option<Signed<Participant>>,
+    /// `None` unless the replica is empty.
+    pub import_key: Option<Signed<ImportKey>>,
+}
+
+impl StatusReply {
+    /// Returns what peers need to export the ratchet to the replica, if it is empty.
+    pub fn to_recipient(&self) -> Option<Recipient> {
+        Some(Recipient {
+            identity: self.identity.clone(),
+            import_key: self.import_key.clone()?,
+        })
+    }
+}
+
+/// An X25519 key of an empty replica, as signed with its voting key. The private half is erased once
+/// the replica holds a ratchet, so its memory then opens no recorded export of an erased link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ImportKey(pub [u8; 32]);
+
+impl Hashable for ImportKey {
+    const CONTEXT: &'static str = "onesum v5 import key";
+}
+
+/// An empty replica's two keys for the export of a ratchet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recipient {
+    /// It attests the transfer key, which lasts as long as the process.
+    pub identity: Signed<EnclaveIdentity>,
+    /// See [`ImportKey`].
+    pub import_key: Signed<ImportKey>,
 }
 
 /// What one start of a replica may do. It only moves down this list.
@@ -315,12 +345,13 @@ pub struct Status {
     /// The boot nonce of the last start whose host could not show that its disk was not reverted.
     /// Two peers without one clear it in a catch-up, and so does [`Request::ConfirmState`].
     pub unconfirmed_start: Option<Digest>,
-    /// The next round's ratchet link, if the request named a recipient.
-    pub encrypted_ratchet: Option<EncryptedSecret>,
+    /// The next round's ratchet link, if the request named a recipient. It is the XOR of one part for
+    /// each of that replica's two keys.
+    pub encrypted_ratchet: Option<[EncryptedSecret; 2]>,
 }
 
 impl Hashable for Status {
-    const CONTEXT: &'static str = "onesum v4 replica status";
+    const CONTEXT: &'static str = "onesum v5 replica status";
 }
 
 impl Status {

@@ -1,7 +1,8 @@
 //! Encrypts a secret to one start of another replica, with HPKE (RFC 9180).
 //!
 //! The recipient's key exists for one start only, so a recorded transfer is useless afterwards,
-//! even to someone who later steals the recipient's root secret. The sender is authenticated by
+//! even to someone who later steals the recipient's root secret. A second key is erased once the
+//! recipient has the ratchet, so its later memory does not help either. The sender is authenticated by
 //! its signature on the message that carries the ciphertext.
 
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
@@ -27,21 +28,20 @@ pub(crate) fn derive_public_key(recipient_seed: &Secret) -> [u8; 32] {
 }
 
 /// Returns `None` if `public_key` has small order.
-pub(crate) fn encrypt_secret(
+fn encrypt_secret(
     secret: &Secret,
-    associated_data: &[u8],
     public_key: &[u8; 32],
     sender_seed: &Secret,
 ) -> Option<EncryptedSecret> {
     // Derived, so that the state machine is deterministic. It repeats only with all its inputs.
-    let inputs = Zeroizing::new([public_key, secret.as_bytes(), associated_data].concat());
-    let seed = sender_seed.derive_secret(EPHEMERAL_KEY_CONTEXT, &inputs);
+    let inputs = Zeroizing::new([*public_key, *secret.as_bytes()]);
+    let seed = sender_seed.derive_secret(EPHEMERAL_KEY_CONTEXT, inputs.as_flattened());
     let (encapsulation, ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, Kem>(
         &OpModeS::Base,
         &Deserializable::from_bytes(public_key).ok()?,
         INFO,
         secret.as_bytes(),
-        associated_data,
+        &[],
         &mut StdRng::from_seed(*seed.as_bytes()),
     )
     .ok()?;
@@ -51,19 +51,15 @@ pub(crate) fn encrypt_secret(
     })
 }
 
-/// Returns `None` unless `encrypted` is for `recipient_seed`, with `associated_data`.
-pub(crate) fn decrypt_secret(
-    encrypted: &EncryptedSecret,
-    associated_data: &[u8],
-    recipient_seed: &Secret,
-) -> Option<Secret> {
+/// Returns `None` unless `encrypted` is for `recipient_seed`.
+fn decrypt_secret(encrypted: &EncryptedSecret, recipient_seed: &Secret) -> Option<Secret> {
     let plaintext = hpke::single_shot_open::<Aead, Kdf, Kem>(
         &OpModeR::Base,
         &derive_key_pair(recipient_seed).0,
         &Deserializable::from_bytes(&encrypted.encapsulation).ok()?,
         INFO,
         &encrypted.ciphertext,
-        associated_data,
+        &[],
     );
     borsh::from_slice(&Zeroizing::new(plaintext.ok()?)).ok()
 }
@@ -77,8 +73,8 @@ pub(crate) fn encrypt_parts(
     let inputs = Zeroizing::new([*public_keys[0], *public_keys[1], *secret.as_bytes()]);
     let mask = sender_seed.derive_secret(PART_CONTEXT, inputs.as_flattened());
     Some([
-        encrypt_secret(&mask, &[], public_keys[0], sender_seed)?,
-        encrypt_secret(&(secret ^ &mask), &[], public_keys[1], sender_seed)?,
+        encrypt_secret(&mask, public_keys[0], sender_seed)?,
+        encrypt_secret(&(secret ^ &mask), public_keys[1], sender_seed)?,
     ])
 }
 
@@ -87,8 +83,7 @@ pub(crate) fn decrypt_parts(
     parts: &[EncryptedSecret; 2],
     recipient_seeds: [&Secret; 2],
 ) -> Option<Secret> {
-    let [mask, masked] =
-        [0, 1].map(|index| decrypt_secret(&parts[index], &[], recipient_seeds[index]));
+    let [mask, masked] = [0, 1].map(|index| decrypt_secret(&parts[index], recipient_seeds[index]));
     Some(&masked? ^ &mask?)
 }
 

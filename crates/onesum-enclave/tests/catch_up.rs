@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use onesum_enclave::Replica;
-use onesum_enclave::message::{Refusal, Reply, Request, Value};
+use onesum_enclave::message::{Recipient, Refusal, Reply, Request, Value};
 use onesum_protocol::{AbortReason, Digest, EnclaveIdentity, RoundNumber, Signed};
 
 #[test]
@@ -112,10 +112,10 @@ fn false_or_misaddressed_ratchet_is_refused() {
     let false_state = generate_state(&FIXTURE, 101);
     let peer = start_from_genesis(2);
     let boot_nonce = inspect_replica(&replica).boot_nonce;
-    let earlier_identity = inspect_replica(&start_replica(0, 0, None)).identity;
+    let earlier_start = inspect_replica(&start_replica(0, 0, None)).to_recipient();
     for status in [
         fetch_peer_status(&replica, &start_replica(2, 0, Some(false_state))),
-        request_status(&peer, boot_nonce, Some(earlier_identity))
+        request_status(&peer, boot_nonce, earlier_start)
             .unwrap()
             .status,
         request_status(&peer, boot_nonce, None).unwrap().status,
@@ -127,7 +127,12 @@ fn false_or_misaddressed_ratchet_is_refused() {
 
 #[test]
 fn ratchet_is_encrypted_only_to_an_attested_identity() {
-    let genuine = inspect_replica(&start_replica(0, 0, None)).identity;
+    let Recipient {
+        identity: genuine,
+        import_key,
+    } = inspect_replica(&start_replica(0, 0, None))
+        .to_recipient()
+        .unwrap();
     let attest_edited = |edit: fn(&mut EnclaveIdentity)| {
         let mut identity = genuine.statement;
         edit(&mut identity);
@@ -135,7 +140,7 @@ fn ratchet_is_encrypted_only_to_an_attested_identity() {
     };
     let mut substituted = genuine.clone();
     substituted.statement.transfer_key = [9; 32];
-    for recipient in [
+    for identity in [
         substituted,
         Signed::sign(genuine.statement, &FIXTURE.receipt_key),
         attest_edited(|identity| identity.measurement = Digest::default()),
@@ -143,9 +148,39 @@ fn ratchet_is_encrypted_only_to_an_attested_identity() {
         attest_edited(|identity| identity.replica_index = 200),
         attest_edited(|identity| identity.transfer_key = [0; 32]),
     ] {
+        let import_key = import_key.clone();
+        let recipient = Recipient {
+            identity,
+            import_key,
+        };
         let result = request_status(&start_from_genesis(1), Digest::default(), Some(recipient));
         assert!(matches!(result, Err(Refusal::UntrustedRecipient(_))));
     }
+}
+
+/// The transfer key lasts as long as the process, so an export must also need a key that does not.
+#[test]
+fn export_needs_the_import_key_that_only_an_empty_replica_has() {
+    let (empty, peers) = (start_replica(0, 1, None), [1, 2].map(start_from_genesis));
+    let own = inspect_replica(&empty);
+    let mut recipient = own.to_recipient().unwrap();
+    let earlier_key = inspect_replica(&start_replica(0, 0, None))
+        .import_key
+        .unwrap();
+    recipient.import_key = earlier_key.clone();
+    let statuses = peers.each_ref().map(|peer| {
+        let reply = request_status(peer, own.boot_nonce, Some(recipient.clone()));
+        reply.unwrap().status.unwrap()
+    });
+    let refusal = expect_refusal(&empty, &Request::CatchUp(statuses.into()));
+    assert_eq!(refusal, Refusal::RatchetMismatch);
+
+    recipient.import_key = Signed::sign(earlier_key.statement, &FIXTURE.receipt_key);
+    let result = request_status(&peers[0], own.boot_nonce, Some(recipient));
+    assert!(matches!(result, Err(Refusal::UntrustedRecipient(_))));
+
+    let caught_up = catch_up_from(empty, peers.each_ref());
+    assert_eq!(inspect_replica(&caught_up).import_key, None);
 }
 
 fn catch_up_from(mut replica: Replica, peers: [&Replica; 2]) -> Replica {

@@ -156,7 +156,7 @@ fn list_requests() -> Vec<Request> {
     vec![
         Request::GetStatus {
             challenge: Digest([1; 32]),
-            recipient: Some(inspect_replica(&start_from_genesis(1)).identity),
+            recipient: inspect_replica(&start_replica(1, 0, None)).to_recipient(),
         },
         build_catch_up(&FED_REPLICA, [1, 2].map(start_from_genesis).each_ref()).unwrap(),
         Request::DescribeRound(ROUND),
@@ -250,8 +250,8 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 4: 5d1d7595",
-            "enclave reply 4: 3ccf422a",
+            "enclave call 5: fb4b63ae",
+            "enclave reply 5: e8583aae",
             "host frame 2: da484b8c",
             "enclave frame 2: 79ece281"
         ]

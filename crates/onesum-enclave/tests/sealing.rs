@@ -2,6 +2,7 @@
 
 mod common;
 
+use borsh::BorshDeserialize;
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use common::*;
@@ -9,12 +10,12 @@ use onesum_enclave::message::Registry;
 use onesum_enclave::{DurableState, MigrationError, Sealer, Secret, UnsealError};
 use onesum_protocol::AbortReason::TooFewMembers;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{EpochChain, RoundNumber, TaskParameters, v1};
+use onesum_protocol::{Certificate, EpochChain, Outcome, RoundNumber, TaskParameters, v1};
 
 /// Sealed by the first release. Deployed disks hold this format, so never regenerate it.
 const SEALED_V1: &str = include_str!("fixtures/sealed-v1.hex");
 
-/// The next round of [`SEALED_V1`].
+/// The next round of [`SEALED_V1`], in which it has voted.
 const OPEN_ROUND: RoundNumber = RoundNumber(2);
 
 #[test]
@@ -24,7 +25,8 @@ fn version_1_state_keeps_only_the_outcome_before_first_round() {
         (OPEN_ROUND.next(), None),
     ] {
         let fixture = migrate_fixture(|parameters| parameters.first_round = first_round);
-        let state = unseal_version_1(&fixture).unwrap();
+        let sealed = seal_version_1_without_votes(&fixture);
+        let (_, state) = create_sealer(&fixture).unseal_state(&sealed).unwrap();
         let reply = inspect_replica(&start_in_task(&fixture, 0, 0, 0, Some(state)));
         assert_eq!(reply.status, None);
         let previous = reply.participant.unwrap().statement.previous_outcome;
@@ -44,13 +46,24 @@ fn version_1_state_keeps_only_the_outcome_before_first_round() {
 }
 
 #[test]
-fn first_round_must_follow_every_version_1_outcome() {
-    let fixture = migrate_fixture(|parameters| parameters.first_round = ROUND);
-    let expected = MigrationError::FirstRoundTooEarly {
-        first_round: ROUND,
-        next_round: OPEN_ROUND,
+fn first_round_must_follow_every_version_1_outcome_and_vote() {
+    let unseal_at = |first_round, has_votes| {
+        let fixture = migrate_fixture(|parameters| parameters.first_round = first_round);
+        let sealed = match has_votes {
+            true => hex::decode(SEALED_V1.trim()).unwrap(),
+            false => seal_version_1_without_votes(&fixture),
+        };
+        create_sealer(&fixture).unseal_state(&sealed).map(drop)
     };
-    assert_eq!(unseal_version_1(&fixture).err(), Some(expected.into()));
+    for (first_round, has_votes) in [(ROUND, false), (OPEN_ROUND, true)] {
+        let next_round = first_round.next();
+        let expected = MigrationError::FirstRoundTooEarly {
+            first_round,
+            next_round,
+        };
+        assert_eq!(unseal_at(first_round, has_votes), Err(expected.into()));
+        assert_eq!(unseal_at(next_round, has_votes), Ok(()));
+    }
 }
 
 #[test]
@@ -165,9 +178,40 @@ fn create_sealer(fixture: &Fixture) -> Sealer {
     Sealer::new(&Secret::from_bytes([1; 32]), &fixture.trust.task)
 }
 
-fn unseal_version_1(fixture: &Fixture) -> Result<DurableState, UnsealError> {
-    let sealed = hex::decode(SEALED_V1.trim()).unwrap();
-    Ok(create_sealer(fixture).unseal_state(&sealed)?.1)
+/// Returns [`SEALED_V1`] as it was before its first vote in [`OPEN_ROUND`].
+fn seal_version_1_without_votes(fixture: &Fixture) -> Vec<u8> {
+    let (header, nonce, ciphertext): ([u8; 5], [u8; 24], Vec<u8>) =
+        borsh::from_slice(&hex::decode(SEALED_V1.trim()).unwrap()).unwrap();
+    let (key, payload) = (
+        derive_earlier_key(fixture),
+        Payload {
+            msg: &ciphertext,
+            aad: &header,
+        },
+    );
+    let plaintext = XChaCha20Poly1305::new(key.as_bytes().into())
+        .decrypt(&nonce.into(), payload)
+        .unwrap();
+    let mut votes = plaintext.as_slice();
+    <(
+        RoundNumber,
+        [u8; 32],
+        Option<v1::Unversioned<Certificate<Outcome>>>,
+    )>::deserialize(&mut votes)
+    .unwrap();
+    let no_votes = borsh::to_vec(&(None::<()>, 0_u32, None::<()>)).unwrap();
+    encrypt_state(
+        1,
+        &key,
+        &[&plaintext[..plaintext.len() - votes.len()], &no_votes].concat(),
+    )
+}
+
+fn derive_earlier_key(fixture: &Fixture) -> Secret {
+    let base_digest = v1::build_task(fixture.trust.task.parameters())
+        .unwrap()
+        .digest();
+    Secret::from_bytes([1; 32]).derive_secret("onesum v1 sealing key", &base_digest.0)
 }
 
 /// Seals a state without an outcome, a vote or a watermark, as release 0.2.0 did.
@@ -183,8 +227,7 @@ fn seal_version_2(fixture: &Fixture, next_round: RoundNumber) -> Vec<u8> {
         0_u32,
         0_u64,
     );
-    let base_digest = v1::build_task(task.parameters()).unwrap().digest();
-    let key = Secret::from_bytes([1; 32]).derive_secret("onesum v1 sealing key", &base_digest.0);
+    let key = derive_earlier_key(fixture);
     encrypt_state(2, &key, &borsh::to_vec(&(binding, state)).unwrap())
 }
 

@@ -8,7 +8,7 @@ use onesum_protocol::{RoundNumber, Task};
 use crate::StateFile;
 use crate::platform::PlatformSecretFile;
 
-/// Returns the first round without an outcome in a replica's version 1 state, or `None` if
+/// Returns the first round without a vote or an outcome in a replica's version 1 state, or `None` if
 /// the replica is running or has no readable state. It changes nothing on disk.
 pub fn read_next_round(
     task: &Task,

@@ -123,7 +123,7 @@ impl Quorum {
             Role::Candidate(claim) => Request::Register((**claim).clone()),
             _ => Request::GetStatus {
                 challenge: own.boot_nonce,
-                recipient: needs_export.then(|| own.identity.clone()),
+                recipient: own.to_recipient().filter(|_| needs_export),
             },
         };
         let mut pending: FuturesUnordered<_> = list_replicas()

@@ -21,10 +21,11 @@ async fn ratchet_export_is_counted_across_a_restart_and_logged_once_by_a_running
         challenge: Digest::default(),
         recipient,
     };
-    let Reply::Status(recipient) = enclave.replicas[0].handle_request(&build_request(None)) else {
+    let empty = enclave.replicas[0].start_replacement();
+    let Reply::Status(recipient) = empty.handle_request(&build_request(None)) else {
         panic!("expected a status");
     };
-    enclave.replicas[2].handle_request(&build_request(Some(recipient.identity)));
+    enclave.replicas[2].handle_request(&build_request(recipient.to_recipient()));
     enclave.replicas[2].restart();
     quorum.probe_replicas().await;
     enclave.connect().probe_replicas().await;

@@ -10,11 +10,16 @@ use tokio::time::Instant;
 use crate::blobs::locate_checkpoint;
 use crate::ledger::RoundLog;
 
+/// How long reads must fail before the operator's request aborts a round. It outlasts a store's restart.
+const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(crate) struct CheckpointLoss {
     /// How long a checkpoint may be absent. A disk that is mounted late looks like an empty one.
     timeout: Duration,
     /// The round of the latest checks, and the time since which each has found a checkpoint absent.
     absent_since: Mutex<Option<(RoundNumber, Instant)>>,
+    /// That round, and the time of its first check.
+    unreadable_since: Mutex<Option<(RoundNumber, Instant)>>,
 }
 
 impl CheckpointLoss {
@@ -22,21 +27,40 @@ impl CheckpointLoss {
         Self {
             timeout,
             absent_since: Mutex::default(),
+            unreadable_since: Mutex::default(),
         }
     }
 
     /// Whether every store answers that it has no intact copy of a checkpoint of `log`, and has done
-    /// so in each call for the timeout.
-    pub async fn is_confirmed(&self, store: &CheckpointStore, log: &RoundLog) -> bool {
+    /// so in each call for the timeout. Call it after each failed read.
+    ///
+    /// With `is_abort_requested`, one such answer suffices, and so do failures for [`READ_FAILURE_TIMEOUT`].
+    pub async fn is_confirmed(
+        &self,
+        store: &CheckpointStore,
+        log: &RoundLog,
+        is_abort_requested: bool,
+    ) -> bool {
         let (round, mut is_absent) = (log.round(), false);
+        if measure_time(&self.unreadable_since, round) >= READ_FAILURE_TIMEOUT && is_abort_requested
+        {
+            return true;
+        }
         for checkpoint in log.list_checkpoints() {
             let location = locate_checkpoint(round, checkpoint);
             is_absent =
                 is_absent || matches!(store.get(&location).await, Err(BlobError::NotFound(_)));
         }
-        let mut absent_since = self.absent_since.lock();
-        absent_since.take_if(|(earlier_round, _)| !is_absent || *earlier_round != round);
-        is_absent
-            && (absent_since.get_or_insert((round, Instant::now())).1).elapsed() >= self.timeout
+        if !is_absent {
+            self.absent_since.lock().take();
+        }
+        is_absent && (is_abort_requested || measure_time(&self.absent_since, round) >= self.timeout)
     }
+}
+
+/// Returns the time since `start`, which it first sets unless it is that of `round`.
+fn measure_time(start: &Mutex<Option<(RoundNumber, Instant)>>, round: RoundNumber) -> Duration {
+    let mut start = start.lock();
+    start.take_if(|(earlier_round, _)| *earlier_round != round);
+    start.get_or_insert((round, Instant::now())).1.elapsed()
 }

@@ -135,9 +135,10 @@ impl OutcomeBuilder {
             Err(AggregatorError::Quorum(QuorumError::OtherRelease)) => Ok(STORAGE_LOST),
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
-                let is_lost = has_abort_request(&*self.ledger, log.round()).await?
-                    || (has_superseded_checkpoint(&self.adder.store, log).await).unwrap_or(false)
-                    || (self.checkpoint_loss.is_confirmed(&self.adder.store, log)).await;
+                let is_requested = has_abort_request(&*self.ledger, log.round()).await?;
+                let store = &self.adder.store;
+                let is_lost = (self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
+                    || (has_superseded_checkpoint(store, log).await).unwrap_or(false);
                 is_lost.then_some(STORAGE_LOST).ok_or(error)
             }
             result => result,

@@ -18,7 +18,7 @@ use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS,
 use tokio::sync::OnceCell;
 
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
-use super::unmarked_keys::UnmarkedKeys;
+use super::watermark_signers::WatermarkSigners;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{Head, Lineage, build_halt};
 
@@ -37,7 +37,7 @@ pub(crate) struct LedgerMarks {
     pub(super) quorum: Quorum,
     pub(super) ledger: Arc<dyn Ledger>,
     ledger_id: OnceCell<LedgerId>,
-    unmarked_keys: UnmarkedKeys,
+    watermark_signers: WatermarkSigners,
 }
 
 impl LedgerMarks {
@@ -53,7 +53,7 @@ impl LedgerMarks {
             quorum,
             ledger,
             ledger_id: OnceCell::new(),
-            unmarked_keys: UnmarkedKeys::default(),
+            watermark_signers: WatermarkSigners::default(),
         }
     }
 
@@ -170,12 +170,12 @@ impl LedgerMarks {
         Ok(self.collect_marks(states.iter().map(|(index, state)| (*index, state))))
     }
 
-    /// Also learns the keys that the marks of an earlier release do not list.
+    /// Also learns which keys sign the watermarks of `states`.
     pub(super) fn collect_marks<'a>(
         &self,
         states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
     ) -> HeldMarks {
-        (self.unmarked_keys).observe_states(states.clone().map(|(_, state)| state));
+        self.watermark_signers.observe_states(states.clone());
         (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
     }
 
@@ -241,7 +241,7 @@ impl LedgerMarks {
         (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
     }
 
-    /// Lists the keys that aggregators have used, latest first. Each signs a mark before its first
+    /// Lists the keys that aggregators have used, by falling relevance. Each signs a mark before its first
     /// watermark. A key counts if an authentic mark names it, or the marks of two replicas do.
     pub fn list_used_keys(&self, marks: &HeldMarks) -> Vec<PublicKey> {
         let mut marks: Vec<_> = marks.values().flatten().collect();
@@ -260,10 +260,7 @@ impl LedgerMarks {
             }
             named_keys.extend(keys);
         }
-        let mut unmarked_keys = self.unmarked_keys.list_keys();
-        unmarked_keys.retain(|key| !used_keys.contains(key));
-        used_keys.extend(unmarked_keys);
-        used_keys
+        self.watermark_signers.complete_keys(used_keys)
     }
 
     pub(super) fn sign_mark(

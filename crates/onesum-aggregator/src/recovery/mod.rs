@@ -12,7 +12,7 @@ mod marks;
 mod plan;
 mod reconciler;
 mod summary;
-mod unmarked_keys;
+mod watermark_signers;
 mod witnesses;
 
 pub use adoption::LostRevocations;

@@ -9,8 +9,8 @@ use onesum_storage::{LedgerId, StoreId};
 use crate::error::LedgerMismatch;
 use crate::ledger::{Head, LargestSetting, Lineage, LineageV1, LineageV2};
 
-/// Only the keys that were in use during an unfinished round matter.
-pub(super) const MAX_EARLIER_KEY_COUNT: usize = 4;
+/// Only the keys that sign the watermarks of the unfinished rounds matter, and those are kept first.
+pub(super) const MAX_EARLIER_KEY_COUNT: usize = onesum_protocol::DESCRIPTOR_LOOKAHEAD as usize;
 
 const MAX_REMOVED_STORE_COUNT: usize = 64;
 
@@ -26,7 +26,7 @@ pub(super) struct LedgerSummary {
     pub halt: Option<Witness>,
     /// Whether `onesum restore` is about to adopt another ledger. An aggregator on this one clears it.
     pub is_contested: bool,
-    /// The keys that signed earlier marks, latest first. Watermarks under them count, also for a node
+    /// The keys that signed earlier marks. Watermarks under them count, also for a node
     /// whose trust file has retired one or has yet to list it.
     pub earlier_keys: Vec<PublicKey>,
     pub retention: LargestSetting,

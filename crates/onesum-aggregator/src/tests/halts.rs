@@ -1,5 +1,7 @@
 //! A certificate that the replicas lack or contradict halts the epoch, wherever it is found.
 
+use std::sync::Arc;
+
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
 use onesum_storage::testing::{FaultInjector, MemoryBackend};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -80,13 +82,16 @@ async fn a_witness_that_arrives_during_an_outage_of_the_replicas_halts_after_it(
 async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_outcome() {
     for is_ledger_reverted in [false, true] {
         let cluster = Cluster::new(1);
-        let node = cluster.start_node().await;
+        let count_links = || cluster.enclave.replicas.each_ref().map(Arc::strong_count);
+        let (idle_link_counts, node) = (count_links(), cluster.start_node().await);
         let (snapshot, replicas) = (cluster.ledger.create_snapshot(), &cluster.enclave.replicas);
         let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
         for _ in 0..2 {
             finish_round(&cluster, &node).await;
         }
         crash(node).await;
+        // A relay of the last outcome outlives the node, and would undo the revert.
+        wait_for_value(async || (count_links() == idle_link_counts).then_some(())).await;
 
         for (replica, disk) in replicas.iter().zip(&disks) {
             replica.roll_back(disk);

@@ -49,9 +49,12 @@ async fn a_lost_receipt_under_a_retired_key_aborts_its_round() {
     let snapshot = cluster.ledger.create_snapshot();
     cluster.fill_round(&node, 1).await;
     crash(node).await;
-    rotate_receipt_key(&mut cluster);
-    cluster.settings.trust.receipt_keys = vec![cluster.settings.receipt_key.public_key()];
-    crash(cluster.start_node().await).await;
+    // A mark has room for fewer keys.
+    for _ in 0..10 {
+        rotate_receipt_key(&mut cluster);
+        cluster.settings.trust.receipt_keys = vec![cluster.settings.receipt_key.public_key()];
+        crash(cluster.start_node().await).await;
+    }
 
     cluster.ledger.restore_snapshot(&snapshot);
     let node = cluster.start_node().await;

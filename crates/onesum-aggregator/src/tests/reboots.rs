@@ -58,6 +58,11 @@ async fn every_announced_round_opens_during_the_wait_and_the_last_keeps_its_cloc
         pass_deadlines_until_held(&cluster).await,
         RoundNumber(DESCRIPTOR_LOOKAHEAD)
     );
+    // A recovery must not give its first round the extended duration.
+    assert_eq!(
+        cluster.connect_admin().read_round_duration().await.unwrap(),
+        None
+    );
     let read_elapsed_ms = async || cluster.read_head().await.clock.value.elapsed_ms;
     let elapsed_ms = read_elapsed_ms().await;
     wait_for_value(async || (read_elapsed_ms().await > elapsed_ms + 1_000).then_some(())).await;

@@ -102,6 +102,31 @@ async fn lost_checkpoints_stall_a_round_until_the_operator_aborts_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_brief_read_failure_aborts_no_round_whose_abort_is_permitted() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    cluster.close_round().await;
+    (cluster.connect_admin().abort_round(RoundNumber(1)).await).unwrap();
+
+    let faults = FaultInjector::new();
+    let reads = faults.inject_always(Fault::FailAfter, |call| {
+        call.matches(CallKind::GetBlob, "checkpoints/")
+    });
+    let request_read = faults.inject_once(Fault::BlockAfter, |call| {
+        call.matches(CallKind::Get, "/abort")
+    });
+    let node = cluster
+        .spawn_node_with(|dependencies| *dependencies = cluster.open_dependencies(&faults))
+        .await;
+    request_read.wait_until_triggered().await;
+    reads.release().await;
+    request_read.release().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn results_survive_the_replacement_of_each_store_in_turn() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;

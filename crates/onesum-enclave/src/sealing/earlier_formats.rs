@@ -18,14 +18,19 @@ use crate::{DurableState, MigrationError};
 pub(super) struct StateV1 {
     ratchet: Ratchet,
     last_outcome: Option<Unversioned<Certificate<Outcome>>>,
-    _voted_release: Option<Unversioned<Release>>,
-    _releases: Vec<Unversioned<Certificate<Release>>>,
-    _voted_outcome: Option<Unversioned<Outcome>>,
+    voted_release: Option<Unversioned<Release>>,
+    releases: Vec<Unversioned<Certificate<Release>>>,
+    voted_outcome: Option<Unversioned<Outcome>>,
 }
 
 impl StateV1 {
+    /// The first round in which the replica has taken no part in a decision. Release 0.1.0 could serve
+    /// an outcome before any replica had adopted it.
     pub fn next_round(&self) -> RoundNumber {
-        self.ratchet.round
+        let has_voted = self.voted_release.is_some()
+            || !self.releases.is_empty()
+            || self.voted_outcome.is_some();
+        self.ratchet.round.advance_by(has_voted.into())
     }
 
     /// Keeps only the outcome that precedes `first_round`. The ratchet is in every backup of the
@@ -38,7 +43,9 @@ impl StateV1 {
                 next_round,
             });
         }
-        let previous_outcome = self.last_outcome.filter(|_| next_round == first_round);
+        let previous_outcome = self
+            .last_outcome
+            .filter(|_| self.ratchet.round == first_round);
         Ok(DurableState::Generating(Box::new(Generation {
             previous_outcome: previous_outcome.map(|outcome| outcome.0),
             ..Generation::default()

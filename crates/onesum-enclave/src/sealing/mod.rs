@@ -102,7 +102,7 @@ impl Sealer {
         Ok((EpochChain::default(), state))
     }
 
-    /// Returns the first round without an outcome in a state of protocol version 1.
+    /// Returns the first round without a vote or an outcome in a state of protocol version 1.
     pub fn read_version_1_round(&self, bytes: &[u8]) -> Result<RoundNumber, UnsealError> {
         Ok(decrypt_state::<1, StateV1>(&self.earlier_cipher, bytes)?.next_round())
     }

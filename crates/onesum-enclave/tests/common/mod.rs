@@ -5,8 +5,8 @@
 use std::sync::LazyLock;
 
 use onesum_enclave::message::{
-    Ack, Ballot, BallotNumber, Confirmation, MAX_APPEND_COUNT, Proof, Proposal, Refusal, Reply,
-    Request, Role, Status, StatusReply, Value, VoteRequest,
+    Ack, Ballot, BallotNumber, Confirmation, MAX_APPEND_COUNT, Proof, Proposal, Recipient, Refusal,
+    Reply, Request, Role, Status, StatusReply, Value, VoteRequest,
 };
 use onesum_enclave::{DurableState, Replica, Secret};
 use onesum_protocol::testing::Fixture;
@@ -182,7 +182,7 @@ pub fn inspect_replica(replica: &Replica) -> StatusReply {
 pub fn request_status(
     replica: &Replica,
     challenge: Digest,
-    recipient: Option<Signed<EnclaveIdentity>>,
+    recipient: Option<Recipient>,
 ) -> Result<StatusReply, Refusal> {
     let request = Request::GetStatus {
         challenge,
@@ -198,7 +198,7 @@ pub fn request_status(
 /// Returns the status of `peer` for `replica`, or `None` if `peer` is empty.
 pub fn fetch_peer_status(replica: &Replica, peer: &Replica) -> Option<Signed<Status>> {
     let own = inspect_replica(replica);
-    request_status(peer, own.boot_nonce, Some(own.identity))
+    request_status(peer, own.boot_nonce, own.to_recipient())
         .unwrap()
         .status
 }

@@ -263,6 +263,29 @@ fn ledger_that_is_behind_the_replicas_is_refused() {
     expect_refusal(&workspace, "", 1, "behind the replicas");
 }
 
+/// Release 0.1.0 could serve a round's result before the replicas had its outcome.
+#[test]
+fn ledger_and_stores_from_before_a_released_round_are_refused() {
+    let workspace = extract_deployment(&["v1/local"], "task");
+    for name in ENCLAVES {
+        let [released, own] = ["task-released", "task"]
+            .map(|task| workspace.resolve(format!("{task}/{name}/data/state.sealed")));
+        fs::copy(released, own).unwrap();
+    }
+    let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
+    let deletion = "DELETE FROM records WHERE key LIKE 'rounds/2/%'";
+    assert!(ledger.unwrap().execute(deletion, []).unwrap() > 0);
+    for path in list_files(&workspace.resolve("task/storage")) {
+        // The member count follows the header and the round.
+        if path.parent().unwrap().ends_with("watermarks/2")
+            && fs::read(&path).unwrap()[13..17] != [0; 4]
+        {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    expect_refusal(&workspace, "", 1, "behind the replicas");
+}
+
 /// No replica knows of an open round's receipts; only the stores' watermarks show them.
 #[test]
 fn ledger_that_has_lost_the_receipts_of_the_open_round_is_refused() {
