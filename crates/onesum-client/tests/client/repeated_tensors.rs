@@ -211,6 +211,19 @@ async fn with_noise_repeated_tensors_make_the_requests_of_new_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn with_noise_a_second_task_gets_zero_in_place_of_repeated_tensors() {
+    let mut phone = Phone::new(2.0);
+    for (clip_norm, expected) in [(1.0, false), (1.5, true)] {
+        phone.schema = build_schema(2.0, clip_norm);
+        phone.mock = Mock::with_fixture(build_fixture(&phone.schema, 4_000));
+        let report = phone
+            .submit_update(Some(1), phone.encode_update(0.1, 50))
+            .await;
+        assert_eq!(report.unwrap().is_repeated, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn with_noise_a_second_result_for_a_closed_round_makes_the_requests_of_a_rerun() {
     let mut transcripts = Vec::new();
     for value in [0.1, 0.2] {

@@ -515,4 +515,27 @@ fn safetensors_files_go_through_a_round_with_noise_and_metrics() {
 
     write_tensors(&service.workspace, "update.safetensors", 0.1);
     service.expect_failure(&format!("{submit} {options}"), 1, "above its budget of 3");
+
+    let submit = format!("{submit} {options} --privacy-budget 100");
+    assert_eq!(service.run_for_json(&submit)["repeated"], false);
+    service.close_round(2);
+    let report = service.run_for_json(&format!("{submit} --round 3"));
+    assert_eq!(
+        (&report["round"], &report["repeated"]),
+        (&json!(3), &json!(true))
+    );
+
+    let [path, copy] = ["device.json", "copy.json"].map(|name| service.workspace.resolve(name));
+    fs::copy(&path, &copy).unwrap();
+    fs::rename(copy, path).unwrap();
+    service.close_round(3);
+    let submit = format!("{submit} --round 4");
+    service.expect_failure(&submit, 1, "train a new update");
+    write_tensors(&service.workspace, "update.safetensors", 0.2);
+    // The kernel's file times can lag behind the clock.
+    let file = fs::File::open(service.workspace.resolve("update.safetensors")).unwrap();
+    file.set_modified(std::time::SystemTime::now()).unwrap();
+    service.expect_failure(&submit, 1, "--renew-privacy-budget");
+    let report = service.run_for_json(&format!("{submit} --renew-privacy-budget"));
+    assert_eq!(report["repeated"], false);
 }
