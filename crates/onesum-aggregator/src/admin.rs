@@ -8,7 +8,7 @@ use onesum_protocol::{
     DeviceId, EpochChain, OWNER_THRESHOLD, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, SignedEpoch,
     SigningKey, Task, Trust, generate_secret,
 };
-use onesum_quorum::{Quorum, ReplicaError, SharedMembers};
+use onesum_quorum::{Quorum, QuorumError, ReplicaError, SharedMembers};
 use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
 use onesum_transport::ClientTls;
 use tokio::time::Instant;
@@ -171,7 +171,7 @@ impl Admin {
                 .commit(head.build_pending_witness(&build_witness(last))))
             .await?;
         }
-        if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
+        if fetch_later_epoch(&quorum).await.is_some() {
             return Ok(Some(LedgerMismatch::LostEpoch));
         }
         let held_marks: BTreeMap<_, _> = ((0..).zip(states))
@@ -242,6 +242,15 @@ impl Admin {
     /// that has had none, and before [`Self::begin_epoch`].
     pub async fn permit_generation(&self, task: &Task) -> Result<(), AggregatorError> {
         write_permit(&*self.ledger, task).await
+    }
+
+    /// Returns the latest epoch of the replicas at `enclave_urls`, if that follows the ledger's.
+    pub async fn find_later_epoch(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<Option<EpochChain>, AggregatorError> {
+        Ok(fetch_later_epoch(&self.connect_replicas(enclave_urls, tls).await?).await)
     }
 
     /// Lists the indexes of the replicas at `enclave_urls` that answer none of several probes.
@@ -334,4 +343,21 @@ impl Admin {
             }
         }
     }
+}
+
+/// Returns the replicas' latest epoch, if it follows that of `quorum`.
+pub(crate) async fn fetch_later_epoch(quorum: &Quorum) -> Option<EpochChain> {
+    // A quorum may omit the one replica in that epoch, and a probe omits those that are slow.
+    let failures = match quorum.fetch_replica_states(QUORUM_SIZE).await {
+        Err(QuorumError::NoQuorum { failures }) => failures,
+        _ => Vec::new(),
+    };
+    let probes = quorum.probe_replicas().await.into_iter();
+    (failures.into_iter().map(|(_, error)| error))
+        .chain(probes.filter_map(Result::err))
+        .filter_map(|error| match error {
+            ReplicaError::LaterEpoch(chain) => Some(chain),
+            _ => None,
+        })
+        .max_by_key(EpochChain::recovery_count)
 }

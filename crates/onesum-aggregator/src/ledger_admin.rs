@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
-use onesum_quorum::{Quorum, QuorumError, ReplicaError};
+use onesum_quorum::{Quorum, ReplicaError};
 use onesum_storage::{BlobStore, CommitStatus, Ledger, StoreId};
 
+use crate::admin::fetch_later_epoch;
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
@@ -204,19 +205,7 @@ impl LedgerAdmin {
 
     /// Returns the replicas' latest epoch, if the ledger has lost its start.
     pub(crate) async fn fetch_later_epoch(&self) -> Option<EpochChain> {
-        // A quorum may omit the one replica in that epoch, and a probe omits those that are slow.
-        let failures = match self.quorum.fetch_replica_states(QUORUM_SIZE).await {
-            Err(QuorumError::NoQuorum { failures }) => failures,
-            _ => Vec::new(),
-        };
-        let probes = self.quorum.probe_replicas().await.into_iter();
-        (failures.into_iter().map(|(_, error)| error))
-            .chain(probes.filter_map(Result::err))
-            .filter_map(|error| match error {
-                ReplicaError::LaterEpoch(chain) => Some(chain),
-                _ => None,
-            })
-            .max_by_key(EpochChain::recovery_count)
+        fetch_later_epoch(&self.quorum).await
     }
 
     async fn set_revoked(&self, device_ids: &[DeviceId], is_revoked: bool) -> Result<()> {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use onesum_aggregator::{Admin, AggregatorError};
+use onesum_aggregator::{Admin, AggregatorError, LedgerMismatch};
 use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, REPLICA_COUNT, SigningKey, Task};
 use url::Url;
 
@@ -146,6 +146,29 @@ impl Deployment {
         let urls = self.list_replica_urls()?;
         match (admin.compare_with_replicas(&urls, &connection.tls).await).map_err(Box::new)? {
             Some(_) if !is_forced => Err(ClusterError::RestoreRequired("this deployment".into())),
+            Some(LedgerMismatch::LostEpoch) => self.store_later_epoch(connection, &urls).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the authority the replicas' chain, unless its own is ahead. An epoch that forked from
+    /// it would turn its published rounds into a gap.
+    async fn store_later_epoch(
+        &self,
+        connection: &LedgerConnection,
+        urls: &[Url; REPLICA_COUNT],
+    ) -> Result<(), ClusterError> {
+        let path = self.authority_directory.join(layout::EPOCHS_FILE);
+        let known_count = read_epochs(&path)?.recovery_count();
+        match (connection
+            .admin
+            .find_later_epoch(urls, &connection.tls)
+            .await)
+            .map_err(Box::new)?
+        {
+            Some(chain) if chain.recovery_count() >= known_count => {
+                files::replace_files(&[path], &chain.to_bytes(), Mode::Public)
+            }
             _ => Ok(()),
         }
     }

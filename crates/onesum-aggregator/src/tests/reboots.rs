@@ -198,3 +198,20 @@ async fn distinct_devices_confirm_the_latest_reboot_at_any_node() {
     let records = cluster.ledger.scan(keys::CONFIRMATION_PREFIX, "").await;
     assert!(records.unwrap().is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: no device can confirm")]
+async fn devices_can_confirm_a_reboot_after_every_announced_round_has_closed() {
+    let cluster = Cluster::new(2);
+    crash(cluster.start_node().await).await;
+    for _ in 0..DESCRIPTOR_LOOKAHEAD {
+        cluster.close_round().await;
+    }
+    (cluster.enclave.replicas.iter()).for_each(|replica| replica.reboot());
+    let node = cluster.spawn_node().await;
+    let is_served = wait_for_value(async || match node.get(api::CURRENT_ROUND_PATH).await {
+        Ok(_) => Some(true),
+        Err(problem) => problem.detail.contains("not announced").then_some(false),
+    });
+    assert!(is_served.await, "known issue: no device can confirm");
+}

@@ -207,3 +207,21 @@ async fn a_silent_aggregator_delays_a_series_of_claims_once_and_is_asked_again_l
     sleep(Duration::from_secs(10)).await;
     fetch_outcome().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a verified round counts as a gap")]
+async fn a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    let recovered = mock.recover(1, FIRST_ROUND);
+    let client = recovered.build_client(1).with_device(mock.build_device());
+    client.fetch_epochs().await.unwrap();
+    let fetch_result = || client.fetch_result(PUBLISHED_ROUND, None, Wait::NonBlocking);
+    fetch_result().await.unwrap();
+    recovered.state.lock().results.remove(&PUBLISHED_ROUND);
+    assert_eq!(
+        fetch_result().await.unwrap_err().code(),
+        Some(ErrorCode::OutcomeLost),
+        "known issue: a verified round counts as a gap"
+    );
+}

@@ -74,14 +74,20 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
             "After the start, results wait for min_member_count devices, as after a reboot. If no replica's disk was reverted to a snapshot, `onesum confirm` ends that.",
         )?;
     }
-    if report.needs_recovery {
-        print_line("After the start, run `onesum recover`: the task takes no upload until then.")?;
-    }
     print_line(match report.old_release {
         Release::V0_1 => format!(
-            "Uploads continue in round {}, once all four replicas are up. Start every node, and give {trust_path} to every device.\n\
+            "{} Start every node, and give {trust_path} to every device.\n\
              Delete every backup and snapshot of an enclave-N/data: release 0.1.0 could release its rounds again.",
-            task.parameters().first_round
+            match report.needs_recovery {
+                true => "Uploads continue only after `onesum recover`, once the nodes are up.".to_owned(),
+                false => format!(
+                    "Uploads continue in round {}, once all four replicas are up.",
+                    task.parameters().first_round
+                ),
+            }
+        ),
+        _ if report.needs_recovery => format!(
+            "Start every node, run `onesum recover`, and give {trust_path} to every device."
         ),
         Release::V0_2 => format!(
             "Start every node; the open round goes on. Give {trust_path} to devices of this release.\n\

@@ -3,6 +3,7 @@
 use std::fs;
 
 use onesum_cluster::Backend;
+use onesum_protocol::AbortReason;
 use onesum_testing::wait_until_async;
 
 use crate::copies::{
@@ -88,6 +89,29 @@ async fn second_recovery_from_one_copy_continues_after_the_backup() {
     published.assert_published(&service.build_client()).await;
     let audit = service.run_client_command("audit");
     assert!(audit.contains("round 1000001: published"), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS);
+    copy_contents(&service, "task/storage/ledger", "ledger");
+    service.workspace.expect_success("recover task --force");
+    wait_for_epoch(&mut service, 1).await;
+    service.run_operator_command(&format!("close {FIRST_RECOVERED_ROUND}"));
+    service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
+
+    service.kill_nodes(&AGGREGATORS);
+    empty_directory(&service.workspace.resolve("task/storage/ledger"));
+    copy_contents(&service, "ledger", "task/storage/ledger");
+    fs::remove_file(service.workspace.resolve("task/authority/epochs.bin")).unwrap();
+    let output = service.workspace.expect_success("recover task --force");
+    assert!(
+        output.contains("Epoch 2 begins with round 2000001"),
+        "{output}"
+    );
+    wait_for_epoch(&mut service, 2).await;
+    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
