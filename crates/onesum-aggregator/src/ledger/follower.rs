@@ -152,7 +152,10 @@ impl LedgerFollower {
             let start_bytes = self.ledger.count_received_bytes();
             if timeout(stall_timeout, positions.changed()).await.is_err() {
                 // A large commit is arriving, which a new watch would receive from its first byte.
-                let received_bytes = self.ledger.count_received_bytes() - start_bytes;
+                let received_bytes = self
+                    .ledger
+                    .count_received_bytes()
+                    .saturating_sub(start_bytes);
                 if received_bytes >= stall_timeout.as_secs() * MIN_LEDGER_RATE
                     && read_at.elapsed() < MAX_DELIVERY_TIME
                 {

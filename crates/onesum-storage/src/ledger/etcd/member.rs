@@ -41,13 +41,14 @@ pub struct Member {
     probe_channel: LazyChannel,
     /// Shared by the members of a cluster.
     probe_timeout: Arc<ProbeTimeout>,
+    /// Shared likewise.
+    stream_traffic: StreamTraffic,
 }
 
-#[derive(Default)]
-struct LazyChannel {
-    channel: Mutex<Option<Channel>>,
-    traffic: Arc<Traffic>,
-}
+type LazyChannel = Mutex<Option<(Channel, Arc<Traffic>)>>;
+
+/// The traffic of the connection on which a stream was last opened.
+pub type StreamTraffic = Arc<Mutex<Arc<Traffic>>>;
 
 impl Member {
     /// Checks `url`. The first request connects.
@@ -55,7 +56,7 @@ impl Member {
         url: &Url,
         tls: Option<&Arc<rustls::ClientConfig>>,
         probe_timeout: Arc<ProbeTimeout>,
-        traffic: Arc<Traffic>,
+        stream_traffic: StreamTraffic,
     ) -> Result<Self, LedgerError> {
         let reject =
             |reason: &str| LedgerError::Configuration(format!("etcd endpoint {url} {reason}"));
@@ -72,18 +73,18 @@ impl Member {
             url: url.clone(),
             endpoint,
             tls,
-            request_channel: LazyChannel {
-                channel: Mutex::default(),
-                traffic,
-            },
-            probe_channel: LazyChannel::default(),
+            request_channel: Mutex::default(),
+            probe_channel: Mutex::default(),
             probe_timeout,
+            stream_traffic,
         })
     }
 
     /// Sends `request` once, without a timeout.
     pub async fn send_request<R: Request>(&self, request: R) -> Result<R::Response, Status> {
-        self.send_on_channel(&self.request_channel, request).await
+        let (channel, traffic) = self.get_channel(&self.request_channel);
+        let size = request.encoded_len() as u64;
+        (traffic.track_request(size, self.send_on_channel(channel, request))).await
     }
 
     /// Sends `request` as the only message of a stream, which stays open until the result is dropped.
@@ -93,11 +94,11 @@ impl Member {
     ) -> Result<Streaming<R::Response>, Status> {
         let requests = require_leader(stream::iter([request]));
         let method = PathAndQuery::from_static(R::METHOD);
+        let (channel, traffic) = self.get_channel(&self.request_channel);
+        *self.stream_traffic.lock() = traffic;
         let call = async {
             // A watch that is behind gets up to 1,000 commits in one response.
-            let mut client = self
-                .connect_client(&self.request_channel, usize::MAX)
-                .await?;
+            let mut client = self.connect_client(channel, usize::MAX).await?;
             (client.streaming(requests, method, ProstCodec::default())).await
         };
         self.unwrap_response(call.await)
@@ -106,9 +107,10 @@ impl Member {
     /// Makes a small linearizable read, which succeeds only if this member can reach a quorum.
     pub async fn probe_quorum(&self, key: &str) -> Result<ResponseHeader, Status> {
         let start_time = Instant::now();
-        let read = self.send_on_channel(&self.probe_channel, RangeRequest::for_key(key));
+        let (channel, _) = self.get_channel(&self.probe_channel);
+        let read = self.send_on_channel(channel, RangeRequest::for_key(key));
         let Ok(response) = timeout(self.probe_timeout.get_timeout(), read).await else {
-            self.probe_channel.channel.lock().take();
+            self.probe_channel.lock().take();
             self.reset_connection();
             return Err(self.describe_failure(tonic::Code::Unavailable, "no response"));
         };
@@ -120,12 +122,12 @@ impl Member {
     /// Makes later requests use a new connection. After a partition, that recovers sooner than TCP's
     /// retransmission backoff. Pending requests and streams keep theirs.
     pub fn reset_connection(&self) {
-        self.request_channel.channel.lock().take();
+        self.request_channel.lock().take();
     }
 
     async fn send_on_channel<R: Request>(
         &self,
-        channel: &LazyChannel,
+        channel: Channel,
         request: R,
     ) -> Result<R::Response, Status> {
         let (request, method) = (
@@ -141,11 +143,10 @@ impl Member {
 
     async fn connect_client(
         &self,
-        channel: &LazyChannel,
+        channel: Channel,
         max_response_size: usize,
     ) -> Result<Grpc<Channel>, Status> {
-        let mut client =
-            Grpc::new(self.get_channel(channel)).max_decoding_message_size(max_response_size);
+        let mut client = Grpc::new(channel).max_decoding_message_size(max_response_size);
         (client.ready().await).map_err(|error| Status::from_error(error.into()))?;
         Ok(client)
     }
@@ -161,10 +162,12 @@ impl Member {
         Status::new(code, format!("{}: {message}", self.url))
     }
 
-    fn get_channel(&self, channel: &LazyChannel) -> Channel {
-        (channel.channel.lock())
-            .get_or_insert_with(|| self.create_channel(Arc::clone(&channel.traffic)))
-            .clone()
+    fn get_channel(&self, channel: &LazyChannel) -> (Channel, Arc<Traffic>) {
+        let create_channel = || {
+            let traffic = Arc::default();
+            (self.create_channel(Arc::clone(&traffic)), traffic)
+        };
+        channel.lock().get_or_insert_with(create_channel).clone()
     }
 
     fn create_channel(&self, traffic: Arc<Traffic>) -> Channel {
