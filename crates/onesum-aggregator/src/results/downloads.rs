@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
+use onesum_runtime::unwrap_joined;
 use onesum_transport::ConnectionHandle;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::archive::{Archive, is_recent};
@@ -14,11 +16,40 @@ use super::pins::DownloadPins;
 use crate::ledger::{Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
-use crate::request_error::{RequestError, RequestResult};
+use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 
 /// How long a request waits for the read that shows whether a round is still pending. A client
 /// waits longer for a silent node.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The most reads of files that can outlast their requests.
+const MAX_DETACHED_READ_COUNT: usize = 64;
+
+/// Lets a read that takes longer than a request may wait fill the cache for a later request.
+pub(crate) struct DetachedReads(Arc<Semaphore>);
+
+impl Default for DetachedReads {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_DETACHED_READ_COUNT).into())
+    }
+}
+
+impl DetachedReads {
+    /// Waits for `read` up to the storage timeout.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> RequestResult<T> {
+        let Ok(permit) = Arc::clone(&self.0).try_acquire_owned() else {
+            return apply_storage_timeout(read).await;
+        };
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            read.await
+        });
+        Ok(unwrap_joined(apply_storage_timeout(task).await?).await)
+    }
+}
 
 pub(crate) struct Downloads {
     pub view: Arc<LedgerView>,
@@ -26,6 +57,7 @@ pub(crate) struct Downloads {
     pub archive: Arc<Archive>,
     pub lifecycle: Arc<Lifecycle>,
     pub pins: DownloadPins,
+    pub detached_reads: DetachedReads,
 }
 
 /// A sum or member list that has not been read yet.
@@ -60,7 +92,7 @@ impl Downloads {
             })?;
         }
         let head = self.wait_until_finished(round, max_wait).await?;
-        Ok(self.archive.load_outcome(&head, round).await?)
+        Ok(apply_storage_timeout(self.archive.load_outcome(&head, round)).await??)
     }
 
     pub async fn find_sum(&self, round: RoundNumber) -> RequestResult<ResultFile> {
@@ -92,10 +124,10 @@ impl Downloads {
         start_long_response(connection)?;
         let FinishedRound { head, verified } = &file.finished;
         let round = verified.outcome().round();
-        let bytes = self
-            .archive
-            .load_result_file(head, round, file.digest)
-            .await?;
+        let (archive, read_head, digest) =
+            (Arc::clone(&self.archive), Arc::clone(head), file.digest);
+        let read = async move { archive.load_result_file(&read_head, round, digest).await };
+        let bytes = self.detached_reads.run_read(read).await??;
         Ok(match connection.filter(|_| is_recent(head, round)) {
             Some(connection) => self
                 .pins
@@ -110,7 +142,9 @@ impl Downloads {
         device_id: DeviceId,
     ) -> RequestResult<InclusionProof> {
         let FinishedRound { head, verified } = self.load_retained_round(round).await?;
-        let members = self.archive.load_members(&head, &verified).await?;
+        let archive = Arc::clone(&self.archive);
+        let read = async move { archive.load_members(&head, &verified).await };
+        let members = self.detached_reads.run_read(read).await??;
         members.prove_inclusion(device_id).ok_or_else(|| {
             RequestError::new(
                 ErrorCode::NotMember,
@@ -124,7 +158,7 @@ impl Downloads {
         if head.retention.is_expired(round) {
             return Err(RequestError::from_expired_round(round));
         }
-        let verified = self.archive.load_outcome(&head, round).await?;
+        let verified = apply_storage_timeout(self.archive.load_outcome(&head, round)).await??;
         Ok(FinishedRound { head, verified })
     }
 
@@ -137,9 +171,12 @@ impl Downloads {
     ) -> RequestResult<Arc<Head>> {
         let requested_at = Instant::now();
         let waiting = timeout(max_wait, self.view.wait_for_outcome(round));
-        let waiting = self.lifecycle.draining.run_until_cancelled(waiting);
-        if let Ok(head) = waiting.await.ok_or(Unready::Draining)? {
-            return Ok(head);
+        tokio::select! {
+            biased;
+            result = waiting => if let Ok(head) = result {
+                return Ok(head);
+            },
+            () = self.lifecycle.draining.cancelled() => return Err(Unready::Draining.into()),
         }
         let deadline = Instant::now() + LEDGER_TIMEOUT;
         let head = timeout_at(deadline, self.view.read_since(requested_at));

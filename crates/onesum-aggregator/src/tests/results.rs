@@ -1,11 +1,13 @@
 //! Verdicts, serving and retention.
 
+use futures::future::join_all;
 use onesum_protocol::api::{self, ErrorCode, Status};
 use onesum_protocol::{
     AbortReason, DeviceId, Digest, Document, InclusionProof, ModelDigest, Receipt, RoundNumber,
     Verdict,
 };
-use onesum_testing::wait_for_value;
+use onesum_storage::testing::{CallKind, Fault};
+use onesum_testing::{apply_timeout, wait_for_value};
 use reqwest::{StatusCode, header};
 
 use super::harness::{Cluster, TestNode, get_code, send};
@@ -251,4 +253,30 @@ async fn an_auditor_that_reads_many_old_rounds_in_turn_is_never_refused() {
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         read_members(rounds.start).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_waits_only_the_storage_timeout_and_its_read_goes_on() {
+    let cluster = Cluster::new(2);
+    let leader = cluster.start_node().await;
+    let (old_round, round) = (RoundNumber(1), RoundNumber(2));
+    for round in [old_round, round] {
+        cluster.close_round().await;
+        cluster.fetch_outcome(&leader, round).await;
+    }
+    let node = cluster.start_node().await;
+    let reads =
+        (node.faults).inject_always(Fault::BlockBefore, |call| call.kind == CallKind::GetBlob);
+    let paths = [
+        api::build_members_path(round),
+        api::build_proof_path(round, DeviceId([0; 16])),
+        api::build_outcome_path(old_round),
+        api::build_members_path(old_round),
+    ];
+    for reply in apply_timeout(join_all(paths.iter().map(|path| node.get(path)))).await {
+        assert_eq!(get_code(reply), Some(ErrorCode::Unavailable));
+    }
+    (node.faults).inject_always(Fault::FailBefore, |call| call.kind == CallKind::GetBlob);
+    reads.release().await;
+    node.get(&paths[0]).await.unwrap();
 }

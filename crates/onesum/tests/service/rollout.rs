@@ -9,7 +9,7 @@ use onesum_client::npy;
 use onesum_cluster::{Backend, InitOptions, layout};
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{Announcement, Digest, Document, RoundNumber, Trust};
-use onesum_testing::{wait_until, wait_until_async};
+use onesum_testing::wait_until_async;
 
 use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{format_upload_head, start_upload};
@@ -179,9 +179,15 @@ async fn aggregators_are_added_drained_and_restarted_during_a_round() {
     })
     .await;
     service.cluster.terminate(AGGREGATORS[0]).unwrap();
-    wait_until("the node drains", || {
-        TcpStream::connect(url.authority()).is_err()
-    });
+    // The drain closes a connection that it finds idle.
+    wait_until_async("the node drains", async || {
+        let request =
+            build_http_client(service.cluster.get_trust()).get(url.join("/readyz").unwrap());
+        let text = async { request.send().await?.text().await };
+        text.await.is_ok_and(|text| text.contains("shutting down"))
+    })
+    .await;
+    assert_eq!(service.fetch_text("/healthz").await, "ok\n");
     socket.write_all(&body[1..]).unwrap();
     let mut reply = Vec::new();
     socket.read_to_end(&mut reply).unwrap();
