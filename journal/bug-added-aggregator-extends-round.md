@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `only_the_start_of_a_known_node_extends_an_underfilled_round`. `a_node_proves_inclusion_without_reading_the_member_list` has its three members again.
+**Test.** `only_the_start_of_a_known_node_extends_an_underfilled_round`. Undoing 2a16045 was a mistake, which timed out under load: that test's nodes share a name, so its second start is a restart.

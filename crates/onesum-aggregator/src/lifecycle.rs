@@ -50,7 +50,7 @@ pub(crate) enum Unready {
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
     #[error(
-        "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it"
+        "the disk of the aggregator's staging.spill_directory is full, broken or hung; free space there, or repair it and restart the aggregator"
     )]
     SpillFailing,
     #[error("the aggregator reaches fewer than three working enclave replicas")]

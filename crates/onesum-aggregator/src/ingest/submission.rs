@@ -209,7 +209,9 @@ impl Submissions {
                     .await?
                     .ok_or_else(|| error.into());
             }
-            Err(error @ StagingError::Overloaded) => return Err(self.refuse_upload(error)),
+            Err(error @ StagingError::Overloaded) => {
+                return Err(self.refuse_upload(round, entry.device_id(), error));
+            }
             Err(error @ (StagingError::Suspended | StagingError::Spill(_))) => {
                 self.losses.record_loss();
                 return Err(error.into());
@@ -290,7 +292,7 @@ impl Submissions {
         let result = (self.admission).try_admit(device_id, self.staging.measure_usage().slot_count);
         result.map_err(|overload| {
             self.staging.record_refusal();
-            self.refuse_upload(overload)
+            self.refuse_upload(round, device_id, overload)
         })
     }
 
@@ -320,14 +322,23 @@ impl Submissions {
         self.view.head().map_or(1, |head| head.nodes.len().max(1))
     }
 
-    fn refuse_upload(&self, cause: impl ToString) -> RequestError {
+    fn refuse_upload(
+        &self,
+        round: RoundNumber,
+        device_id: DeviceId,
+        cause: impl ToString,
+    ) -> RequestError {
         self.losses.record_loss();
         // The other half is for the upload.
         let remaining_ms =
             (self.view.head()).map_or(0, |head| self.timer.estimate_remaining_ms(&head));
         let max_delay = Duration::from_millis(remaining_ms / 2);
+        let delay = match self.staging.is_next_for_slot(round, device_id) {
+            true => Duration::ZERO,
+            false => self.admission.schedule_retry(max_delay),
+        };
         RequestError {
-            retry_after: Some(self.admission.schedule_retry(max_delay)),
+            retry_after: Some(delay),
             ..RequestError::new(ErrorCode::Overloaded, cause)
         }
     }

@@ -89,7 +89,8 @@ async fn a_node_proves_inclusion_without_reading_the_member_list() {
     let cluster = Cluster::new(2);
     let leader = cluster.start_node().await;
     let node = cluster.start_node().await;
-    let phones = cluster.fill_round(&leader, 3).await;
+    // The nodes share a name, so the second start is a restart, which extends a round under the floor.
+    let phones = cluster.fill_round(&leader, 1_000).await;
     (node.faults).inject_always(Fault::FailBefore, |call| {
         call.matches(CallKind::GetBlob, "results/") || is_outcome_write(call)
     });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onesum_protocol::{AbortReason, api};
+use onesum_protocol::{AbortReason, RoundNumber, api};
 use onesum_testing::wait_for_value;
 use tokio::io::AsyncWriteExt;
 
@@ -125,9 +125,11 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_draining_node_finishes_uploads_in_flight() {
+async fn a_draining_node_finishes_uploads_in_flight_and_serves_results() {
     let cluster = Cluster::new(100);
     let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
     let phone = cluster
         .prepare_phones(&cluster.fetch_open_round(&node).await, 1)
         .remove(0);
@@ -135,6 +137,10 @@ async fn a_draining_node_finishes_uploads_in_flight() {
     wait_for_prefix(&node, &phone, 40).await;
     node.shutdown.cancel();
     wait_for_value(async || node.get("/readyz").await.err()).await;
+    // An idle connection may close just as it is reused.
+    let path = api::build_members_path(RoundNumber::FIRST);
+    wait_for_value(async || node.get(&path).await.ok()).await;
+    wait_for_prefix(&node, &phone, 40).await;
     stream.write_all(&phone.body[40..]).await.unwrap();
     assert!(read_reply(stream).await.contains("200 OK"));
     node.task.await.unwrap().unwrap();
@@ -173,7 +179,7 @@ async fn a_refused_device_is_told_to_retry_before_the_deadline() {
     // Enough for one staging slot.
     cluster.settings.staging.memory_bytes = Some(300 << 10);
     let node = cluster.start_node().await;
-    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 2);
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 3);
     let _open_upload = send_prefix(&node, &phones[0], 1).await;
     wait_for_prefix(&node, &phones[0], 1).await;
     let admission = node.state.upgrade().unwrap().admission.clone();
@@ -182,6 +188,9 @@ async fn a_refused_device_is_told_to_retry_before_the_deadline() {
         .await;
     while admission.schedule_retry(Duration::MAX) < Duration::from_secs(30) {}
 
+    // The first in line must return before its reservation ends.
+    let refusal = node.build_upload(&phones[2]).send().await.unwrap();
+    assert_eq!(refusal.headers()["retry-after"], "0");
     let refusal = node.build_upload(&phones[1]).send().await.unwrap();
     let seconds: u64 = refusal.headers()["retry-after"]
         .to_str()

@@ -36,6 +36,9 @@ const DOUBLING_TIME: Duration = Duration::from_secs(3);
 /// Consecutive slow probes are compared with the load in periods of this duration and probe count.
 const MIN_PERIOD_DURATION: Duration = Duration::from_secs(3);
 const MIN_PERIOD_PROBE_COUNT: u32 = 3;
+/// Long uploads keep their rate whether or not they saturate the node. If most remain after this many
+/// periods, a [`Trial`] tells the two apart.
+const PERIODS_BEFORE_TRIAL: u32 = 2;
 
 /// What the uploads demand of this node.
 #[derive(Clone, Copy)]
@@ -74,8 +77,27 @@ struct SlowPeriod {
     probe_count: u32,
     min_round_trip: Duration,
     max_upload_count: usize,
-    /// The most bytes per second in any earlier period since the last fast probe.
+    history: SlowHistory,
+}
+
+/// The earlier periods since the last fast probe.
+#[derive(Clone, Copy, Default)]
+struct SlowHistory {
+    period_count: u32,
+    /// The most bytes per second in any of them.
     peak_rate: f64,
+    peak_upload_count: usize,
+    /// There is at most one, since it adds to a queue that may be real.
+    trial: Option<Trial>,
+}
+
+/// Admits a third more uploads. If the bytes per second rise by half of that, nothing was saturated.
+#[derive(Clone, Copy)]
+struct Trial {
+    upload_limit: usize,
+    required_rate: f64,
+    /// The periods in which the uploads reached the limit. The first may have done so only at its end.
+    full_period_count: u32,
 }
 
 impl CongestionProbe {
@@ -85,6 +107,13 @@ impl CongestionProbe {
         let mut state = self.state.lock();
         let total_delay = state.measure_total_delay();
         if total_delay > MAX_TOTAL_DELAY {
+            let trial = state
+                .slow_period
+                .as_ref()
+                .and_then(|period| period.history.trial);
+            if trial.is_some_and(|trial| trial.has_room(upload_count)) {
+                return true;
+            }
             let divisor = 1 + usize::from(total_delay > SEVERE_TOTAL_DELAY);
             state.last_refusal = Some((upload_count / divisor, Instant::now()));
             return false;
@@ -152,7 +181,8 @@ impl State {
             return;
         }
         self.total_delay += delay;
-        let period = (self.slow_period).get_or_insert_with(|| SlowPeriod::start(load, 0.0));
+        let period = (self.slow_period)
+            .get_or_insert_with(|| SlowPeriod::start(load, SlowHistory::default()));
         if let Some(base_round_trip) = period.record_probe(round_trip, load) {
             *self = Self {
                 base_round_trip: Some(base_round_trip),
@@ -167,14 +197,14 @@ impl State {
 }
 
 impl SlowPeriod {
-    fn start(load: Load, peak_rate: f64) -> Self {
+    fn start(load: Load, history: SlowHistory) -> Self {
         Self {
             started_at: Instant::now(),
             start_bytes: load.received_bytes,
             probe_count: 0,
             min_round_trip: Duration::MAX,
             max_upload_count: load.upload_count,
-            peak_rate,
+            history,
         }
     }
 
@@ -189,10 +219,39 @@ impl SlowPeriod {
         }
         // A saturated link or CPU keeps its rate of bytes, however many uploads share it.
         let rate = (load.received_bytes - self.start_bytes) as f64 / duration.as_secs_f64();
-        if self.max_upload_count <= MIN_WINDOW_SIZE || rate < self.peak_rate / 2.0 {
+        if self.max_upload_count <= MIN_WINDOW_SIZE
+            || rate < self.history.peak_rate / 2.0
+            || (self.history.trial).is_some_and(|trial| rate > trial.required_rate)
+        {
             return Some(self.min_round_trip);
         }
-        *self = Self::start(load, self.peak_rate.max(rate));
+        (self.history).record_period(rate, self.max_upload_count, load.upload_count);
+        *self = Self::start(load, self.history);
         None
+    }
+}
+
+impl SlowHistory {
+    fn record_period(&mut self, rate: f64, max_upload_count: usize, last_upload_count: usize) {
+        self.period_count += 1;
+        self.peak_rate = self.peak_rate.max(rate);
+        self.peak_upload_count = self.peak_upload_count.max(max_upload_count);
+        if let Some(trial) = &mut self.trial {
+            trial.full_period_count += u32::from(max_upload_count >= trial.upload_limit);
+        } else if self.period_count >= PERIODS_BEFORE_TRIAL
+            && last_upload_count >= self.peak_upload_count * 3 / 4
+        {
+            self.trial = Some(Trial {
+                upload_limit: last_upload_count + last_upload_count.div_ceil(3),
+                required_rate: rate * 7.0 / 6.0,
+                full_period_count: 0,
+            });
+        }
+    }
+}
+
+impl Trial {
+    fn has_room(&self, upload_count: usize) -> bool {
+        self.full_period_count < 2 && upload_count < self.upload_limit
     }
 }

@@ -281,50 +281,48 @@ async fn a_delay_of_both_peers_refuses_uploads_unless_the_node_is_idle() {
     }
 }
 
-/// Raises the round trip by 120 ms for good. Returns whether an upload is refused 2 and 12 s later.
-/// The bytes per second are 1,000 for the first 4 s, and then `later_rate`.
-async fn check_refusals_after_latency_step(upload_count: usize, later_rate: u64) -> [bool; 2] {
-    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
-    let (delay, received_bytes) = (Cell::new(Duration::ZERO), Cell::new(0));
-    let offer_uploads = async |seconds, rate| {
-        for _ in 0..seconds * 10 {
-            drop(admission.try_admit(DEVICE_ID, upload_count));
-            received_bytes.update(|count| count + rate / 10);
-            sleep(Duration::from_millis(100)).await;
-        }
-        admission.try_admit(DEVICE_ID, upload_count).is_err()
-    };
-    let check_refusals = async {
-        assert!(!offer_uploads(2, 1_000).await);
-        delay.set(Duration::from_millis(120));
-        let is_refused_early = offer_uploads(2, 1_000).await;
-        offer_uploads(2, 1_000).await;
-        [is_refused_early, offer_uploads(8, later_rate).await]
-    };
-    let measure_load = || Load {
+/// Raises the round trip by 120 ms for good, beside `upload_count` uploads that never end. Then offers
+/// 100 more such uploads a second for 20 s, and returns the count. `compute_rate` gives the bytes per
+/// second from the count and the time since the rise.
+async fn count_uploads_after_latency_step(
+    upload_count: usize,
+    compute_rate: fn(usize, Duration) -> usize,
+) -> usize {
+    let admission = Arc::new(Admission::new(LARGE_UPLOAD_SIZE));
+    let step_at = Instant::now() + Duration::from_secs(2);
+    let load = Cell::new(Load {
         upload_count,
-        received_bytes: received_bytes.get(),
+        received_bytes: 0,
+    });
+    let offer_uploads = async {
+        while step_at.elapsed() < Duration::from_secs(23) {
+            let (mut next, age) = (load.get(), step_at.elapsed());
+            let is_admitted = admission.try_admit(DEVICE_ID, next.upload_count).is_ok();
+            next.upload_count += usize::from(is_admitted && age > Duration::from_secs(3));
+            next.received_bytes += compute_rate(next.upload_count, age) as u64 / 100;
+            load.set(next);
+            sleep(STEP).await;
+        }
     };
+    let ask_peer = || sleep(Duration::from_millis(120) * u32::from(Instant::now() >= step_at));
     tokio::select! {
-        never = admission.run_probe(|| sleep(delay.get()), pending::<()>, measure_load) => never,
-        refusals = check_refusals => refusals,
+        never = admission.run_probe(ask_peer, pending::<()>, || load.get()) => never,
+        () = offer_uploads => load.get().upload_count,
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lasting_delay_is_congestion_only_while_the_load_can_explain_it() {
-    for (upload_count, later_rate, is_congested) in [
-        (MIN_WINDOW_SIZE, 1_000, false),
-        (500, 400, false),
-        (500, 900, true),
-    ] {
-        let refusals = check_refusals_after_latency_step(upload_count, later_rate).await;
-        assert_eq!(
-            refusals,
-            [true, is_congested],
-            "{upload_count}, {later_rate}"
-        );
-    }
+async fn a_lasting_delay_limits_the_uploads_only_if_they_explain_it() {
+    // Few uploads, a falling rate, and a rate that follows the count each rule the load out.
+    assert!(count_uploads_after_latency_step(MIN_WINDOW_SIZE, |_, _| 100_000).await > 1_000);
+    let compute_falling_rate = |_, age: Duration| 1_000_000 >> (age.as_secs() / 2);
+    assert!(count_uploads_after_latency_step(300, compute_falling_rate).await > 1_000);
+    assert!(count_uploads_after_latency_step(300, |count, _| 1_000 * count).await > 1_000);
+    // A saturated link gets only the trial.
+    assert_eq!(
+        count_uploads_after_latency_step(300, |_, _| 100_000).await,
+        400
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -110,6 +110,11 @@ impl Staging {
         matches!(devices.get(&(round, device_id)), Some(DeviceState::Uploading(upload)) if !upload.is_finished())
     }
 
+    /// Whether the device is among the next to get a slot, provided that it returns within seconds.
+    pub fn is_next_for_slot(&self, round: RoundNumber, device_id: DeviceId) -> bool {
+        self.waiting.lock().is_at_front((round, device_id))
+    }
+
     /// Makes the next sweep evict the uploads that are too slow.
     pub fn record_refusal(&self) {
         self.has_refused_since_sweep.store(true, Relaxed);
@@ -150,7 +155,7 @@ impl Staging {
     pub fn sweep(&self, open_round: RoundNumber) {
         let is_contended = self.has_refused_since_sweep.swap(false, Relaxed)
             || self.count_free_slots() < self.slot_count() / CONTENDED_FREE_DIVISOR;
-        (self.waiting.lock()).assign_reservations(open_round, self.slot_count());
+        self.waiting.lock().remove_expired(open_round);
         self.devices.lock().retain(|&(round, _), state| {
             let upload = match state {
                 DeviceState::Uploading(upload) if upload.is_finished() => return false,
@@ -225,7 +230,7 @@ impl Staging {
 
     fn refuse_slot(&self, key: UploadKey) -> StagingError {
         self.record_refusal();
-        self.waiting.lock().record_refusal(key);
+        self.waiting.lock().record_refusal(key, self.slot_count());
         StagingError::Overloaded
     }
 }

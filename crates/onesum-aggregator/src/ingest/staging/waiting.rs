@@ -2,7 +2,7 @@
 //!
 //! Most refused devices go to another node. So a slot is kept free only for one that keeps returning.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, RoundNumber};
@@ -10,11 +10,11 @@ use tokio::time::Instant;
 
 pub(super) type UploadKey = (RoundNumber, DeviceId);
 
-/// A device gets a reservation once its refusals span this time.
+/// A device at the front gets a reservation once its refusals span this time.
 const MIN_WAIT: Duration = Duration::from_secs(5);
 
-/// A reservation ends this long after the device's last request. It keeps its rank for the round.
-const RESERVATION_LIFETIME: Duration = Duration::from_secs(10);
+/// A device leaves the front this long after its last request. It keeps its rank for the round.
+const FRONT_LIFETIME: Duration = Duration::from_secs(10);
 
 /// At most one slot in this many is reserved.
 const RESERVED_DIVISOR: usize = 32;
@@ -23,40 +23,47 @@ const RESERVED_DIVISOR: usize = 32;
 pub(super) struct WaitingDevices {
     /// The times of each device's first and last refusal.
     refusal_times: HashMap<UploadKey, (Instant, Instant)>,
-    /// Each with the time of its first refusal, in that order.
-    reservations: Vec<(Instant, UploadKey)>,
+    /// The longest waits among the devices that were refused lately, each with its start.
+    front: BTreeSet<(Instant, UploadKey)>,
 }
 
 impl WaitingDevices {
-    pub fn record_refusal(&mut self, key: UploadKey) {
+    pub fn record_refusal(&mut self, key: UploadKey, slot_count: usize) {
         let now = Instant::now();
-        self.refusal_times.entry(key).or_insert((now, now)).1 = now;
+        let (first, last) = self.refusal_times.entry(key).or_insert((now, now));
+        *last = now;
+        self.front.insert((*first, key));
+        while self.front.len() > slot_count.div_ceil(RESERVED_DIVISOR) {
+            self.front.pop_last();
+        }
     }
 
     pub fn record_admission(&mut self, key: UploadKey) {
-        if self.refusal_times.remove(&key).is_some() {
-            self.reservations.retain(|&(_, other)| other != key);
+        if let Some((first, _)) = self.refusal_times.remove(&key) {
+            self.front.remove(&(first, key));
         }
+    }
+
+    /// Whether `key` has a reservation, or gets one if it keeps returning.
+    pub fn is_at_front(&self, key: UploadKey) -> bool {
+        (self.refusal_times.get(&key)).is_some_and(|&(first, _)| self.front.contains(&(first, key)))
     }
 
     /// Counts the free slots that `key` must leave to devices that were refused before it.
     pub fn count_reservations_before(&self, key: UploadKey) -> usize {
-        match self.refusal_times.get(&key) {
-            Some(&(first, _)) => (self.reservations).partition_point(|&other| other < (first, key)),
-            None => self.reservations.len(),
-        }
+        let rank = self.refusal_times.get(&key).map(|&(first, _)| (first, key));
+        (self.front.iter())
+            .take_while(|&&other| rank.is_none_or(|rank| other < rank))
+            .filter_map(|(_, other)| self.refusal_times.get(other))
+            .filter(|&&(first, last)| last - first >= MIN_WAIT)
+            .count()
     }
 
-    /// Forgets the rounds before `open_round`, and gives the reservations to the longest waits.
-    pub fn assign_reservations(&mut self, open_round: RoundNumber, slot_count: usize) {
+    /// Forgets the rounds before `open_round`, and takes the devices that have left from the front.
+    pub fn remove_expired(&mut self, open_round: RoundNumber) {
         (self.refusal_times).retain(|&(round, _), _| round >= open_round);
-        self.reservations = (self.refusal_times.iter())
-            .filter(|&(_, &(first, last))| {
-                last - first >= MIN_WAIT && last.elapsed() < RESERVATION_LIFETIME
-            })
-            .map(|(&key, &(first, _))| (first, key))
-            .collect();
-        self.reservations.sort_unstable();
-        (self.reservations).truncate(slot_count.div_ceil(RESERVED_DIVISOR));
+        self.front.retain(|(_, key)| {
+            (self.refusal_times.get(key)).is_some_and(|(_, last)| last.elapsed() < FRONT_LIFETIME)
+        });
     }
 }
