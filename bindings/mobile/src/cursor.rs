@@ -4,6 +4,7 @@
 //! correctness needs is in it: losing it costs one lookup.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use onesum_client::{AbsenceClaim, ClientError, RequestError};
@@ -25,6 +26,9 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 
 /// The backoff doubles once each URL has failed, or this many: more URLs must not shorten a transfer's life.
 const MAX_FAILURES_PER_BACKOFF: u32 = 3;
+
+/// What a send that broke off is taken to have lost in flight. It bounds the number of tiny advances.
+const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
 /// An aggregator that may hold part of an upload is left only after this many failures.
 const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
@@ -133,9 +137,12 @@ pub(crate) struct Cursor {
     /// The value of [`ROUTE_HEADER`](onesum_client::ROUTE_HEADER).
     #[serde(default)]
     pub(crate) overload_count: u32,
-    /// The sizes of the bodies that were sent since the last progress.
+    /// The most bytes that can have been sent since the longest prefix grew.
     #[serde(default)]
     pub(crate) spent_bytes: u64,
+    /// The URL's index and the range of the latest send, until a reply shows what arrived of it.
+    #[serde(default)]
+    last_send: Option<(u32, Range<u64>)>,
     /// Whether the request sends only the last byte, to learn whether the whole body would be refused.
     #[serde(default)]
     pub(crate) is_admission_probe: bool,
@@ -187,6 +194,7 @@ impl Cursor {
             is_first_request: false,
             overload_count: 0,
             spent_bytes: 0,
+            last_send: None,
             is_admission_probe: false,
             download_id: None,
             start_time: None,
@@ -253,6 +261,26 @@ impl Cursor {
             cache_failure_count: self.cache_failure_count,
             ..Self::new(self.task_digest, self.operation, self.url_index)
         };
+    }
+
+    /// Charges all of `range`, since the HTTP stack does not say how much it sent.
+    pub(crate) fn record_send(&mut self, range: Range<u64>, limits: RetryLimits) {
+        self.spent_bytes = (self.spent_bytes).saturating_add(range.end.saturating_sub(range.start));
+        self.last_send = Some((self.url_index % limits.url_count, range));
+    }
+
+    /// Records that the current URL holds `byte_count` bytes of the upload. A send that advanced its
+    /// prefix is progress, although an aggregator has lost a longer one.
+    pub(crate) fn record_upload_prefix(&mut self, byte_count: u64, limits: RetryLimits) {
+        if let Some((url_index, range)) = self.last_send.take()
+            && url_index == self.url_index % limits.url_count
+            && byte_count > range.start
+        {
+            let unsent_bytes = range.end.saturating_sub(byte_count + LOST_BYTES_PER_SEND);
+            self.spent_bytes = self.spent_bytes.saturating_sub(unsent_bytes);
+            self.failure_count = 0;
+        }
+        self.record_prefix(byte_count);
     }
 
     /// Forgets the failures if the prefix has grown, so that a slow link is never given up on.

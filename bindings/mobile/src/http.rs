@@ -53,6 +53,9 @@ pub struct HttpRequest {
     pub download_path: Option<String>,
     /// A longer reply is invalid, so the stack may stop reading after one byte more.
     pub max_reply_bytes: u64,
+    /// If set, fail the request after this time without progress, unless the stack's own timeout is shorter.
+    #[uniffi(default = None)]
+    pub idle_timeout: Option<Duration>,
 }
 
 /// A complete reply, of any status.

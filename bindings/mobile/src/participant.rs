@@ -238,6 +238,7 @@ impl Participant {
             headers: HashMap::new(),
             body_path: None,
             download_path: None,
+            idle_timeout: None,
             max_reply_bytes: MAX_SMALL_REPLY_BYTES as u64,
         }
     }

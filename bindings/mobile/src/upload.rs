@@ -3,6 +3,8 @@
 //! The order of writes is history, body, record. No request exists before the record does, and a
 //! stored receipt is never replaced. The body is deleted only after the record says it is not needed.
 
+use std::time::Duration;
+
 use onesum_client::{
     ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
     WitnessStore, check_round_status, compute_send_budget, prepare_upload,
@@ -31,6 +33,10 @@ const SUFFIX_KIND_PREFIX: &str = "body-from-";
 /// A phone's HTTP stack sends a whole body before it reads a refusal, and ignores `Expect: 100-continue`. So a
 /// body of over this size is sent again only once a request with just its last byte has got `wrong_offset`.
 const MAX_UNPROBED_BODY_BYTES: usize = 1 << 20;
+
+/// After a broken send, an aggregator that is silent for this long is left, with any prefix that it holds.
+/// Other lookups have the stack's own timeout, since slow storage can delay them.
+const PREFIX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 const MAX_RECORD_BYTES: usize = 4 << 10;
 
@@ -249,7 +255,7 @@ impl Participant {
         self.store.write(number, RECORD_KIND, &record.to_bytes())?;
         let mut cursor = self.create_upload_cursor(&upload.ticket);
         cursor.is_first_request = true;
-        cursor.spent_bytes = upload.body.len() as u64;
+        cursor.record_send(0..upload.body.len() as u64, self.limits);
         Ok(self.request_upload(cursor, &upload.ticket, BODY_KIND, 0))
     }
 
@@ -303,11 +309,11 @@ impl Participant {
                 return Ok(step);
             }
             Ok(UploadStep::Send { offset }) if was_probe => {
-                cursor.record_prefix(offset);
+                cursor.record_upload_prefix(offset, self.limits);
                 return self.send_suffix(cursor, ticket, offset);
             }
             Ok(UploadStep::Send { offset }) if was_lookup => {
-                cursor.record_prefix(offset);
+                cursor.record_upload_prefix(offset, self.limits);
                 if self
                     .witnesses
                     .load_witness(&self.trust.task)?
@@ -322,7 +328,7 @@ impl Participant {
                 return Ok(self.request_round(&cursor));
             }
             Ok(UploadStep::Send { offset }) => {
-                cursor.record_prefix(offset);
+                cursor.record_upload_prefix(offset, self.limits);
                 cursor.record_failure("the upload broke off", None, self.limits)?;
             }
             Ok(UploadStep::LookUp) => {
@@ -337,6 +343,9 @@ impl Participant {
                 cursor.record_failure(&error.to_string(), retry_after, self.limits)?;
             }
             Err(ClientError::Reply(error)) => {
+                let duration = cursor.start_time.and_then(|time| time.elapsed().ok());
+                cursor.is_at_prefix_holder &=
+                    !(was_lookup && duration >= Some(PREFIX_LOOKUP_TIMEOUT));
                 cursor.record_error(error, retry_after, self.limits)?;
             }
             Err(error) => return Err(error.into()),
@@ -380,11 +389,11 @@ impl Participant {
         }
         if cursor.spent_bytes >= compute_send_budget(layout.upload_size()) {
             return Err(OnesumError::Unavailable(format!(
-                "{} bytes of the upload to round {round} were sent without progress",
+                "up to {} bytes of the upload to round {round} were sent without progress",
                 cursor.spent_bytes
             )));
         }
-        cursor.spent_bytes += layout.upload_size() as u64 - offset.min(layout.upload_size() as u64);
+        cursor.record_send(offset..layout.upload_size() as u64, self.limits);
         // Release 0.2 stored the hash's padding after the body.
         let max_bytes = layout.upload_size() + layout.hash_padding_size();
         let stored = self
@@ -460,6 +469,8 @@ impl Participant {
                     .then(|| (ROUTE_HEADER, cursor.overload_count.to_string())),
             );
         HttpRequest {
+            idle_timeout: (offset.is_none() && cursor.is_at_prefix_holder)
+                .then_some(PREFIX_LOOKUP_TIMEOUT),
             headers: headers.map(|(name, value)| (name.into(), value)).collect(),
             ..self.build_request(&cursor, &ticket.build_path())
         }

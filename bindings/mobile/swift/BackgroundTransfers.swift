@@ -239,7 +239,7 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
         // The library has validated the URL.
         var urlRequest = URLRequest(url: URL(string: request.url)!, cachePolicy: .reloadIgnoringLocalCacheData)
         urlRequest.httpMethod = request.method
-        urlRequest.timeoutInterval = session.configuration.timeoutIntervalForRequest
+        urlRequest.timeoutInterval = min(session.configuration.timeoutIntervalForRequest, request.idleTimeout ?? .infinity)
         urlRequest.setValue("identity", forHTTPHeaderField: "Accept-Encoding")
         // A background session resumes downloads by itself, so its reply must be the whole file.
         for (name, value) in request.headers where name != "range" || session === foregroundSession {

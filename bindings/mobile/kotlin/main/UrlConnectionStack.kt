@@ -62,8 +62,8 @@ class UrlConnectionStack @JvmOverloads constructor(
             connection.sslSocketFactory = if (connection.url.host in task.downloadHosts) downloadSocketFactory else socketFactory
         }
         connection.requestMethod = request.method
-        connection.connectTimeout = CONNECT_TIMEOUT_MS
-        connection.readTimeout = idleTimeout.toMillis().toInt()
+        connection.readTimeout = minOf(idleTimeout, request.idleTimeout ?: idleTimeout).toMillis().toInt()
+        connection.connectTimeout = minOf(CONNECT_TIMEOUT_MS, connection.readTimeout)
         connection.instanceFollowRedirects = false
         connection.useCaches = false
         connection.setRequestProperty("Accept-Encoding", "identity")

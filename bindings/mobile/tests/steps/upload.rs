@@ -418,3 +418,64 @@ fn request_id_of_version_1_is_still_read() {
     );
     app.save_upload(Ok(Step::Send { request }));
 }
+
+#[test]
+fn upload_that_advances_below_a_lost_prefix_does_not_give_up() {
+    let (app, mut upload) = prepare_large_upload();
+    let upload_size = read_body(&upload).len() as u64;
+    let offsets = (1..=50).map(|index| index * upload_size / 100);
+    for offset in [upload_size * 3 / 4, 0].into_iter().chain(offsets) {
+        let lookup = expect_request(app.fail(&upload));
+        let host = get_host(&upload).to_owned();
+        upload = expect_request(app.reply(&lookup, report_prefix(offset)));
+        if offset == 0 {
+            upload = expect_request(app.reply(&upload, build_problem(ErrorCode::WrongOffset)));
+        }
+        assert_eq!(get_host(&upload), host);
+    }
+}
+
+#[test]
+fn upload_whose_prefix_is_lost_after_each_advance_gives_up() {
+    let (app, mut upload) = prepare_large_upload();
+    for offset in [1, 0].into_iter().cycle().take(2_000) {
+        let is_probe = read_body(&upload).len() == 1;
+        let step = match is_probe {
+            true => app.reply(&upload, build_problem(ErrorCode::WrongOffset)),
+            false => Ok(Step::Send { request: upload }),
+        };
+        let step = step.and_then(|step| {
+            let lookup = expect_request(app.fail(&expect_request::<()>(Ok(step))));
+            app.reply(&lookup, report_prefix(offset))
+        });
+        if step.is_err() {
+            return assert_error!(step, Unavailable);
+        }
+        upload = expect_request(step);
+    }
+    panic!("the upload has not given up");
+}
+
+#[test]
+fn aggregator_is_left_after_one_lookup_that_times_out() {
+    let app = App::create();
+    let fail_after_30_seconds = |request: &HttpRequest| {
+        let mut id: serde_json::Value = serde_json::from_str(&request.id).unwrap();
+        let seconds = &mut id["start_time"]["secs_since_epoch"];
+        *seconds = (seconds.as_u64().unwrap() - 30).into();
+        expect_request(
+            app.launch()
+                .handle_failure(&id.to_string(), "timed out".into()),
+        )
+    };
+    let upload = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let lookup = fail_after_30_seconds(&upload);
+    assert_eq!(get_host(&lookup), get_host(&upload));
+    assert_eq!(
+        lookup.idle_timeout.map(|timeout| timeout.as_secs()),
+        Some(5)
+    );
+    let next = fail_after_30_seconds(&lookup);
+    assert_ne!(get_host(&next), get_host(&upload));
+    assert_eq!(next.idle_timeout, None);
+}
