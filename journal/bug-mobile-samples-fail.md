@@ -11,4 +11,4 @@
 
 **Cost.** An iOS app must call `moveToBackground` when its time ends. If it does not, the next launch resumes the upload.
 
-**Test.** `swift_phones_join_a_published_round` runs the sample in both sessions, on Linux. It replaces a script that searched the source for two patterns.
+**Test.** `swift_phones_join_a_published_round` runs the sample on Linux, and `findRound` in both sessions. It replaces a script that searched the source for two patterns.

@@ -427,9 +427,10 @@ impl Cursor {
         self.url_index = self.url_index % limits.url_count + 1;
     }
 
-    /// Jitter only adds, so that `Retry-After` is honoured and a cohort does not return at once.
+    /// Jitter only adds, so that `Retry-After` is honoured and a cohort does not return at once. It does not
+    /// grow with that header, which can be half of the round's remaining time.
     pub(crate) fn set_delay(&mut self, minimum: Duration, retry_after: Option<Duration>) {
         let requested = retry_after.unwrap_or_default().min(MAX_RETRY_AFTER);
-        self.delay = requested.max(minimum).mul_f64(1.0 + rand::random::<f64>());
+        self.delay = requested.max(minimum) + minimum.mul_f64(rand::random());
     }
 }

@@ -23,11 +23,14 @@ enum Phone {
             try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
         }
         let transfers = launchTransfers(participant: participant)
-        transfers.start(participant.findRound())
-        while true {
-            Thread.sleep(forTimeInterval: 0.005)
-            if CommandLine.arguments[3] == "background" { transfers.moveToBackground() }
+        if CommandLine.arguments[3] == "background" {
+            // Foundation for Linux can crash when a running task is cancelled, so this one must not have started.
+            transfers.start(participant.findRound(), after: 1)
+            transfers.moveToBackground()
+        } else {
+            transfers.start(participant.findRound())
         }
+        while true { Thread.sleep(forTimeInterval: 60) }
     }
 }
 

@@ -168,7 +168,7 @@ fn delay_follows_a_bounded_retry_after() {
             Duration::from_millis(minimum_ms),
         );
         assert!(
-            (minimum..=2 * minimum).contains(&delay),
+            (minimum..=minimum + Duration::from_millis(250)).contains(&delay),
             "{header}: {delay:?}"
         );
     }

@@ -40,7 +40,12 @@ const CONCURRENT_UPLOAD_COUNT: usize = 200;
 fn killed_phones_join_a_published_round() {
     let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
     let schema = build_schema(ELEMENT_COUNT);
-    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, true);
+    let mut cluster = create_cluster(
+        &directory.path().join("cluster"),
+        &schema,
+        true,
+        ROUND_SECONDS,
+    );
     let install = |stack_name, weight| install_phone(&cluster, &schema, stack_name, weight);
     let (mut killed, mut displaced, mut unaware, mut late) = (
         install("java-http", 1),
@@ -201,12 +206,12 @@ fn kill_during_preparation(phone: &mut Phone) {
     phone.run_until("saved");
 }
 
-pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool) -> Cluster {
+pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool, round_seconds: u32) -> Cluster {
     let options = InitOptions {
         dimension: schema.dimension() as u32,
         norm_bound: schema.select_norm_bound(None).ok(),
         schema_digest: Some(schema.digest()),
-        round_seconds: ROUND_SECONDS,
+        round_seconds,
         tls,
         ..InitOptions::default()
     };

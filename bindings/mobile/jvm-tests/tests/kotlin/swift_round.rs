@@ -1,12 +1,13 @@
 //! Swift phones run the documented sample in a round of a real cluster, although one of their URLs is silent.
 
-use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use onesum_client::{Client, DeviceStore};
 use onesum_cluster::Deployment;
+use onesum_mobile::{Participant, UploadStatus};
 use onesum_protocol::RoundNumber;
 
 use crate::live_round::{
@@ -14,7 +15,9 @@ use crate::live_round::{
     install_phone, submit_other_members,
 };
 use crate::support::jvm::{Jvm, build_target_path};
-use crate::support::{build_schema, generate_tensor};
+use crate::support::{build_config, build_schema, generate_tensor};
+
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[test]
 #[ignore = "needs a Swift compiler; run make test-mobile"]
@@ -23,7 +26,7 @@ fn swift_phones_join_a_published_round() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let schema = build_schema(ELEMENT_COUNT);
     // Foundation for Linux cannot trust a private authority.
-    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, false);
+    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, false, 3_600);
     cluster.start_all().unwrap();
     (runtime.block_on(cluster.wait_until_ready(Duration::from_secs(120)))).unwrap();
     let urls = cluster.get_aggregator_urls();
@@ -61,6 +64,27 @@ fn swift_phones_join_a_published_round() {
         &phones[0].0.enroller,
         &schema,
     ));
+
+    let deadline = Instant::now() + UPLOAD_TIMEOUT;
+    for (phone, _) in &phones {
+        let config = build_config(&phone.directory, cluster.get_trust(), &schema);
+        let participant = Participant::new(config).unwrap();
+        while !(participant.list_uploads().unwrap().iter())
+            .any(|upload| upload.status == UploadStatus::Saved)
+        {
+            assert!(
+                Instant::now() < deadline,
+                "phone {} has no receipt",
+                phone.weight
+            );
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+    let mut close = Command::new(build_target_path("debug/onesum"));
+    close
+        .args(["close", "1", "--config"])
+        .arg(cluster.get_config_path("aggregator-0"));
+    assert!(close.status().unwrap().success());
 
     for (phone, process) in &mut phones {
         let line = phone.read_line(process);
