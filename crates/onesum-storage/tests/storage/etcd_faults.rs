@@ -508,3 +508,27 @@ async fn live_records_over_the_quota_cause_no_defragmentation_loop() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_member_with_other_data_than_the_majority_is_not_used() {
+    let mut cluster = EtcdCluster::start(&[]).await;
+    cluster.fork_member(2);
+    for (member_indices, commit_count) in [(&[2][..], 1), (&[0, 1], 3)] {
+        let ledger = cluster.open_ledger_on_members("task", member_indices).await;
+        for index in 0..commit_count {
+            let change = Transaction::new().put("key", index.to_string());
+            wait_until_async("the commit applies", async || {
+                ledger.commit(change.clone()).await.is_ok()
+            })
+            .await;
+        }
+    }
+    // Each client ranks the members at random.
+    for _ in 0..20 {
+        let ledger = cluster.open_ledger("task").await;
+        assert_eq!(ledger.get("key").await.unwrap().unwrap().value, "2");
+    }
+    let members = cluster.open_ledger("task").await.check_members().await;
+    let has_errors = Vec::from_iter(members.iter().map(|member| member.error.is_some()));
+    assert_eq!(has_errors, [false, false, true]);
+}

@@ -7,10 +7,15 @@
 //!
 //! Each client ranks the members at random, and returns to its first choice once that works again.
 //! Otherwise the leader, which answers first, would serve most watches.
+//!
+//! A member that missed the restore of a snapshot rejoins with its old data, and etcd does not notice.
+//! So a member is compared with the others before it is selected.
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::select_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
@@ -38,6 +43,8 @@ const MAX_LINK_LATENCY: Duration = Duration::from_secs(2);
 const RANK_DELAY: Duration = Duration::from_millis(50);
 /// The interval between attempts to return to a member of a better rank.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// After this time without an answer from the other members, one is used without their agreement.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
@@ -144,10 +151,10 @@ impl Cluster {
                 .iter()
                 .take_while(|&&index| index != current.member_index)
             {
-                let probe = || self.members[member_index].probe_quorum(&self.probe_key);
+                let probe = self.members[member_index].probe_quorum(&self.probe_key);
                 // The first probe may have to connect.
-                if probe().await.is_ok()
-                    && let Ok(Ok(header)) = timeout(HEDGE_DELAY, probe()).await
+                if self.check_member(member_index).await.is_ok()
+                    && let Ok(Ok(header)) = timeout(HEDGE_DELAY, probe).await
                 {
                     self.replace_selection(
                         current.member_index,
@@ -157,6 +164,38 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Probes one member. Fails, and leaves it, if a majority of the members have another history.
+    pub async fn check_member(&self, member_index: usize) -> Result<ResponseHeader, Status> {
+        let probe = |index: usize| self.members[index].probe_quorum(&self.probe_key);
+        let header = probe(member_index).await?;
+        // Within one history, the revision of consecutive linearizable reads never falls.
+        let is_same_history = async |peer_index| {
+            let peer_revision = probe(peer_index).await.ok()?.revision;
+            let later_revision = probe(member_index).await.ok()?.revision;
+            Some((header.revision..=later_revision).contains(&peer_revision))
+        };
+        let peer_indices = (0..self.members.len()).filter(|&index| index != member_index);
+        let mut comparisons = FuturesUnordered::from_iter(peer_indices.map(is_same_history));
+        let is_outvoted = async {
+            let mut opposed_count = 0;
+            while let Some(comparison @ (None | Some(false))) = comparisons.next().await {
+                opposed_count += usize::from(comparison.is_some());
+                if opposed_count > self.members.len() / 2 {
+                    return true;
+                }
+            }
+            false
+        };
+        if timeout(COMPARISON_TIMEOUT, is_outvoted).await != Ok(true) {
+            return Ok(header);
+        }
+        self.replace_selection(member_index, None);
+        Err(Status::unavailable(format!(
+            "{}: its data differs from that of the other members, as after a restore without it; replace this member",
+            self.members[member_index].url
+        )))
     }
 
     /// Whether the selected member has reached a quorum in the last `max_age`.
@@ -240,8 +279,9 @@ impl Cluster {
                     sleep(delay).await;
                 }
                 let start_time = Instant::now();
+                let is_in_use = previous.is_some_and(|one| one.member_index == member_index);
                 (
-                    self.wait_for_quorum(member_index).await,
+                    self.wait_for_quorum(member_index, is_in_use).await,
                     start_time.elapsed(),
                 )
             })
@@ -256,8 +296,11 @@ impl Cluster {
         if let Some(previous) = previous
             && previous.member_index != selection.member_index
             && previous.raft_term == selection.raft_term
-            && let Ok(confirmed) =
-                timeout(time_limit, self.wait_for_quorum(previous.member_index)).await
+            && let Ok(confirmed) = timeout(
+                time_limit,
+                self.wait_for_quorum(previous.member_index, true),
+            )
+            .await
         {
             selection = confirmed;
         }
@@ -276,11 +319,14 @@ impl Cluster {
         });
     }
 
-    async fn wait_for_quorum(&self, member_index: usize) -> Selection {
+    /// A member that `is_in_use` is compared with the others only after a failure.
+    async fn wait_for_quorum(&self, member_index: usize, is_in_use: bool) -> Selection {
+        let mut needs_comparison = !is_in_use || self.probe_failures.lock()[member_index].is_some();
         loop {
-            let result = self.members[member_index]
-                .probe_quorum(&self.probe_key)
-                .await;
+            let result = match std::mem::replace(&mut needs_comparison, true) {
+                true => self.check_member(member_index).await,
+                false => (self.members[member_index].probe_quorum(&self.probe_key)).await,
+            };
             let failure = result
                 .as_ref()
                 .err()

@@ -87,6 +87,15 @@ impl EtcdCluster {
         ));
     }
 
+    /// Restarts the member at `index` as a cluster of its own, whose data no longer changes with the others'.
+    pub fn fork_member(&mut self, index: usize) {
+        self.isolate_member(Some(index));
+        self.members[index].process = None;
+        let arguments = std::mem::replace(&mut self.extra_arguments, &["--force-new-cluster"]);
+        self.start_member(index);
+        self.extra_arguments = arguments;
+    }
+
     /// Cuts the member at `index` off from its peers, or heals the network. Clients still reach it.
     pub fn isolate_member(&self, index: Option<usize>) {
         self.isolation
