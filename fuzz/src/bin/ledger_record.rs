@@ -3,6 +3,9 @@
 #![no_main]
 
 // The records are private to the aggregator, so the target compiles their modules.
+#[path = "../../../crates/onesum-aggregator/src/ledger/decisions.rs"]
+#[allow(dead_code)]
+mod decisions;
 #[path = "../../../crates/onesum-aggregator/src/ledger/migration.rs"]
 mod migration;
 #[path = "../../../crates/onesum-aggregator/src/ledger/records.rs"]
@@ -10,7 +13,8 @@ mod migration;
 mod records;
 
 use migration::{
-    BatchV1, ClockV1, ClockV2, LineageV1, NodeRecordV1, Refusals, ScheduleV1, ScheduleV2,
+    BatchV1, ClockV1, ClockV2, EarlierSchedule, LineageV1, LineageV2, NodeRecordV1, Refusals,
+    ScheduleV1,
 };
 use onesum_fuzz::decode_canonical;
 use onesum_protocol::Document;
@@ -24,7 +28,7 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 17] = [
+const FORMATS: [Format; 19] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
@@ -34,6 +38,7 @@ const FORMATS: [Format; 17] = [
     describe_format::<LeaseRecord, LeaseRecord>(),
     describe_format::<Lineage, Lineage>(),
     describe_format::<LineageV1, Lineage>(),
+    describe_format::<LineageV2, Lineage>(),
     describe_format::<NodeRecord, NodeRecord>(),
     describe_format::<NodeRecordV1, NodeRecord>(),
     describe_format::<RangeRecord, RangeRecord>(),
@@ -41,7 +46,8 @@ const FORMATS: [Format; 17] = [
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),
     describe_format::<ScheduleV1, Schedule>(),
-    describe_format::<ScheduleV2, Schedule>(),
+    describe_format::<EarlierSchedule<2>, Schedule>(),
+    describe_format::<EarlierSchedule<3>, Schedule>(),
 ];
 
 onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);

@@ -161,7 +161,11 @@ async fn files_stay_small_over_many_rounds() {
     let total_size: u64 = files
         .map(|file| file.unwrap().metadata().unwrap().len())
         .sum();
-    assert!(total_size < 5_000_000, "{total_size} bytes");
+    // The reserve for a full disk has a fixed size, and holds no data.
+    let reserve = std::fs::metadata(directory.path().join("ledger.db.reserve"));
+    let reserve_size = reserve.map_or(0, |file| file.len());
+    assert!(reserve_size <= 4 << 20, "{reserve_size} bytes");
+    assert!(total_size - reserve_size < 5_000_000, "{total_size} bytes");
 }
 
 #[tokio::test]
