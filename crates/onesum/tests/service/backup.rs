@@ -226,6 +226,8 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     fs::remove_file(authority.join("epochs.bin")).unwrap();
 
     (service.workspace).expect_failure("recover task", 1, "onesum restore");
+    // A recovery that reached the replicas would continue their epoch instead of forking from it.
+    service.kill_nodes(&crate::harness::ENCLAVES);
     service.workspace.expect_success("recover task --force");
     wait_for_halt(&mut service).await;
     service.workspace.expect_success("recover task");
