@@ -224,6 +224,15 @@ def test_big_endian_sum_in_npy_version_2(published: Inputs) -> None:
     published.assert_audit(0, "round 2, with 1000 members, published a sum of 7 values")
 
 
+@pytest.mark.parametrize(
+    ("data_type", "shape"),
+    [("<i8", "(7,), 'extra': 1"), ("<i8", "[7]"), ("<i8", "(3+4,)"), ("<i08", "(7,)")],
+)
+def test_sum_header_outside_the_specification(published, data_type, shape):
+    published.write_files({"bundle/sum.npy": encode_npy(data_type, shape)})
+    published.assert_audit(1, "sum.npy")
+
+
 @pytest.mark.parametrize("name", ["trust.toml", "bundle/bundle.json"])
 def test_byte_order_mark_and_crlf(aborted: Inputs, name: str) -> None:
     aborted.edit_file(name, lambda content: b"\xef\xbb\xbf" + content.replace(b"\n", b"\r\n"))

@@ -25,7 +25,7 @@ const WRITE_CHUNK_LENGTH: usize = 1 << 15;
 /// Reads an update of any integer type, byte order, memory order and shape, flattened in C order.
 /// It must have the layout's dimension, and values within its `value_bits`.
 pub fn read_update(path: &Path, layout: &Layout) -> Result<Vec<i32>, FileError> {
-    read_array(path, layout.dimension(), |array| {
+    read_array(path, layout.dimension(), |array, _| {
         let (shape, order) = (array.shape().to_vec(), array.order());
         let (values, is_exact) = match get_integer_type(&array.dtype())? {
             (TypeChar::Int, 1) => narrow_values::<i8>(array),
@@ -64,7 +64,7 @@ pub fn read_update(path: &Path, layout: &Layout) -> Result<Vec<i32>, FileError> 
 
 /// Reads a one-dimensional `int64` array of `dimension` values.
 pub fn read_sum(path: &Path, dimension: usize) -> Result<Vec<i64>, FileError> {
-    read_array(path, dimension, |array| {
+    read_array(path, dimension, |array, header_text| {
         if get_integer_type(&array.dtype()).ok() != Some((TypeChar::Int, 8))
             || array.shape().len() != 1
         {
@@ -73,8 +73,34 @@ pub fn read_sum(path: &Path, dimension: usize) -> Result<Vec<i64>, FileError> {
                 "it has type {dtype} and shape {shape:?}; expected a one-dimensional int64 array"
             )));
         }
+        check_sum_header(header_text, &array)?;
         array.into_vec()
     })
+}
+
+/// `npyz` also accepts other keys, lists and arithmetic, with which NumPy cannot load the file.
+fn check_sum_header(text: &[u8], array: &NpyFile<&[u8]>) -> io::Result<()> {
+    let fortran_order = match array.order() {
+        Order::C => "False",
+        Order::Fortran => "True",
+    };
+    let items = [
+        format!("'descr':{}", array.dtype().descr()),
+        format!("'fortran_order':{fortran_order}"),
+        format!("'shape':({},)", array.len()),
+    ];
+    let mut rest = String::from_utf8_lossy(text).replace('"', "'");
+    rest.retain(|character| !character.is_ascii_whitespace());
+    for item in &items {
+        rest = rest.replacen(item, "", 1);
+    }
+    match text.starts_with(b"{") && matches!(rest.as_str(), "{,,}" | "{,,,}") {
+        true => Ok(()),
+        false => Err(reject(format!(
+            "its header must have exactly the items {}",
+            items.join(", ")
+        ))),
+    }
 }
 
 /// Encodes a one-dimensional `int64` array.
@@ -96,13 +122,14 @@ pub(crate) fn write_sum(mut writer: impl Write, values: &[i64]) -> io::Result<()
 }
 
 /// Checks the value count and the file's length, so that `convert` allocates a bounded amount.
+/// Its second argument is the header's text.
 fn read_array<T>(
     path: &Path,
     value_count: usize,
-    convert: impl FnOnce(NpyFile<&[u8]>) -> io::Result<T>,
+    convert: impl FnOnce(NpyFile<&[u8]>, &[u8]) -> io::Result<T>,
 ) -> Result<T, FileError> {
     let parse = |mut bytes: &[u8]| {
-        let header = parse_header(&mut bytes).map_err(|error| {
+        let (header, header_text) = parse_header(&mut bytes).map_err(|error| {
             reject(format!(
                 "it is not a NumPy .npy file ({error}); write it with numpy.save"
             ))
@@ -123,7 +150,7 @@ fn read_array<T>(
                 bytes.len()
             )));
         }
-        convert(NpyFile::with_header(header, bytes))
+        convert(NpyFile::with_header(header, bytes), header_text)
     };
     // A longer file is cut off here, and `parse` then says how its header differs.
     let bytes = read_prefix(path, 2 * MAX_HEADER_BYTES + value_count * size_of::<i64>())?;
@@ -132,7 +159,7 @@ fn read_array<T>(
 
 /// `npyz` allocates whatever header length a file claims, and parses nested brackets in exponential
 /// time, so both are bounded first.
-fn parse_header(bytes: &mut &[u8]) -> io::Result<NpyHeader> {
+fn parse_header<'a>(bytes: &mut &'a [u8]) -> io::Result<(NpyHeader, &'a [u8])> {
     let (length, rest) = match bytes.strip_prefix(MAGIC) {
         Some([1, _, l0, l1, rest @ ..]) => (u32::from_le_bytes([*l0, *l1, 0, 0]), rest),
         Some([_, _, l0, l1, l2, l3, rest @ ..]) => (u32::from_le_bytes([*l0, *l1, *l2, *l3]), rest),
@@ -145,7 +172,7 @@ fn parse_header(bytes: &mut &[u8]) -> io::Result<NpyHeader> {
     if text.iter().filter(|byte| b"([{".contains(byte)).count() > MAX_HEADER_BRACKETS {
         return Err(reject("its header does not describe a plain array"));
     }
-    NpyHeader::from_reader(bytes)
+    Ok((NpyHeader::from_reader(bytes)?, text))
 }
 
 /// Returns the signedness and the size in bytes.
