@@ -46,12 +46,14 @@ pub(crate) fn build_router(
         .merge(epochs::build_routes(
             handlers.witness_checker,
             handlers.confirmations,
-        ))
+        ));
+    let task_routes = Router::new()
+        .nest(&format!("{TASKS_PATH}/{{url_key}}"), task_routes)
         .route_layer(middleware::from_extractor_with_state::<reply::TaskPath, _>(
             url_key,
         ));
     status::build_routes(handlers.reporter)
-        .nest(&format!("{TASKS_PATH}/{{url_key}}"), task_routes)
+        .merge(task_routes)
         .route(
             "/v1/rounds/{*path}",
             any(async || reply::reject_version_1()),

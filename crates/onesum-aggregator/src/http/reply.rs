@@ -5,11 +5,11 @@ use std::str::FromStr;
 
 use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::{FromRequestParts, Path, RawPathParams, State};
+use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, TASKS_PATH};
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
 use onesum_transport::read_body;
 use prometheus::IntCounterVec;
@@ -89,11 +89,9 @@ impl FromRequestParts<UrlKey> for TaskPath {
     type Rejection = RequestError;
 
     async fn from_request_parts(parts: &mut Parts, url_key: &UrlKey) -> RequestResult<Self> {
-        let parameters = RawPathParams::from_request_parts(parts, url_key)
-            .await
-            .map_err(reject_request)?;
-        match parameters.iter().next() {
-            Some((_, segment)) if url_key.matches_segment(segment) => Ok(Self),
+        let task_path = parts.uri.path().strip_prefix(TASKS_PATH);
+        match task_path.and_then(|path| path.split('/').nth(1)) {
+            Some(segment) if url_key.matches_segment(segment) => Ok(Self),
             _ => Err(reject_route()),
         }
     }

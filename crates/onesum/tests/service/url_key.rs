@@ -29,6 +29,7 @@ async fn client_without_the_url_key_gets_no_result_or_receipt_and_cannot_learn_t
         api::TASKS_PATH.to_owned(),
         format!("{}/", api::TASKS_PATH),
         format!("{}/{}", api::TASKS_PATH, &key[..31]),
+        format!("{}/%ff", api::TASKS_PATH),
         format!("{}/{}", api::TASKS_PATH, other_key.to_segment()),
     ];
     let client = build_http_client(trust);
