@@ -11,6 +11,8 @@
 etcd 3.4 has a flag for this, but ignores flags beside a config file, and the documented key came only with 3.6. The file is decoded straight into etcd's own structure, so the field names work.
 That ran with 3.4.23 and 3.4.16; for 3.5 and 3.6 it rests on their source. A list of source addresses in `hosts.toml` would have been a new option that breaks when an address moves.
 
+`migrate` keeps an existing `etcd.yaml`: a deployment with this fault never started, so it has nothing to migrate.
+
 **Tests.** `reproductions/deploy/etcd-rejects-secondary-addresses.py` and `a_first_start_without_the_ledger_names_the_ledger`.
 
 **Cost.** A member's stolen key now works from any address that reaches the peer port.
