@@ -9,38 +9,51 @@ use onesum_protocol::{
 };
 use onesum_tensors::{DecodeError, EncodeError, TaskMismatch};
 use pyo3::exceptions::PyValueError;
-use pyo3::{PyErr, PyResult, import_exception};
+use pyo3::{PyErr, PyResult, Python, import_exception};
 
 use crate::results::format_abort_reason;
 use crate::upload::Receipt;
 
-import_exception!(onesum.errors, ClusterError);
-import_exception!(onesum.errors, ConflictingUpdateError);
-import_exception!(onesum.errors, CredentialError);
-import_exception!(onesum.errors, FileError);
-import_exception!(onesum.errors, InvalidUpdateError);
-import_exception!(onesum.errors, InvalidUploadError);
-import_exception!(onesum.errors, ModelConflictError);
-import_exception!(onesum.errors, ModelPendingError);
-import_exception!(onesum.errors, NotSelectedError);
-import_exception!(onesum.errors, OnesumError);
-import_exception!(onesum.errors, OutcomePendingError);
-import_exception!(onesum.errors, RefusedError);
-import_exception!(onesum.errors, ResultExpiredError);
-import_exception!(onesum.errors, RollbackError);
-import_exception!(onesum.errors, RoundAbortedError);
-import_exception!(onesum.errors, RoundClosedError);
-import_exception!(onesum.errors, RoundInGapError);
-import_exception!(onesum.errors, SchemaError);
-import_exception!(onesum.errors, SchemaMismatchError);
-import_exception!(onesum.errors, PrivacyBudgetError);
-import_exception!(onesum.errors, StaleUpdateError);
-import_exception!(onesum.errors, TensorError);
-import_exception!(onesum.errors, UnavailableError);
-import_exception!(onesum.errors, UpdateReusedError);
-import_exception!(onesum.errors, VerificationError);
-import_exception!(onesum.errors, WaitTimeoutError);
-import_exception!(onesum.errors, WrongModelError);
+macro_rules! import_exceptions {
+    ($($name:ident,)*) => {
+        $(import_exception!(onesum.errors, $name);)*
+
+        /// Imports each class, which otherwise happens when it is first raised.
+        pub(crate) fn load_exception_classes(py: Python<'_>) {
+            $(py.get_type::<$name>();)*
+        }
+    };
+}
+
+import_exceptions!(
+    ClusterError,
+    ConflictingUpdateError,
+    CredentialError,
+    FileError,
+    InvalidUpdateError,
+    InvalidUploadError,
+    ModelConflictError,
+    ModelPendingError,
+    NotSelectedError,
+    OnesumError,
+    OutcomePendingError,
+    RefusedError,
+    ResultExpiredError,
+    RollbackError,
+    RoundAbortedError,
+    RoundClosedError,
+    RoundInGapError,
+    SchemaError,
+    SchemaMismatchError,
+    PrivacyBudgetError,
+    StaleUpdateError,
+    TensorError,
+    UnavailableError,
+    UpdateReusedError,
+    VerificationError,
+    WaitTimeoutError,
+    WrongModelError,
+);
 
 /// `From` for errors of other crates, which the orphan rule excludes.
 pub(crate) trait IntoPyErr {

@@ -9,6 +9,7 @@ mod cluster;
 mod device;
 mod errors;
 mod follower;
+mod lazy_statics;
 mod model;
 mod privacy;
 mod results;
@@ -43,4 +44,9 @@ mod _native {
     #[pymodule_export]
     #[allow(non_upper_case_globals, reason = "Python's convention")]
     const __version__: &str = env!("CARGO_PKG_VERSION");
+
+    #[pymodule_init]
+    fn initialize_module(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::lazy_statics::initialize_statics(module.py())
+    }
 }

@@ -82,6 +82,14 @@ def test_a_forked_child_uses_the_client_and_leaves_the_cluster_running(
     assert cluster.client.fetch_receipt(round_number, device) is not None
 
 
+def test_a_child_that_is_forked_during_the_first_calls_can_repeat_them(
+    cluster: onesum.LocalCluster, published_round: PublishedRound, device: onesum.Device
+) -> None:
+    script = Path(__file__).with_name("fork_during_first_calls.py")
+    arguments = [cluster.trust_path, cluster.client.urls[0], published_round.number, device.path]
+    subprocess.run([sys.executable, script, *map(str, arguments)], check=True)
+
+
 @pytest.mark.usefixtures("cluster")
 def test_a_forked_child_starts_its_own_cluster() -> None:
     def run_child() -> None:

@@ -7,7 +7,7 @@
 //! pair after each layer. That rotates the index bits within the pair, so that the next layer's
 //! operands are again in matching lanes, and the last rotation restores the natural order.
 
-use std::sync::OnceLock;
+use once_cell::race::OnceBox;
 
 use crate::buffer::Buffer;
 use crate::modular::{Factor, Modulus, scale_residues};
@@ -34,8 +34,8 @@ struct Twiddles {
 
 impl Twiddles {
     fn get(prime: Prime) -> &'static Self {
-        static TABLES: [OnceLock<Twiddles>; PRIME_COUNT] = [const { OnceLock::new() }; PRIME_COUNT];
-        TABLES[prime.index].get_or_init(|| Self::compute(prime))
+        static TABLES: [OnceBox<Twiddles>; PRIME_COUNT] = [const { OnceBox::new() }; PRIME_COUNT];
+        TABLES[prime.index].get_or_init(|| Box::new(Self::compute(prime)))
     }
 
     fn compute(prime: Prime) -> Self {

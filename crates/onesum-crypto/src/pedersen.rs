@@ -5,13 +5,13 @@
 
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub};
-use std::sync::OnceLock;
 
 use curve25519_dalek::ristretto::{
     CompressedRistretto, RistrettoPoint, VartimeRistrettoPrecomputation,
 };
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::{VartimeMultiscalarMul, VartimePrecomputedMultiscalarMul};
+use once_cell::race::OnceBox;
 use zeroize::ZeroizeOnDrop;
 
 use crate::scalar::SCALAR_BITS;
@@ -132,14 +132,15 @@ const TABLE_LENGTH: usize = 128;
 const TABLE_COUNT: usize = 2;
 
 fn multiply_with_tables(scalars: &[Scalar]) -> Commitment {
-    static TABLES: [OnceLock<VartimeRistrettoPrecomputation>; TABLE_COUNT] =
-        [const { OnceLock::new() }; TABLE_COUNT];
+    static TABLES: [OnceBox<VartimeRistrettoPrecomputation>; TABLE_COUNT] =
+        [const { OnceBox::new() }; TABLE_COUNT];
 
     let multiply_batch = |(index, scalars): (usize, &[Scalar])| {
         let generators = (1 + index * TABLE_LENGTH..)
             .take(TABLE_LENGTH)
             .map(get_generator);
-        let table = TABLES[index].get_or_init(|| VartimeRistrettoPrecomputation::new(generators));
+        let table =
+            TABLES[index].get_or_init(|| Box::new(VartimeRistrettoPrecomputation::new(generators)));
         Commitment(table.vartime_multiscalar_mul(scalars))
     };
     scalars
@@ -166,9 +167,8 @@ const GENERATOR_COUNT: usize = MAX_SCALAR_COUNT + 1;
 pub(crate) fn get_generator(index: usize) -> &'static RistrettoPoint {
     /// Written by `scripts/derive_constants.py`.
     static COMPRESSED: &[u8; 32 * GENERATOR_COUNT] = include_bytes!("generators.bin");
-    // Boxed, so that the table takes little space in programs that never commit.
-    static POINTS: [OnceLock<Box<RistrettoPoint>>; GENERATOR_COUNT] =
-        [const { OnceLock::new() }; GENERATOR_COUNT];
+    static POINTS: [OnceBox<RistrettoPoint>; GENERATOR_COUNT] =
+        [const { OnceBox::new() }; GENERATOR_COUNT];
 
     POINTS[index].get_or_init(|| {
         let point = CompressedRistretto(COMPRESSED.as_chunks().0[index]).decompress();

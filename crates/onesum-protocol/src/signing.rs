@@ -2,11 +2,11 @@
 //! verification accept exactly the same signatures.
 
 use std::fmt;
-use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use once_cell::race::OnceBox;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -113,13 +113,14 @@ impl PublicKey {
     /// The opposite of [`Self::is_strong`] for a key that is known to be a point, such as one that
     /// verified a signature. It saves decompressing the key again.
     pub(crate) fn has_weak_encoding(&self) -> bool {
-        static TORSION: LazyLock<[[u8; 32]; 8]> =
-            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+        static TORSION: OnceBox<[[u8; 32]; 8]> = OnceBox::new();
+        let torsion =
+            TORSION.get_or_init(|| Box::new(EIGHT_TORSION.map(|point| point.compress().0)));
 
         // A point and its negation have one order, and the top bit is the sign.
         let mut positive_point = self.0;
         positive_point[31] &= 0x7f;
-        !is_reduced(&self.0) || TORSION.contains(&positive_point)
+        !is_reduced(&self.0) || torsion.contains(&positive_point)
     }
 }
 

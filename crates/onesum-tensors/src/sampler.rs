@@ -5,8 +5,7 @@
 //! probability `exp(-y * (y + 2 * k * 2^b) / (2 * sigma^2))`. That test is exact. The table's
 //! fixed-point weights are the only approximation: see [`SAMPLER_DISTANCE`].
 
-use std::sync::LazyLock;
-
+use once_cell::race::OnceBox;
 use rand::distr::{Distribution, Uniform};
 use rand::{Rng, RngExt};
 
@@ -34,11 +33,14 @@ const SUFFIX_BITS: u32 = CAPACITY_BITS - PREFIX_BITS;
 /// This `k` has the 0.5% of the capacity that the Gaussian leaves, and repeats the attempt.
 const REJECTED: usize = BUCKET_COUNT - 1;
 
-static TABLE: LazyLock<AliasTable> = LazyLock::new(|| AliasTable::new(compute_weights()));
+fn get_table() -> &'static AliasTable {
+    static TABLE: OnceBox<AliasTable> = OnceBox::new();
+    TABLE.get_or_init(|| Box::new(AliasTable::new(compute_weights())))
+}
 
 /// Adds an independent sample with `sigma = 2^log_sigma` to each of `values`, which must have room.
 pub(crate) fn add_noise(values: &mut [i32], log_sigma: u32, rng: &mut impl Rng) {
-    let (table, shift) = (&*TABLE, log_sigma - MIN_LOG_SIGMA);
+    let (table, shift) = (get_table(), log_sigma - MIN_LOG_SIGMA);
     assert!(shift <= MAX_SHIFT, "log_sigma {log_sigma} is too large");
     for value in values {
         *value += loop {
@@ -199,8 +201,9 @@ mod tests {
     #[test]
     fn the_alias_table_holds_exactly_the_weights() {
         let mut weights = [0; BUCKET_COUNT];
-        for (index, &(prefix, alias)) in TABLE.buckets.iter().enumerate() {
-            let threshold = (u128::from(prefix) << SUFFIX_BITS) | TABLE.threshold_suffixes[index];
+        for (index, &(prefix, alias)) in get_table().buckets.iter().enumerate() {
+            let threshold =
+                (u128::from(prefix) << SUFFIX_BITS) | get_table().threshold_suffixes[index];
             weights[index] += threshold;
             weights[usize::from(alias)] += (1 << CAPACITY_BITS) - threshold;
         }
