@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
-use onesum_protocol::{ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
+use onesum_protocol::{AssignmentError, ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
 use onesum_storage::Ledger;
 use onesum_transport::ConnectionHandle;
 use tokio::time::Instant;
@@ -91,12 +91,14 @@ impl Models {
 
     /// Returns a current head.
     async fn check_assignment(&self, signed: &Signed<ModelAssignment>) -> RequestResult<Arc<Head>> {
-        let assignment = signed
-            .verify_assignment(&self.trust)
-            .map_err(Problem::from)?;
-        let round = assignment.round;
+        let verdict = match signed.verify_assignment(&self.trust) {
+            // An assignment signs the epoch, and only the ledger shows that this node has the latest.
+            verdict @ (Ok(_) | Err(AssignmentError::WrongTask)) => verdict,
+            Err(error) => return Err(Problem::from(error).into()),
+        };
         self.check_ledger().await?;
         let head = apply_storage_timeout(self.view.refresh()).await??;
+        let round = verdict.map_err(Problem::from)?.round;
         let open_round = head.open_round();
         if round > open_round.advance_by(MAX_LEAD_ROUND_COUNT) {
             let detail = format!(

@@ -57,11 +57,12 @@ impl Client {
         let mut result =
             (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
         // An assignment signs the epoch, so that is how an aggregator refuses one of an earlier epoch.
-        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::InvalidSignature))
-            && let Ok(latest) = self.fetch_epochs().await
-            && latest.task.digest() != trust.task.digest()
-        {
-            result = (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
+        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::InvalidSignature)) {
+            let latest = self.fetch_epochs().await?;
+            if latest.task.digest() != trust.task.digest() {
+                result =
+                    (self.send_assignment(&latest, round, model_digest, file, trainer_key)).await;
+            }
         }
         self.record_gap(result).await
     }

@@ -108,6 +108,20 @@ async fn a_trainer_learns_the_next_round_and_assigns_its_model() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_trainer_that_cannot_fetch_the_epochs_reports_an_outage() {
+    let recovered = Mock::new(1).recover(0, FIRST_ROUND);
+    let (client, key) = (recovered.build_client(1), &recovered.fixture.trainer_key);
+    let assign_model = || client.assign_model(RoundNumber(FIRST_ROUND), ModelDigest([1; 32]), key);
+    recovered.inject_always("/epochs", Fault::Reject(ErrorCode::Unavailable, None));
+    assert_eq!(
+        assign_model().await.unwrap_err().code(),
+        Some(ErrorCode::Unavailable)
+    );
+    recovered.clear_faults();
+    assign_model().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_receipt_in_a_gap_gets_a_final_answer() {
     let mock = Mock::new(1);
     let device = mock.build_device();
