@@ -66,7 +66,7 @@ impl Deployment {
             .find_challenge_key_path()
             .map(|path| files::read_key(&path)))
         .transpose()?;
-        let source_directory = self.find_aggregator_directory();
+        let source_directory = self.find_aggregator_directory()?;
         self.write_node(spec, &placement, |writer| {
             writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
             source_directory.map_or(Ok(()), |source_directory| {
@@ -104,7 +104,7 @@ impl Deployment {
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
     }
 
-    pub(crate) fn find_aggregator_directory(&self) -> Option<PathBuf> {
+    pub(crate) fn find_aggregator_directory(&self) -> Result<Option<PathBuf>, ClusterError> {
         self.spec.find_aggregator_directory(&self.directory)
     }
 
@@ -205,7 +205,7 @@ impl Deployment {
 #[serde(deny_unknown_fields)]
 pub(crate) struct DeploymentSpec {
     /// Version 1 has the same keys. It marks the nodes' files as those of a release before 0.4.
-    pub version: layout::FormatVersion<3>,
+    pub version: layout::FormatVersion<4>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
 }
@@ -241,11 +241,24 @@ pub(crate) struct StagingLimits {
 }
 
 impl DeploymentSpec {
-    /// Returns the directory of an aggregator whose config is in the deployment's `directory`.
-    pub fn find_aggregator_directory(&self, directory: &Path) -> Option<PathBuf> {
-        (self.topology.select_nodes(Role::Aggregator))
-            .map(|node| node.resolve_directory(directory))
-            .find(|directory| directory.join(layout::CONFIG_FILE).exists())
+    /// Returns the directory of an aggregator whose config is in the deployment's `directory`, and
+    /// that its host's manifest has not dropped.
+    pub fn find_aggregator_directory(
+        &self,
+        directory: &Path,
+    ) -> Result<Option<PathBuf>, ClusterError> {
+        for placement in self.topology.select_nodes(Role::Aggregator) {
+            let node_directory = placement.resolve_directory(directory);
+            let host_directory = placement.host.resolve_directory(directory);
+            if node_directory.join(layout::CONFIG_FILE).exists()
+                && (!host_directory.join(layout::MANIFEST_FILE).exists()
+                    || (manifest::read_manifest(&host_directory)?.iter())
+                        .any(|node| node.name == placement.get_name()))
+            {
+                return Ok(Some(node_directory));
+            }
+        }
+        Ok(None)
     }
 
     pub fn describe_node(&self, placement: &Placement) -> Result<Node, ClusterError> {

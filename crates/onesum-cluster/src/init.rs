@@ -116,7 +116,7 @@ impl InitOptions {
         let trust = files::read_trust(directory)?;
         let task = trust.task.parameters();
         // The operator may have edited a config. Those on separate hosts are out of reach.
-        let config_path = (spec.find_aggregator_directory(directory))
+        let config_path = (spec.find_aggregator_directory(directory)?)
             .map(|directory| directory.join(layout::CONFIG_FILE));
         let settings = match config_path {
             Some(path) => files::read_toml(&path)?,

@@ -92,6 +92,11 @@ impl Deployment {
         self.install_enclave_binary(&contents)
     }
 
+    pub(crate) fn has_incompatible_enclave_binary(&self) -> bool {
+        let paths = self.list_node_paths(Role::Enclave, layout::ENCLAVE_BINARY_FILE);
+        (paths.iter()).any(|path| path.exists() && read_compatible_binary(path).is_err())
+    }
+
     pub(crate) fn add_measurement(&mut self, binary: &[u8]) {
         add_if_absent(&mut self.trust.measurements, Digest::hash_bytes(binary));
     }

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use onesum_protocol::{Digest, Trust};
+use onesum_enclave::message::Call;
+use onesum_protocol::{Digest, Document, Trust};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
 
@@ -20,7 +21,7 @@ pub(crate) const BINARY_NAME: &str = "onesum-enclave";
 const SEAL_TIMEOUT: Duration = Duration::from_secs(30);
 const SEAL_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// In an enclave binary, its release and a zero byte follow this.
+/// In an enclave binary, its release, [`format_call_suffix`] and a zero byte follow this.
 const RELEASE_PREFIX: &[u8] = b"\0onesum-enclave release ";
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// Releases that begin with this exchange the same frames.
@@ -86,12 +87,19 @@ impl MeasuredBinary {
 fn read_binary(path: &Path, is_accepted: impl Fn(&str) -> bool) -> Result<Vec<u8>, LauncherError> {
     let bytes = fs::read(path).map_err(map_file_error("read the enclave binary", path))?;
     match find_release(&bytes) {
-        Some(release) if is_accepted(release) => Ok(bytes),
+        Some(release) if (release.strip_suffix(&format_call_suffix())).is_some_and(is_accepted) => {
+            Ok(bytes)
+        }
         release => Err(LauncherError::WrongRelease {
             path: path.to_owned(),
             release: release.unwrap_or("0.2.0 or earlier").to_owned(),
         }),
     }
+}
+
+/// Builds of one release have had different calls, so the release alone does not show compatibility.
+pub(crate) fn format_call_suffix() -> String {
+    format!("+calls.{}", Call::VERSION)
 }
 
 fn find_release(bytes: &[u8]) -> Option<&str> {
@@ -154,10 +162,13 @@ mod tests {
     fn a_launcher_starts_its_own_series_and_only_its_own_release_is_pinned() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut trust = Fixture::new(1).trust;
+        let suffix = format_call_suffix();
         for (release, is_started, is_pinned) in [
-            (RELEASE.to_owned(), true, true),
-            (format!("{RELEASE_SERIES}999"), true, false),
-            ("999.0.0".to_owned(), false, false),
+            (format!("{RELEASE}{suffix}"), true, true),
+            (format!("{RELEASE_SERIES}999{suffix}"), true, false),
+            (format!("999.0.0{suffix}"), false, false),
+            (format!("{RELEASE}+calls.0"), false, false),
+            (RELEASE.to_owned(), false, false),
         ] {
             let bytes = [b"code", RELEASE_PREFIX, release.as_bytes(), b"\0code"].concat();
             fs::write(&file, &bytes).unwrap();

@@ -51,9 +51,10 @@ pub enum LauncherError {
     )]
     UntrustedBinary { path: PathBuf, measurement: Digest },
     #[error(
-        "the enclave binary {} is of release {release}, but this program is of release {own}; install both programs of one release with `make install`. A deployment of an earlier release then needs `onesum migrate`",
+        "the enclave binary {} is of release {release}, but this program is of release {own}{suffix}; install both programs of one release with `make install`. A deployment of an earlier release then needs `onesum migrate`",
         path.display(),
-        own = env!("CARGO_PKG_VERSION")
+        own = env!("CARGO_PKG_VERSION"),
+        suffix = crate::binary::format_call_suffix()
     )]
     WrongRelease { path: PathBuf, release: String },
     #[error(

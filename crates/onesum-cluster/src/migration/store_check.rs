@@ -44,7 +44,7 @@ impl Deployment {
     /// Returns the `stores` of an aggregator whose config is in the deployment's directory, or else
     /// those from `init`.
     fn configure_stores(&self) -> Result<Vec<BackendConfig>, ClusterError> {
-        let Some(directory) = self.find_aggregator_directory() else {
+        let Some(directory) = self.find_aggregator_directory()? else {
             let stores = self.spec.topology.select_nodes(Role::Store);
             return stores
                 .map(|store| {

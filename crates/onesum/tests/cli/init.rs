@@ -252,6 +252,24 @@ fn task_from_an_earlier_deployment_has_its_edited_round_settings() {
 }
 
 #[test]
+fn removed_aggregator_supplies_no_settings() {
+    let workspace = Workspace::with_deployment("");
+    let mut manifest: toml::Table = workspace.read_text("task/nodes.toml").parse().unwrap();
+    (manifest["node"].as_array_mut().unwrap())
+        .retain(|node| node["name"].as_str() != Some("aggregator-0"));
+    workspace.write_file("task/nodes.toml", manifest.to_string());
+    let (path, setting) = ("task/aggregator-1/config.toml", "retained_rounds = 10000");
+    let config = (workspace.read_text(path)).replace("retained_rounds = 480", setting);
+    workspace.write_file(path, config);
+    workspace.expect_success("add-aggregator task");
+    workspace.expect_success("init next --from task --base-port 7500");
+    for directory in ["task/aggregator-3", "next/aggregator-0"] {
+        let config = workspace.read_text(&format!("{directory}/config.toml"));
+        assert!(config.contains(setting), "{directory}: {config}");
+    }
+}
+
+#[test]
 fn task_from_a_deployment_with_a_schema_needs_a_schema() {
     let workspace = Workspace::new();
     onesum_testing::extract_fixture("v2/schema", &workspace.resolve(""));

@@ -31,3 +31,24 @@ fn program_packages_and_changelog_have_the_workspace_version() {
         Some(RELEASE)
     );
 }
+
+#[test]
+fn enclave_binary_of_an_earlier_build_is_not_pinned_and_migrate_replaces_it() {
+    let workspace = Workspace::with_deployment("");
+    let path = "task/enclave-2/onesum-enclave";
+    let read_binary = || std::fs::read(workspace.resolve(path)).unwrap();
+    let expected = read_binary();
+    std::fs::remove_file(workspace.resolve(path)).unwrap();
+    workspace.write_file(path, format!("\0onesum-enclave release {RELEASE}\0"));
+    for option in ["", "--activate"] {
+        let command = format!("upgrade-enclave task --binary {path} {option}");
+        workspace.expect_failure(&command, 1, &format!("is of release {RELEASE},"));
+    }
+    assert!(workspace.expect_success("migrate task").contains(path));
+    assert!(read_binary() == expected);
+    assert!(
+        workspace
+            .expect_success("migrate task")
+            .contains("up to date")
+    );
+}
