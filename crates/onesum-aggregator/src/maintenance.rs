@@ -9,7 +9,7 @@ use futures::StreamExt;
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
 use onesum_storage::{
-    BlobError, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
+    BlobError, BlobName, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
 };
 use prometheus::IntCounter;
 use tokio::sync::watch;
@@ -257,7 +257,8 @@ impl Maintenance {
 
     /// Returns whether every store of the archive answered.
     async fn repair_directory(&self, directory: &str) -> Result<bool> {
-        let report = self.blobs.repair(directory).await?;
+        let is_needed = |name: &_| (self.view.head()).is_none_or(|head| needs_repair(&head, name));
+        let report = self.blobs.repair_where(directory, is_needed).await?;
         self.repaired_blobs.inc_by(report.copied_count as u64);
         Ok(report.unreachable_backends.is_empty())
     }
@@ -301,4 +302,10 @@ impl Maintenance {
         let is_obsolete = |name: &_| parse_round(name).as_ref().is_some_and(is_expired);
         Ok(self.checkpoints.delete_where(RESULTS, is_obsolete).await?)
     }
+}
+
+/// A store that cannot delete still lists the results that the others have deleted.
+pub(crate) fn needs_repair(head: &Head, name: &BlobName) -> bool {
+    !name.directory.starts_with(RESULTS)
+        || parse_round(name).is_none_or(|round| !head.get_recorded_retention().is_expired(round))
 }

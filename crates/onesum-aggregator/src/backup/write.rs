@@ -24,7 +24,7 @@ pub enum ResultRetention {
 
 impl StorageAdmin {
     /// Creates a backup in `directory`, or brings the one there up to date. It is safe during a round.
-    /// It fails, and changes nothing, if the ledger is behind that backup.
+    /// It fails, and changes nothing, if the ledger is behind that backup, or behind a replica that answers.
     pub async fn write_backup(
         &self,
         directory: &Path,
@@ -33,6 +33,7 @@ impl StorageAdmin {
         let (backup, task) = (BackupDirectory::open(directory)?, &self.task);
         let _lock = backup.acquire_lock()?;
         let mut manifest = self.build_manifest(&backup, task).await?;
+        self.ledger_admin.check_ledger().await?;
         self.binder.restrict_stores().await?;
 
         if let Some(certificate) = &manifest.last_certificate {

@@ -1,9 +1,11 @@
 //! Aggregators with different `retained_rounds` share one boundary, which never moves back.
 
+use std::sync::Arc;
+
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
-use onesum_storage::testing::{FaultInjector, MemoryLedger};
-use onesum_storage::{Ledger, Transaction};
+use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryLedger};
+use onesum_storage::{BlobStore, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
 use super::harness::*;
@@ -142,4 +144,28 @@ async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() 
     let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1);
     let report = admin.write_backup(directory.path(), ResultRetention::All);
     assert_eq!(report.await.unwrap().lost_rounds, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_expired_result_is_repaired_from_a_store_that_cannot_delete() {
+    let (mut cluster, faults) = (Cluster::new(1), FaultInjector::new());
+    cluster.settings.retained_rounds = 1;
+    let is_deletion = |call: &Call| call.matches(CallKind::DeleteBlob, "results/1/");
+    let deletion = faults.inject_always(Fault::FailBefore, is_deletion);
+    let healthy = FaultInjector::new();
+    let backends = (cluster.stores.iter().zip([&healthy, &healthy, &faults]))
+        .map(|(store, faults)| faults.wrap_backend(Arc::new(store.clone())));
+    let blobs = BlobStore::from_backends(backends.collect()).unwrap();
+    let node = (cluster.spawn_node_with(|dependencies| dependencies.blobs = blobs)).await;
+    wait_for_value(async || node.get("/readyz").await.ok()).await;
+    finish_rounds(&cluster, &node, 2).await;
+    deletion.wait_until_triggered().await;
+
+    let is_write = |call: &Call| call.matches(CallKind::PutBlob, "results/1/");
+    let write = healthy.inject_always(Fault::FailAfter, is_write);
+    // An outcome starts a pass, and each pass deletes before it repairs.
+    let deletion_count = deletion.get_trigger_count();
+    cluster.close_round().await;
+    wait_for_value(async || (deletion.get_trigger_count() > deletion_count).then_some(())).await;
+    assert_eq!(write.get_trigger_count(), 0);
 }

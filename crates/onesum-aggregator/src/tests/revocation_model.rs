@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber, SigningKey};
+use onesum_quorum::Quorum;
+use onesum_quorum::testing::TestReplicas;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -68,7 +70,12 @@ impl Model {
     }
 
     fn connect_admin(&mut self) -> StorageAdmin {
+        self.connect_admin_to(self.cluster.enclave.connect())
+    }
+
+    fn connect_admin_to(&mut self, quorum: Quorum) -> StorageAdmin {
         let mut dependencies = self.cluster.open_dependencies(&FaultInjector::new());
+        dependencies.quorum = quorum;
         let unix_time = Duration::from_secs(match self.is_clock_random {
             true => self.random.random_range(0..3),
             false => self.steps.len() as u64,
@@ -157,7 +164,11 @@ impl Model {
 
     async fn write_backup(&mut self, index: usize) {
         self.steps.push(format!("backup {index}"));
-        let (admin, (directory, saved)) = (self.connect_admin(), &mut self.backups[index]);
+        // A replica that answers would prevent every backup of a ledger that has lost a command.
+        let stopped = TestReplicas::without_ratchet(|_| {});
+        stopped.replicas.iter().for_each(|replica| replica.stop());
+        let admin = self.connect_admin_to(stopped.connect());
+        let (directory, saved) = &mut self.backups[index];
         let result = (admin.write_backup(directory.path(), ResultRetention::All)).await;
         let lost = saved.iter().flatten();
         let lost = CommandSet::from_iter(lost.filter(|one| !self.in_ledger.contains(one)).copied());
@@ -450,4 +461,17 @@ async fn a_command_that_another_interrupts_writes_later_versions() {
     let decisions = read_decisions(&model.cluster.ledger).await.unwrap();
     assert_eq!(decisions.devices.len(), device_ids.len());
     assert_eq!(decisions.list_revoked_devices(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_backup_is_refused_if_the_replicas_show_a_lost_revocation() {
+    let mut model = Model::new(0).await;
+    let snapshot = model.cluster.ledger.create_snapshot();
+    model.run_command((0, true)).await;
+    model.cluster.ledger.restore_snapshot(&snapshot);
+    let (admin, directory) = (model.connect_admin(), model.backups[0].0.path());
+    let result = admin.write_backup(directory, ResultRetention::All).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("has lost 1 revoke command"), "{error}");
+    assert!(!directory.join("backup.bin").exists());
 }

@@ -56,6 +56,11 @@ pub(super) fn apply_file_rules(policy: &AccessPolicy) -> Result<Confinement, Rul
         | AccessFs::MakeDir
         | AccessFs::RemoveFile
         | AccessFs::RemoveDir;
+    // A rule needs the path's type, which a failed mount does not give.
+    let writable_directories = policy
+        .writable_directories
+        .iter()
+        .filter(|path| path.is_dir());
     let mut ruleset = ruleset
         .set_compatibility(CompatLevel::BestEffort)
         .handle_access(AccessFs::from_all(PREFERRED_ABI))?
@@ -64,7 +69,7 @@ pub(super) fn apply_file_rules(policy: &AccessPolicy) -> Result<Confinement, Rul
         .add_rules(path_beneath_rules(LIBRARY_DIRECTORIES, read))?
         .add_rules(path_beneath_rules(SYSTEM_PATHS, read))?
         .add_rules(path_beneath_rules(&policy.readable_paths, read))?
-        .add_rules(path_beneath_rules(&policy.writable_directories, write))?;
+        .add_rules(path_beneath_rules(writable_directories, write))?;
     if policy.resolves_names {
         ruleset = ruleset
             .add_rules(path_beneath_rules(RESOLVER_DIRECTORIES, AccessFs::ReadFile))?

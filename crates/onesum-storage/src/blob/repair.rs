@@ -49,15 +49,29 @@ impl BlobStore {
     /// If nothing is missing, this costs one listing per backend and reads no content. Otherwise
     /// it takes at least two seconds, and holds one blob in memory at a time.
     pub async fn repair(&self, directory: &str) -> Result<RepairReport, BlobError> {
+        self.repair_where(directory, |_| true).await
+    }
+
+    /// Like [`repair`](Self::repair), for the blobs whose name satisfies `is_needed`.
+    pub async fn repair_where(
+        &self,
+        directory: &str,
+        is_needed: impl Fn(&BlobName) -> bool,
+    ) -> Result<RepairReport, BlobError> {
         let directory = parse_list_directory(directory)?;
         let mut report = RepairReport::default();
-        let candidates = self.find_missing_copies(directory, &mut report).await?;
+        let candidates = self
+            .find_missing_copies(directory, &is_needed, &mut report)
+            .await?;
         if candidates.is_empty() {
             return Ok(report);
         }
         tokio::time::sleep(CONFIRMATION_DELAY).await;
         let first_unreachable = std::mem::take(&mut report.unreachable_backends);
-        for (name, targets) in self.find_missing_copies(directory, &mut report).await? {
+        for (name, targets) in self
+            .find_missing_copies(directory, &is_needed, &mut report)
+            .await?
+        {
             if !candidates.contains_key(&name) {
                 // Only a store that both listings reached shows that the blob's put is in flight.
                 let is_unconfirmed =
@@ -111,10 +125,15 @@ impl BlobStore {
     async fn find_missing_copies(
         &self,
         directory: &str,
+        is_needed: impl Fn(&BlobName) -> bool,
         report: &mut RepairReport,
     ) -> Result<MissingCopies, BlobError> {
         let listings = self.list_replicas(directory, report).await?;
-        let all_names: BTreeSet<_> = listings.iter().flat_map(|(_, names)| names).collect();
+        let all_names: BTreeSet<_> = listings
+            .iter()
+            .flat_map(|(_, names)| names)
+            .filter(|name| is_needed(name))
+            .collect();
         let mut missing_copies = MissingCopies::new();
         let members = self.stores().get_members();
         for (replica, names) in listings
