@@ -3,9 +3,10 @@
 //! It takes two extra requests: for the open round, and with the signed nonce of that reply. The
 //! interrupted transfer then goes on, whether or not they succeeded.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use onesum_client::{DeviceStore, RequestError};
+use onesum_client::{DeviceStore, RequestError, load_receipt_header};
 use onesum_protocol::Document;
 use onesum_protocol::api::CONFIRMATION_PATH;
 
@@ -18,6 +19,14 @@ use crate::{HttpRequest, OpenRound, Participant, Step};
 const CONFIRMATION_FILE: &str = "confirmation";
 
 impl Participant {
+    /// Returns the header with the device's latest receipt, if it has one.
+    pub(crate) fn load_receipt_headers(&self) -> Result<HashMap<String, String>> {
+        let header = load_receipt_header(&*self.open_device()?, &self.trust.task)?;
+        Ok(HashMap::from_iter(
+            header.map(|(name, value)| (name.into(), value)),
+        ))
+    }
+
     /// Returns the request for the open round, unless this transfer has tried to confirm.
     pub(crate) fn plan_confirmation(&self, cursor: &mut Cursor) -> Option<Step> {
         (!cursor.has_tried_confirmation).then(|| {
@@ -64,6 +73,7 @@ impl Participant {
         cursor.extra_request = Some(ExtraRequest::Confirmation);
         let request = HttpRequest {
             method: "POST".into(),
+            headers: self.load_receipt_headers()?,
             body_path: Some(path.to_string_lossy().into_owned()),
             ..self.build_request(cursor, CONFIRMATION_PATH)
         };

@@ -65,6 +65,10 @@ impl Participant {
                 cursor.extra_request = Some(ExtraRequest::Witness);
                 HttpRequest {
                     method: "POST".into(),
+                    headers: match rollback.needs_receipt() {
+                        true => self.load_receipt_headers()?,
+                        false => Default::default(),
+                    },
                     body_path: Some(path.to_string_lossy().into_owned()),
                     ..self.build_request(cursor, WITNESS_PATH)
                 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use onesum_client::{
     ClientError, DeviceStore, ROUTE_HEADER, RequestError, TrainingToken, UploadStep, UploadTicket,
-    WitnessStore, check_round_status, compute_send_budget, prepare_upload,
+    WitnessStore, check_round_status, compute_send_budget, keep_receipt, prepare_upload,
 };
 use onesum_crypto::is_body_intact;
 use onesum_protocol::api::ErrorCode;
@@ -200,7 +200,11 @@ impl Participant {
     /// Returns the receipt that the round's result must include.
     pub(crate) fn find_receipt(&self, round: RoundNumber) -> Result<Option<Receipt>> {
         match self.read_state(round)? {
-            Some(State::Saved(receipt)) => Ok(Some(receipt)),
+            Some(State::Saved(receipt)) => {
+                // An earlier build may have received it.
+                keep_receipt(&*self.open_device()?, &self.load_trust()?.task, &receipt);
+                Ok(Some(receipt))
+            }
             Some(State::Refused(..)) | None => Ok(None),
             Some(State::Pending(_)) => Err(OnesumError::InvalidArgument(format!(
                 "the upload to round {round} is unfinished, so its inclusion cannot be checked; call resumeUpload first"
@@ -256,7 +260,7 @@ impl Participant {
         let mut cursor = self.create_upload_cursor(&upload.ticket);
         cursor.is_first_request = true;
         cursor.record_send(0..upload.body.len() as u64, self.limits);
-        Ok(self.request_upload(cursor, &upload.ticket, BODY_KIND, 0))
+        self.request_upload(cursor, &upload.ticket, BODY_KIND, 0)
     }
 
     fn report_state(&self, state: State) -> Result<Step> {
@@ -410,7 +414,7 @@ impl Participant {
             )));
         };
         if offset == 0 && body.len() == stored.len() {
-            return Ok(self.request_upload(cursor, ticket, BODY_KIND, 0));
+            return self.request_upload(cursor, ticket, BODY_KIND, 0);
         }
         let kind = format!("{SUFFIX_KIND_PREFIX}{offset}");
         self.store.delete(round, SUFFIX_KIND_PREFIX)?;
@@ -419,7 +423,7 @@ impl Participant {
             &kind,
             body.get(offset as usize..).unwrap_or_default(),
         )?;
-        Ok(self.request_upload(cursor, ticket, &kind, offset))
+        self.request_upload(cursor, ticket, &kind, offset)
     }
 
     /// Version 2 may have taken over the round's number, so only the history shows the version.
@@ -438,15 +442,16 @@ impl Participant {
         ticket: &UploadTicket,
         kind: &str,
         offset: u64,
-    ) -> Step {
+    ) -> Result<Step> {
         let path = self.store.build_path(ticket.round, kind);
         cursor.is_at_prefix_holder = true;
-        let request = HttpRequest {
+        let mut request = HttpRequest {
             method: "PUT".into(),
             body_path: Some(path.to_string_lossy().into_owned()),
             ..self.build_upload_request(cursor, ticket, Some(offset))
         };
-        Step::Send { request }
+        request.headers.extend(self.load_receipt_headers()?);
+        Ok(Step::Send { request })
     }
 
     /// A request without an `offset` is a lookup.

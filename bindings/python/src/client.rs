@@ -267,6 +267,9 @@ impl Client {
             .bind_model(update.model_digest)
             .into_py_result()?;
         let store = device.to_store(training_token);
+        let last_receipt_header = py
+            .detach(|| onesum_client::load_receipt_header(&store, &self.trust.task))
+            .into_py_result()?;
         let inner = py
             .detach(move || prepare_upload(&store, &round, &update))
             .into_py_result()?;
@@ -274,6 +277,7 @@ impl Client {
             inner,
             base_path,
             receipt_keys_header: self.trust.build_receipt_keys_header(),
+            last_receipt_header,
             device: Arc::clone(&device.0),
         })
     }

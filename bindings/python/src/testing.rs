@@ -43,6 +43,7 @@ pub(crate) fn prepare_oversized_upload(
         inner: onesum_client::PreparedUpload::from_submission(&round, submission),
         base_path: base_path.into_py_result()?,
         receipt_keys_header: trust.0.build_receipt_keys_header(),
+        last_receipt_header: None,
         device: Arc::clone(&device.0),
     })
 }

@@ -62,6 +62,7 @@ pub(crate) struct PreparedUpload {
     pub inner: onesum_client::PreparedUpload,
     pub base_path: String,
     pub receipt_keys_header: (&'static str, String),
+    pub last_receipt_header: Option<(&'static str, String)>,
     /// The device whose witness each send is checked against.
     pub device: Arc<DeviceFile>,
 }
@@ -85,6 +86,7 @@ impl PreparedUpload {
     fn headers(&self) -> Vec<(&'static str, String)> {
         let mut headers = self.inner.ticket.build_headers(0);
         headers.push(self.receipt_keys_header.clone());
+        headers.extend(self.last_receipt_header.clone());
         headers
     }
 

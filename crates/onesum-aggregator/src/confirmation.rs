@@ -105,7 +105,8 @@ impl StateConfirmer {
         };
         if let Some(recorded) = recorded.filter(is_current) {
             if self.has_enough_uploads(recorded)
-                || head.count_confirmations(&*self.ledger).await? >= self.min_member_count as usize
+                || head.list_confirming_devices(&*self.ledger).await?.len()
+                    >= self.min_member_count as usize
             {
                 self.quorum.confirm_states(starts).await?;
             }

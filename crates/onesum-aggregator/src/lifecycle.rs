@@ -76,7 +76,7 @@ pub(crate) enum Unready {
     )]
     AwaitingRatchet,
     #[error(
-        "the task is halted: the enclave replicas lack or contradict a certificate from a device, a backup, a store or the ledger, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
+        "the task is halted: the enclave replicas lack or contradict a certificate from a device, a backup, a store or the ledger, or lack a device's receipt, so the deployment was reverted to a snapshot or started from a copy; run `onesum recover`"
     )]
     RolledBack,
     #[error(

@@ -5,14 +5,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode};
-use onesum_protocol::{Trust, VerifiedOutcome, Witness};
+use onesum_protocol::{Receipt, Trust, VerifiedOutcome, Witness};
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep};
 use url::Url;
 
 use crate::network::{KnownProgress, LatestTrust};
 use crate::{
-    Aggregators, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport, record_progress,
+    Aggregators, ClientError, ClientOptions, DeviceStore, HttpTransport, Transport, keep_receipt,
+    record_progress,
 };
 
 /// The least time between two runs of an operation during an outage.
@@ -210,7 +211,11 @@ impl Client {
 
     pub(crate) fn with_witness(&self, witness: Witness) -> Aggregators {
         let trust = self.latest_trust.clone();
-        (self.aggregators).with_known_progress(KnownProgress { trust, witness })
+        (self.aggregators).with_known_progress(KnownProgress {
+            trust,
+            witness,
+            device: self.device.clone(),
+        })
     }
 
     /// Returns the device's witness at the later of its epoch and the client's, and adopts that epoch.
@@ -238,6 +243,14 @@ impl Client {
         };
         let (trust, outcome) = (self.get_latest_trust(), outcome.cloned());
         run_blocking(move || record_progress(&*device, &trust.task, outcome.as_ref())).await
+    }
+
+    /// Calls [`keep_receipt`], if there is a device.
+    pub(crate) async fn keep_receipt(&self, receipt: &Receipt) {
+        if let Some(device) = self.device.clone() {
+            let (trust, receipt) = (self.get_latest_trust(), receipt.clone());
+            run_blocking(move || keep_receipt(&*device, &trust.task, &receipt)).await;
+        }
     }
 
     /// Passes `result` on. If it is a gap, the device first stores the epoch that proves it, and the

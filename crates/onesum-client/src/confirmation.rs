@@ -1,7 +1,7 @@
 //! Tells a service whose replicas' hosts have rebooted that it is not behind the device's witness.
 //!
 //! No operation fails because of this, since any other device can do it too. It depends on nothing but
-//! the service's replies and the witness, so it reveals neither selection nor an update.
+//! the service's replies, the witness and the latest receipt, so it reveals neither selection nor an update.
 
 use std::time::Duration;
 
@@ -29,11 +29,9 @@ impl Client {
     pub(crate) async fn send_confirmation(&self, open: &OpenRound) {
         let device = self.device.as_ref();
         if let Some(confirmation) = device.and_then(|store| open.sign_confirmation(store.device()))
+            && let Ok(aggregators) = self.begin_operation().await
         {
-            (self
-                .aggregators
-                .post_confirmation(confirmation.to_bytes().into()))
-            .await;
+            (aggregators.post_confirmation(confirmation.to_bytes().into())).await;
         }
     }
 }

@@ -107,7 +107,10 @@ impl Client {
                 check_receipt(&*self.fetch_epochs().await?, round, receipt).map(drop)
             }
             result => result.map(drop),
-        }
+        }?;
+        // An earlier build, or another HTTP stack, may have received it.
+        self.keep_receipt(receipt).await;
+        Ok(())
     }
 
     /// Fetches the certified outcome of `round`. Its link to the previous one is not checked.

@@ -26,6 +26,7 @@ mod epochs;
 mod error;
 mod files;
 mod hedged_rng;
+mod last_receipt;
 pub mod npy;
 mod open_round;
 mod reply;
@@ -48,6 +49,7 @@ pub use files::{
     FileError, FileLock, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,
     read_standard_input, read_text_file, read_trust_file, write_file_atomically,
 };
+pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};
 pub use open_round::{BoundRound, OpenRound, UploadRound};

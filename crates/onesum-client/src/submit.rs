@@ -288,7 +288,11 @@ impl Client {
             self.begin_operation().await?,
             build_update_path(round, device_id),
         );
-        self.record_gap(aggregators.fetch(&path, parse).await).await
+        let receipt = (self.record_gap(aggregators.fetch(&path, parse).await)).await?;
+        if let Some(receipt) = &receipt {
+            self.keep_receipt(receipt).await;
+        }
+        Ok(receipt)
     }
 
     /// Returns the id under which the device that now has `device_id` joined `round`.
@@ -328,6 +332,7 @@ impl Client {
             is_round_checked,
         );
         let (receipt, ticket) = (self.record_gap(sending.await).await?, upload.ticket);
+        self.keep_receipt(&receipt).await;
         match self.device.clone() {
             _ if receipt.statement.entry_digest == ticket.entry.digest() => Ok(receipt),
             Some(store) => run_blocking(move || ticket.accept_receipt(&*store, receipt)).await,

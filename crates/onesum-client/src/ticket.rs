@@ -24,7 +24,7 @@ use crate::update::{CheckedUpdate, check_update, compute_round_zcdp};
 use crate::witness::check_upload;
 use crate::{
     Attempt, ClientError, DeviceStore, FileError, RequestError, UploadRound, check_round_status,
-    write_file_atomically,
+    keep_receipt, write_file_atomically,
 };
 
 /// Counts the `overloaded` replies that an upload has had. Aggregators ignore it. A load balancer
@@ -172,7 +172,7 @@ impl UploadTicket {
         headers
     }
 
-    /// Interprets the reply to an upload or a lookup. May read `store`.
+    /// Interprets the reply to an upload or a lookup. May read `store`, and adds a receipt to it.
     ///
     /// [`ClientError::Refused`], [`ClientError::RoundInGap`] and [`ClientError::ConflictingUpdate`]
     /// are final, but confirm an [absence claim](RequestError::is_absence_claim) with the other
@@ -186,9 +186,12 @@ impl UploadTicket {
         body: &[u8],
     ) -> Result<UploadStep, ClientError> {
         match self.parse_reply(trust, status, body) {
-            Ok(UploadStep::Saved(receipt)) => Ok(UploadStep::Saved(Box::new(
-                self.accept_receipt(store, *receipt)?,
-            ))),
+            Ok(UploadStep::Saved(receipt)) => {
+                keep_receipt(store, &trust.task, &receipt);
+                Ok(UploadStep::Saved(Box::new(
+                    self.accept_receipt(store, *receipt)?,
+                )))
+            }
             Ok(step @ UploadStep::Send { .. }) => match self.check_witness(&trust.task, store) {
                 Err(ClientError::Rollback(error)) => Ok(UploadStep::Retry(error.into())),
                 result => result.map(|()| step),

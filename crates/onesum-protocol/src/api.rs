@@ -29,6 +29,10 @@ pub const MODEL_HEADER: &str = "onesum-model";
 /// digits of each, separated by commas. An aggregator with another key refuses the upload.
 pub const RECEIPT_KEYS_HEADER: &str = "onesum-receipt-keys";
 
+/// The request header that carries the latest [`Receipt`](crate::Receipt) of the device, in base64. While
+/// results wait after a reboot, a service that has lost that receipt halts.
+pub const LAST_RECEIPT_HEADER: &str = "onesum-last-receipt";
+
 /// The request header that carries the signed [`ModelAssignment`](crate::ModelAssignment) of a
 /// published model, in base64.
 pub const ASSIGNMENT_HEADER: &str = "onesum-assignment";

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use onesum_mobile::{HttpReply, HttpRequest, Step};
-use onesum_protocol::api::{CheckInReply, CurrentRound, ErrorCode, Problem, encode_base64};
-use onesum_protocol::{DeviceConfirmation, Digest, Document, RoundNumber};
+use onesum_mobile::{HttpReply, HttpRequest, OnesumError, Step};
+use onesum_protocol::api::{
+    CheckInReply, CurrentRound, ErrorCode, LAST_RECEIPT_HEADER, Problem, decode_base64,
+    encode_base64,
+};
+use onesum_protocol::{DeviceConfirmation, Digest, Document, Receipt, RoundNumber};
 
 use crate::check_in::build_schedule;
-use crate::support::{ROUND, announce_round, build_first_outcome, build_reply};
-use crate::{App, build_problem, encode_problem};
+use crate::support::{
+    ROUND, announce_round, build_first_outcome, build_reply, expect_request, get_entry,
+};
+use crate::{App, build_problem, encode_problem, generate_update};
 
 const NONCE: Digest = Digest([7; 32]);
 
@@ -57,6 +62,27 @@ fn list_requests(app: &App, mut step: Step, is_reverted: bool) -> String {
         step = (app.reply(&request, serve_request(app, &request, is_reverted))).unwrap();
     }
     names.join(" ")
+}
+
+#[test]
+fn the_last_receipt_goes_with_a_confirmation_an_upload_and_the_witness_of_a_later_round() {
+    let [confirmation, witness] = [false, true].map(|is_later_round_prepared| {
+        let app = App::create();
+        let upload = expect_request(app.prepare(ROUND, &generate_update(1)));
+        app.grant_receipt(&upload, &get_entry(&upload)).unwrap();
+        app.launch().delete_round(ROUND.0).unwrap();
+        if is_later_round_prepared {
+            let upload = expect_request(app.prepare(ROUND.next(), &generate_update(2)));
+            assert!(upload.headers.contains_key(LAST_RECEIPT_HEADER));
+        }
+        let request = expect_request(Ok::<_, OnesumError>(app.launch().find_round()));
+        expect_request(app.reply(&request, serve_request(&app, &request, false)))
+    });
+    for (request, path) in [(confirmation, "/confirmation"), (witness, "/witness")] {
+        assert!(request.url.ends_with(path), "{}", request.url);
+        let receipt: Receipt = decode_base64(&request.headers[LAST_RECEIPT_HEADER]).unwrap();
+        assert_eq!(receipt.statement.round, ROUND);
+    }
 }
 
 #[test]

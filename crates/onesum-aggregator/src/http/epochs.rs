@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, WITNESS_PATH};
+use axum::{Extension, Router};
+use onesum_protocol::api::{
+    CONFIRMATION_PATH, EPOCHS_PATH, LAST_RECEIPT_HEADER, WITNESS_PATH, decode_base64,
+};
 use onesum_protocol::{DeviceConfirmation, Document, Witness};
 
 use super::reply::{NO_STORE, read_request_body, reject_request};
-use crate::recovery::{DeviceConfirmations, WitnessChecker};
+use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::request_error::{RequestResult, apply_storage_timeout};
 
 /// More than a witness with the longest chain has.
@@ -30,6 +32,22 @@ pub(super) fn build_routes(checker: WitnessChecker, confirmations: DeviceConfirm
         .with_state(Arc::new(confirmations))
 }
 
+/// Must precede everything by which a device counts towards the wait after a reboot.
+pub(super) async fn check_last_receipt(
+    checker: &ReceiptChecker,
+    headers: &HeaderMap,
+) -> RequestResult<()> {
+    let Some(value) = headers.get(LAST_RECEIPT_HEADER) else {
+        return Ok(());
+    };
+    let receipt = decode_base64(value).map_err(|error| {
+        reject_request(format!(
+            "the {LAST_RECEIPT_HEADER} header is invalid: {error}"
+        ))
+    })?;
+    checker.check_receipt(&receipt).await
+}
+
 async fn get_epochs(
     State(checker): State<Arc<WitnessChecker>>,
 ) -> RequestResult<impl IntoResponse> {
@@ -39,20 +57,27 @@ async fn get_epochs(
 
 async fn post_witness(
     State(checker): State<Arc<WitnessChecker>>,
+    Extension(receipt_checker): Extension<Arc<ReceiptChecker>>,
+    headers: HeaderMap,
     body: Body,
 ) -> RequestResult<StatusCode> {
     let body = read_request_body(body, MAX_BODY_BYTES).await?;
     let witness = Witness::from_bytes(&body).map_err(reject_request)?;
     apply_storage_timeout(checker.check_witness(witness)).await??;
+    check_last_receipt(&receipt_checker, &headers).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 async fn post_confirmation(
     State(confirmations): State<Arc<DeviceConfirmations>>,
+    Extension(receipt_checker): Extension<Arc<ReceiptChecker>>,
+    headers: HeaderMap,
     body: Body,
 ) -> RequestResult<StatusCode> {
     let body = read_request_body(body, MAX_CONFIRMATION_BYTES).await?;
     let confirmation = DeviceConfirmation::from_bytes(&body).map_err(reject_request)?;
+    receipt_checker.readiness.check_started()?;
+    check_last_receipt(&receipt_checker, &headers).await?;
     apply_storage_timeout(confirmations.record_confirmation(confirmation)).await??;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -9,15 +9,17 @@ mod status;
 mod training;
 mod updates;
 
+use std::sync::Arc;
+
 use axum::routing::any;
-use axum::{Router, middleware};
+use axum::{Extension, Router, middleware};
 use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
 
 use crate::check_in::CheckIns;
 use crate::ingest::Submissions;
 use crate::models::Models;
-use crate::recovery::{DeviceConfirmations, WitnessChecker};
+use crate::recovery::{DeviceConfirmations, ReceiptChecker, WitnessChecker};
 use crate::results::{Downloads, RefusalReader};
 use crate::status::StatusReporter;
 pub(crate) use reply::ErrorReplies;
@@ -30,6 +32,7 @@ pub(crate) struct Handlers {
     pub refusals: RefusalReader,
     pub downloads: Downloads,
     pub witness_checker: WitnessChecker,
+    pub receipt_checker: ReceiptChecker,
     pub confirmations: DeviceConfirmations,
     pub reporter: StatusReporter,
 }
@@ -49,6 +52,7 @@ pub(crate) fn build_router(
         ));
     let task_routes = Router::new()
         .nest(&format!("{TASKS_PATH}/{{url_key}}"), task_routes)
+        .route_layer(Extension(Arc::new(handlers.receipt_checker)))
         .route_layer(middleware::from_extractor_with_state::<reply::TaskPath, _>(
             url_key,
         ));

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use onesum_crypto::Layout;
 use onesum_protocol::api::{
     CURRENT_ROUND_PATH, ENTRY_HEADER, ErrorCode, MODEL_HEADER, OFFSET_HEADER, RECEIPT_KEYS_HEADER,
@@ -15,8 +15,10 @@ use onesum_protocol::api::{
 use onesum_protocol::{DeviceId, Document, Entry, ModelDigest, PublicKey};
 use onesum_transport::BodyReader;
 
+use super::epochs::check_last_receipt;
 use super::reply::{DevicePath, NO_STORE, reject_request};
 use crate::ingest::Submissions;
+use crate::recovery::ReceiptChecker;
 use crate::request_error::{RequestError, RequestResult};
 
 pub(super) fn build_routes(submissions: Submissions) -> Router {
@@ -48,6 +50,7 @@ async fn get_receipt(
 async fn put_update(
     State(submissions): State<Arc<Submissions>>,
     DevicePath(round, device_id): DevicePath,
+    Extension(receipt_checker): Extension<Arc<ReceiptChecker>>,
     headers: HeaderMap,
     body: BodyReader<'static>,
 ) -> RequestResult<Vec<u8>> {
@@ -55,6 +58,7 @@ async fn put_update(
         .ok_or_else(|| reject_request(format!("the {ENTRY_HEADER} header is missing")))?;
     check_receipt_key(&headers, submissions.receipts.receipt_key.public_key())?;
     let offset = parse_offset(&headers, submissions.staging.layout())?;
+    check_last_receipt(&receipt_checker, &headers).await?;
     let receipt = submissions.submit_update(round, &entry, parse_model(&headers)?, offset, body);
     Ok(receipt.await?.to_bytes())
 }

@@ -112,10 +112,10 @@ impl Head {
         .put(key, batch)
     }
 
-    /// Counts the devices that have confirmed this head's wait.
-    pub async fn count_confirmations(&self, ledger: &dyn Ledger) -> Result<usize> {
+    /// Lists the devices that have confirmed this head's wait.
+    pub async fn list_confirming_devices(&self, ledger: &dyn Ledger) -> Result<BTreeSet<DeviceId>> {
         let Some(nonce) = self.find_confirmation_nonce() else {
-            return Ok(0);
+            return Ok(BTreeSet::new());
         };
         let mut device_ids = BTreeSet::new();
         for record in ledger
@@ -124,6 +124,6 @@ impl Head {
         {
             device_ids.extend(Versioned::<ConfirmationBatch>::decode(&record)?.value.0);
         }
-        Ok(device_ids.len())
+        Ok(device_ids)
     }
 }

@@ -33,7 +33,7 @@ impl DeviceConfirmations {
     /// Returns once the device counts durably, or the wait of its nonce needs no more.
     pub async fn record_confirmation(&self, confirmation: DeviceConfirmation) -> RequestResult<()> {
         let (head, nonce) = (self.view.refresh().await?, confirmation.nonce);
-        if head.find_confirmation_nonce() != Some(nonce) {
+        if head.find_confirmation_nonce() != Some(nonce) || head.rollback.is_some() {
             return Ok(());
         }
         let task = self.task.clone();

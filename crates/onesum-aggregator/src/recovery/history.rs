@@ -215,7 +215,7 @@ impl History {
         Ok(())
     }
 
-    async fn halt_epoch(&self, witness: &Witness) -> Result<()> {
+    pub(super) async fn halt_epoch(&self, witness: &Witness) -> Result<()> {
         loop {
             let head = self.read_head().await?;
             if is_halted_by(witness, &head) {

@@ -17,6 +17,7 @@ mod interference;
 mod known_issues;
 mod ledger_marks;
 mod ledger_view;
+mod lost_receipts;
 mod model_files;
 mod models;
 mod outages;

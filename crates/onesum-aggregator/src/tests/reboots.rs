@@ -147,7 +147,10 @@ async fn distinct_devices_confirm_the_latest_reboot_at_any_node() {
     };
     let count_confirmations = async || {
         let head = cluster.read_head().await;
-        head.count_confirmations(&cluster.ledger).await.unwrap()
+        head.list_confirming_devices(&cluster.ledger)
+            .await
+            .unwrap()
+            .len()
     };
 
     let node = cluster.start_node().await;

@@ -10,7 +10,9 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Credential, Device, PublicKey, RoundNumber, SigningKey, Task, Witness};
+use onesum_protocol::{
+    Credential, Device, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
+};
 use onesum_tensors::Guarantee;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,10 @@ use super::{
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, FileLock, lock_file};
 
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
+
+/// Version 6 only added optional fields, so a file without them stays readable by earlier builds.
+const VERSION_WITHOUT_RECEIPTS: u32 = 5;
 
 /// Later versions changed only the attempts, and added `ended_epochs` and `is_budget_renewed`, so a device of
 /// release 0.3 can use a newly enrolled file.
@@ -253,6 +258,18 @@ impl DeviceStore for DeviceFile {
         (self.lock_contents()?).record_attempt(attempt, &self.training_token)
     }
 
+    fn load_last_receipt(&self, task: &Task) -> Result<Option<Receipt>, ClientError> {
+        Ok(self.read_contents()?.witnesses.get_last_receipt(task))
+    }
+
+    fn record_receipt(&self, task: &Task, receipt: &Receipt) -> Result<(), ClientError> {
+        let mut file = self.lock_contents()?;
+        if file.contents.witnesses.record_receipt(task, receipt) {
+            file.save_contents()?;
+        }
+        Ok(())
+    }
+
     fn record_upload(
         &self,
         task: &Task,
@@ -455,10 +472,11 @@ impl Contents {
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
         self.version = match self.history.attempts() {
+            _ if self.witnesses.has_receipts() => VERSION,
             [] if !self.witnesses.has_ended_epochs() && !self.generation.is_budget_renewed => {
                 VERSION_WITHOUT_ATTEMPTS
             }
-            _ => VERSION,
+            _ => VERSION_WITHOUT_RECEIPTS,
         };
         self.binding = Some(binding);
         // A first pass without the key sizes the buffer, since growing it would leave a copy behind.

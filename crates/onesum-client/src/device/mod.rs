@@ -10,7 +10,7 @@ mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, RoundNumber, Task, Witness};
+use onesum_protocol::{Device, Receipt, RoundNumber, Task, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
@@ -46,6 +46,17 @@ pub trait DeviceStore: WitnessStore {
 
     /// Applies [`History::push`] atomically. The attempt is durable when this returns `Ok`.
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError>;
+
+    /// Returns [`Witnesses::get_last_receipt`], as any process last recorded it. The default has none, so
+    /// its device confirms a service that has lost its receipt.
+    fn load_last_receipt(&self, _task: &Task) -> Result<Option<Receipt>, ClientError> {
+        Ok(None)
+    }
+
+    /// Applies [`Witnesses::record_receipt`] atomically. The change is durable when this returns `Ok`.
+    fn record_receipt(&self, _task: &Task, _receipt: &Receipt) -> Result<(), ClientError> {
+        Ok(())
+    }
 
     /// [`WitnessStore::update_witness`], then [`Self::record_attempt`]. A store may save both in one
     /// write, and neither after an error.
@@ -106,6 +117,15 @@ impl DeviceStore for MemoryDevice {
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
         self.history.lock().push(attempt)
+    }
+
+    fn load_last_receipt(&self, task: &Task) -> Result<Option<Receipt>, ClientError> {
+        Ok(self.witnesses.lock().get_last_receipt(task))
+    }
+
+    fn record_receipt(&self, task: &Task, receipt: &Receipt) -> Result<(), ClientError> {
+        self.witnesses.lock().record_receipt(task, receipt);
+        Ok(())
     }
 }
 

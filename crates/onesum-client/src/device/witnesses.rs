@@ -1,14 +1,14 @@
 //! A device's witness for each task that it takes part in.
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Digest, RoundNumber, Task, Witness};
+use onesum_protocol::{Digest, Document, Receipt, RoundNumber, Task, Witness};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::RollbackError;
 use crate::witness::proves_outcome;
 
-/// A witness takes 1.2 kB, and 0.7 kB more for each of up to 64 epochs, so all take at most 1.6 MB.
+/// A witness takes 1.5 kB, and 0.7 kB more for each of up to 64 epochs, so all take at most 1.6 MB.
 pub const MAX_WITNESS_COUNT: usize = 32;
 
 /// Changes a witness, or refuses to. It may run under a lock.
@@ -24,14 +24,26 @@ struct TaskWitness {
     /// The digest of epoch 0.
     task_digest: Digest,
     #[serde(
-        serialize_with = "serialize_witness",
-        deserialize_with = "deserialize_witness"
+        serialize_with = "serialize_document",
+        deserialize_with = "deserialize_document"
     )]
     witness: Witness,
     /// The task digest and the last witnessed round of each earlier epoch that had a witnessed outcome.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ended_epochs: Vec<(Digest, RoundNumber)>,
+    /// Device files before version 6 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_receipt: Option<StoredReceipt>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct StoredReceipt(
+    #[serde(
+        serialize_with = "serialize_document",
+        deserialize_with = "deserialize_document"
+    )]
+    Receipt,
+);
 
 impl Witnesses {
     /// Returns the witness of `task`, which is empty at first.
@@ -48,6 +60,36 @@ impl Witnesses {
                 || (entry.ended_epochs.iter())
                     .any(|&(digest, last_round)| digest == epoch_digest && round <= last_round)
         })
+    }
+
+    /// Returns the receipt of the latest round of `task` that the device has one of.
+    pub fn get_last_receipt(&self, task: &Task) -> Option<Receipt> {
+        Some(self.find_entry(task)?.last_receipt.clone()?.0)
+    }
+
+    /// Keeps the verified `receipt` if it is of the epoch `task` and the first of the latest round. Returns
+    /// whether it was.
+    pub fn record_receipt(&mut self, task: &Task, receipt: &Receipt) -> bool {
+        let get_rank = |receipt: &Receipt| {
+            (receipt.statement.task_digest == task.digest()).then_some(receipt.statement.round)
+        };
+        if get_rank(receipt) <= self.get_last_receipt(task).as_ref().and_then(get_rank)
+            || task.recovery_count() < self.get_witness(task).epochs.recovery_count()
+        {
+            return false;
+        }
+        let entry = self.find_entry(task);
+        self.replace_entry(TaskWitness {
+            task_digest: task.root().digest(),
+            witness: self.get_witness(task),
+            ended_epochs: entry.map_or_else(Vec::new, |entry| entry.ended_epochs.clone()),
+            last_receipt: Some(StoredReceipt(receipt.clone())),
+        });
+        true
+    }
+
+    pub(super) fn has_receipts(&self) -> bool {
+        self.0.iter().any(|entry| entry.last_receipt.is_some())
     }
 
     pub(super) fn has_ended_epochs(&self) -> bool {
@@ -80,21 +122,31 @@ impl Witnesses {
         {
             ended_epochs.push((old.task_digest, old.round));
         }
-        self.0.retain(|entry| entry.task_digest != task_digest);
-        self.0.push(TaskWitness {
+        self.replace_entry(TaskWitness {
             task_digest,
             witness,
             ended_epochs,
+            last_receipt: self.get_last_receipt(task).map(StoredReceipt),
         });
-        (self.0).drain(..self.0.len().saturating_sub(MAX_WITNESS_COUNT));
         Ok(true)
+    }
+
+    fn replace_entry(&mut self, entry: TaskWitness) {
+        self.0.retain(|old| old.task_digest != entry.task_digest);
+        self.0.push(entry);
+        (self.0).drain(..self.0.len().saturating_sub(MAX_WITNESS_COUNT));
     }
 }
 
-fn serialize_witness<S: Serializer>(witness: &Witness, serializer: S) -> Result<S::Ok, S::Error> {
-    encode_base64(witness).serialize(serializer)
+fn serialize_document<S: Serializer>(
+    document: &impl Document,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    encode_base64(document).serialize(serializer)
 }
 
-fn deserialize_witness<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Witness, D::Error> {
+fn deserialize_document<'de, T: Document, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     decode_base64(String::deserialize(deserializer)?).map_err(D::Error::custom)
 }

@@ -193,7 +193,7 @@ impl Aggregators {
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
         let exchange = |url_index, timeout| {
-            self.send_document(url_index, Method::PUT, path, body.clone(), timeout)
+            self.send_document(url_index, Method::PUT, path, None, body.clone(), timeout)
         };
         self.retry_exchange(Duration::ZERO, self.options.retry_timeout, exchange, parse)
             .await
@@ -346,10 +346,12 @@ impl Aggregators {
         url_index: usize,
         method: Method,
         path: &str,
+        extra_header: Option<(&str, String)>,
         body: Bytes,
         reply_timeout: Duration,
     ) -> Result<Reply, RequestError> {
-        let headers = &[(CONTENT_LENGTH.as_str(), body.len().to_string())];
+        let length_header = (CONTENT_LENGTH.as_str(), body.len().to_string());
+        let headers = &Vec::from_iter(extra_header.into_iter().chain([length_header]));
         let body = Some((method, stream::iter([Ok(body)]).boxed()));
         apply_timeout(reply_timeout, self.exchange(url_index, path, headers, body)).await
     }

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use http::Method;
 use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, ErrorCode, WITNESS_PATH};
 use onesum_protocol::{Document, EpochChain, Trust, Witness};
+use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
 
 use super::Aggregators;
 use super::failover::Failover;
 use crate::epochs::advance_trust;
 use crate::reply::check_status;
-use crate::{RequestError, RollbackError};
+use crate::{ClientError, DeviceStore, RequestError, RollbackError, load_receipt_header};
 
 /// The trust file at the latest verified epoch. Clones share it.
 #[derive(Clone)]
@@ -49,6 +50,7 @@ pub(crate) struct KnownProgress {
     pub(crate) trust: LatestTrust,
     /// The device's witness when the operation began, or only the epochs if there is no device.
     pub(crate) witness: Witness,
+    pub(crate) device: Option<Arc<dyn DeviceStore>>,
 }
 
 impl Aggregators {
@@ -82,13 +84,39 @@ impl Aggregators {
         Err(error)
     }
 
+    /// Returns [`load_receipt_header`] for the operation's device, if it has one.
+    pub(super) async fn load_receipt_header(
+        &self,
+    ) -> Result<Option<(&'static str, String)>, ClientError> {
+        let Some(KnownProgress {
+            trust,
+            device: Some(device),
+            ..
+        }) = self.known_progress.as_deref()
+        else {
+            return Ok(None);
+        };
+        let (trust, device) = (trust.get_trust(), Arc::clone(device));
+        run_blocking(move || load_receipt_header(&*device, &trust.task)).await
+    }
+
     /// Sends a confirmation to the URL that answered last. A failure is ignored, since the next reply
     /// that asks for one causes another attempt.
     pub(crate) async fn post_confirmation(&self, body: Bytes) {
+        let Ok(header) = self.load_receipt_header().await else {
+            return;
+        };
         let timeout = Failover::new(self, self.retry_timeout).get_reply_timeout();
         let url_index = self.get_preferred_index();
-        let _ =
-            (self.send_document(url_index, Method::POST, CONFIRMATION_PATH, body, timeout)).await;
+        let _ = (self.send_document(
+            url_index,
+            Method::POST,
+            CONFIRMATION_PATH,
+            header,
+            body,
+            timeout,
+        ))
+        .await;
     }
 
     /// Sends the evidence for `rollback`, unless that URL has confirmed it during this operation. A
@@ -105,7 +133,12 @@ impl Aggregators {
         }
         let body = rollback.select_evidence(known.clone()).to_bytes().into();
         let timeout = failover.get_reply_timeout();
-        let request = self.send_document(url_index, Method::POST, WITNESS_PATH, body, timeout);
+        let header = match rollback.needs_receipt() {
+            true => self.load_receipt_header().await.unwrap_or_default(),
+            false => None,
+        };
+        let request =
+            self.send_document(url_index, Method::POST, WITNESS_PATH, header, body, timeout);
         if request.await.is_ok_and(|reply| reply.status == 204) {
             failover.record_witness_delivery();
         }

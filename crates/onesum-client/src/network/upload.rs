@@ -69,6 +69,7 @@ impl Aggregators {
             trust,
             device,
             upload,
+            receipt_header: self.load_receipt_header().await?,
             failover: Failover::new(self, self.options.outage_timeout),
             prefix_holder: None,
             longest_prefixes: vec![0; self.urls().len()],
@@ -87,6 +88,7 @@ struct Uploader<'a> {
     trust: &'a LatestTrust,
     device: Option<&'a Arc<dyn DeviceStore>>,
     upload: &'a PreparedUpload,
+    receipt_header: Option<(&'static str, String)>,
     failover: Failover<'a>,
     /// The URL at which an upload broke off, and which deserves a second lookup.
     prefix_holder: Option<usize>,
@@ -270,6 +272,7 @@ impl Uploader<'_> {
         let aggregators = self.aggregators.with_known_progress(KnownProgress {
             trust: self.trust.clone(),
             witness: witness.clone(),
+            device: self.device.cloned(),
         });
         Ok(aggregators
             .reconcile_reply(&mut self.failover, url_index, parse)
@@ -322,6 +325,7 @@ impl Uploader<'_> {
         let offset = offset.min(total_bytes);
         let mut headers = self.build_headers(url_index, offset);
         headers.push(self.trust.get_trust().build_receipt_keys_header());
+        headers.extend(self.receipt_header.clone());
         headers.push((CONTENT_LENGTH.as_str(), (total_bytes - offset).to_string()));
         let progress = Arc::new(SendProgress::default());
         // The HTTP stack would go on sending the body after an early reply, such as `overloaded`.

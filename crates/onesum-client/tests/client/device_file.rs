@@ -233,8 +233,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 5", "\"version\": 6"))
-            .contains("format version 6")
+        describe_error(&text.replace("\"version\": 5", "\"version\": 7"))
+            .contains("format version 7")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use onesum_client::{CheckInOptions, MemoryDevice, Wait};
+use onesum_client::{CheckInOptions, DeviceFile, MemoryDevice, SubmitOptions, Wait};
 use onesum_cluster::{Backend, layout};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
@@ -88,6 +88,37 @@ async fn rebooted_deployment_decides_once_enough_devices_have_polled() {
     let devices = service.enroll_devices(FLOOR).into_iter().enumerate();
     (stream::iter(devices).for_each_concurrent(16, poll_service)).await;
     cohort.assert_published(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebooted_snapshot_halts_once_a_device_with_a_lost_receipt_polls() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "snapshot");
+    service.start_nodes().await;
+    let (path, device) = (
+        service.workspace.resolve("device.json"),
+        service.enroll_devices(1).remove(0),
+    );
+    let store = Arc::new(DeviceFile::create(&path, &device).unwrap());
+    let client = service.build_client();
+    let update = vec![1; client.trust().task.parameters().dimension as usize];
+    (client
+        .submit(store, update, &SubmitOptions::default())
+        .await)
+        .unwrap();
+
+    stop_nodes(&mut service);
+    revert_to_snapshot(&service);
+    erase_host_memory(&service);
+    service.start_nodes().await;
+    let client = (service.build_client()).with_device(Arc::new(DeviceFile::open(path).unwrap()));
+    (client
+        .fetch_outcome(RoundNumber(1), Wait::NonBlocking)
+        .await)
+        .unwrap_err();
+    recover_and_publish(&mut service, 1).await;
+    assert_round_is_in_gap(&service, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,122 @@
+//! The receipts that devices present during the wait after a reboot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use onesum_protocol::api::{self, ErrorCode, Problem};
+use onesum_protocol::{DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
+use onesum_testing::wait_for_value;
+
+use super::harness::{Cluster, TestNode, crash, get_code, send};
+
+#[derive(Clone, Copy, Debug)]
+enum RequestKind {
+    Confirmation,
+    Upload,
+    Witness,
+}
+
+const REQUEST_KINDS: [RequestKind; 3] = [
+    RequestKind::Confirmation,
+    RequestKind::Upload,
+    RequestKind::Witness,
+];
+
+async fn present_receipt(
+    cluster: &Cluster,
+    node: &TestNode,
+    kind: RequestKind,
+    receipt: &Receipt,
+) -> Result<Bytes, Problem> {
+    let post = |path, body| node.http.post(node.url.clone() + path).body(body);
+    let request = match kind {
+        RequestKind::Confirmation => {
+            let nonce = cluster.read_head().await.find_confirmation_nonce().unwrap();
+            let device = cluster.enclave.fixture.derive_device(0);
+            let confirmation = DeviceConfirmation::sign(&cluster.trust().task, nonce, &device);
+            post(api::CONFIRMATION_PATH, confirmation.to_bytes())
+        }
+        RequestKind::Upload => {
+            node.build_upload(&cluster.prepare_phones(&cluster.fetch_open_round(node).await, 1)[0])
+        }
+        RequestKind::Witness => post(api::WITNESS_PATH, Witness::default().to_bytes()),
+    };
+    send(request.header(api::LAST_RECEIPT_HEADER, api::encode_base64(receipt))).await
+}
+
+async fn obtain_receipt(cluster: &Cluster, node: &TestNode) -> Receipt {
+    let path = cluster.fill_round(node, 1).await[0].build_path();
+    Receipt::from_bytes(&node.get(&path).await.unwrap()).unwrap()
+}
+
+/// Reboots on a snapshot of the ledger. Returns the new node, a receipt from before the snapshot, and two
+/// from after it: of the open round and of the next.
+async fn reboot_on_snapshot(cluster: &Cluster, reverts_replicas: bool) -> (TestNode, [Receipt; 3]) {
+    let replicas = &cluster.enclave.replicas;
+    let count_links = || replicas.each_ref().map(Arc::strong_count);
+    let idle_link_counts = count_links();
+    let stop_node = async |node| {
+        crash(node).await;
+        // A call that outlives the node would undo the revert.
+        wait_for_value(async || (count_links() == idle_link_counts).then_some(())).await;
+    };
+    // This earlier wait keeps round 1 without an outcome.
+    stop_node(cluster.start_node().await).await;
+    replicas.iter().for_each(|replica| replica.reboot());
+    let node = cluster.start_node().await;
+    let kept = obtain_receipt(cluster, &node).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
+    let of_open_round = obtain_receipt(cluster, &node).await;
+    cluster.close_round().await;
+    let of_next_round = obtain_receipt(cluster, &node).await;
+    stop_node(node).await;
+
+    cluster.ledger.restore_snapshot(&snapshot);
+    for (replica, disk) in replicas.iter().zip(&disks) {
+        if reverts_replicas {
+            replica.roll_back(disk);
+        }
+        replica.reboot();
+    }
+    (
+        cluster.start_node().await,
+        [kept, of_open_round, of_next_round],
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_authentic_receipt_that_the_ledger_and_the_replicas_lack_halts_with_any_request() {
+    for (kind, receipt_index) in REQUEST_KINDS.into_iter().zip([1, 1, 2]) {
+        let cluster = Cluster::new(2);
+        let (node, receipts) = reboot_on_snapshot(&cluster, true).await;
+        let lost = &receipts[receipt_index];
+        let forged = Signed::sign(lost.statement, &SigningKey::generate());
+        let reply = present_receipt(&cluster, &node, kind, &forged).await;
+        assert_eq!(get_code(reply), Some(ErrorCode::InvalidSignature));
+        assert!(cluster.read_head().await.rollback.is_none());
+
+        let reply = present_receipt(&cluster, &node, kind, lost).await;
+        assert_eq!(reply.is_err(), matches!(kind, RequestKind::Upload));
+        let head = cluster.read_head().await;
+        assert!(head.rollback.is_some(), "{kind:?}");
+        assert!(
+            head.list_confirming_devices(&cluster.ledger)
+                .await
+                .unwrap()
+                .is_empty()
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_that_only_the_ledger_lacks_halts_nothing() {
+    let cluster = Cluster::new(2);
+    let (node, receipts) = reboot_on_snapshot(&cluster, false).await;
+    for receipt in &receipts {
+        for kind in REQUEST_KINDS {
+            (present_receipt(&cluster, &node, kind, receipt).await).unwrap();
+        }
+    }
+    assert!(cluster.read_head().await.rollback.is_none());
+}
