@@ -9,7 +9,5 @@ The client had the same mistake: it kept that refusal if it could not fetch the 
 
 **Fix.** The aggregator refuses an assignment of another epoch only after it has read and checked its ledger. The client reports the failure of its fetch.
 
-The finder also proposed that Python report an outage whenever one URL had one. That was not done: one URL that is down for good would then hide the others' refusal.
-
 **Tests.** `only_a_node_that_reads_its_ledger_refuses_an_assignment_of_another_epoch` and `a_trainer_that_cannot_fetch_the_epochs_reports_an_outage`; both failed without the fix.
 The finder's script passes once it restarts the aggregators as a supervisor does, since they exit on reading the later epoch.

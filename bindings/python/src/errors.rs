@@ -221,9 +221,15 @@ fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
 }
 
 /// Chooses the class by the first failure that a retry would not cure.
-fn convert_failures<'a>(message: String, errors: impl Iterator<Item = &'a RequestError>) -> PyErr {
+fn convert_failures<'a>(
+    message: String,
+    errors: impl Iterator<Item = &'a RequestError> + Clone,
+) -> PyErr {
+    let is_outage = errors.clone().any(RequestError::is_retryable);
     for error in errors {
         match error {
+            // That URL does not serve the task, so it says nothing about the others.
+            _ if is_outage && error.code() == Some(ErrorCode::NotFound) => {}
             RequestError::Problem(problem) if !problem.retry => {
                 return convert_refusal(message, problem.code);
             }

@@ -174,6 +174,17 @@ def test_an_unreachable_url_is_skipped_or_reported(
         assert client.submit(device, UPDATE).device_id == device.id
 
 
+def test_a_url_without_the_task_hides_no_outage(cluster: onesum.LocalCluster) -> None:
+    wrong_url = cluster.client.urls[0].rstrip("/") + "/other"
+    with pytest.raises(onesum.RefusedError):
+        onesum.Client(cluster.trust_path, wrong_url).fetch_open_round()
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        urls = [wrong_url, f"http://127.0.0.1:{closed_port.getsockname()[1]}"]
+        with pytest.raises(onesum.UnavailableError):
+            onesum.Client(cluster.trust_path, urls, retry_timeout=2).fetch_open_round()
+
+
 def test_invalid_arguments_are_named(client: onesum.Client, tmp_path: Path) -> None:
     with pytest.raises(onesum.FileError, match=r"absent\.toml"):
         onesum.Client(tmp_path / "absent.toml", client.urls)
