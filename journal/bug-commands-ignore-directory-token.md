@@ -1,11 +1,13 @@
-# `backup` and `remove-store` trust a missing mount (open)
+# `backup` and `remove-store` trusted a missing mount
 
-**Found by.** A model-run test of the directory token. No fix has been tried.
+**Found by.** A model-run test of the directory token.
 
-**Symptom.** Both exited with 0 and copied nothing. `remove-store` dropped the only store of the archive, so a published sum read as lost.
+**How it showed.** Both exited with 0 and copied nothing. `remove-store` dropped the only store of the archive, so a published sum read as lost.
 
-**Cause.** By reading: `restrict_stores` checks the binding and the count, but not the token.
+**Cause.** Only the aggregator's monitor checked the token, after the comparison that it shares with the commands.
 
-**Fix to try.** Deny a directory without the ledger's token there.
+**Fix.** The token is part of that comparison, so it also binds `repair` and `restore`. `remove-store` lists the archive before it begins the drain, which cannot be undone.
 
-**Test.** The expected failure `reproductions/recovery/commands-ignore-directory-token.py`.
+**Cost.** None.
+
+**Test.** `store_binding::a_missing_mount_is_refused_until_it_is_taken_over`.

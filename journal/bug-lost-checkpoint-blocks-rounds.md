@@ -8,6 +8,6 @@
 
 **Fix.** It aborts the round as `storage_lost` once every store has answered, in each attempt for one round's duration, that it has no intact copy. A store that is down or refused still needs the operator.
 
-**Cost.** Disks that are mounted later than that no longer save the round.
+**Cost.** At first, disks that were mounted later than that no longer saved the round. That was [a worse bug](bug-missing-mount-displaces-directory.md), so a store that has come back with another disk needs the operator again.
 
 **Test.** `a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator` in the aggregator's `tests/store_faults.rs`.

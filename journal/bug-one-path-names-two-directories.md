@@ -10,8 +10,8 @@
 and any node that still sees the token clears that. So a new host's own directory and a missing mount are refused, and an emptied disk still rejoins by itself.
 
 **Cost.** Only for a directory with etcd: one more ledger read and listing every 2 s, and about 8 s until an emptied one is used. If every node that sees the real directory is down meanwhile,
-a former observer with a missing mount wins, and the others are refused when they return.
+a former observer with a missing mount wins, and the others are refused when they return. That [lost a round](bug-missing-mount-displaces-directory.md), so the contest is gone, and only an operator replaces a token.
 
-**Test.** `reproductions/recovery/one-path-names-two-directories.py`, and `store_binding::a_missing_mount_is_refused_and_a_replaced_directory_is_not`.
+**Test.** `reproductions/recovery/one-path-names-two-directories.py`, and `store_binding::a_missing_mount_is_refused_until_it_is_taken_over`.
 
 **Rejected.** Adding the node's name to the recorded location. It does not notice a mount that is missing after a reboot.

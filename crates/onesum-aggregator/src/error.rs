@@ -220,7 +220,7 @@ pub enum StoreMismatch {
     )]
     OtherCount,
     #[error(
-        "a store's path does not name the directory that other aggregators use; mount that, or correct `stores`; if it is gone for good and this lasts, run `onesum restore --take-over-stores`"
+        "a store's path does not name the directory that the task has used; mount that, or correct `stores`; if it was emptied or is gone for good, run `onesum restore --take-over-stores`"
     )]
     OtherDirectory,
     #[error(

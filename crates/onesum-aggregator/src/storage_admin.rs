@@ -156,6 +156,8 @@ impl StorageAdmin {
                 .get_store_changes(),
         )?;
         self.check_archive_without(id).await?;
+        // The only store of an archive must answer, since nothing else has its blobs.
+        self.blobs.list(RESULTS).await?;
         self.admin.change_stores(start_draining).await?;
         tokio::time::sleep(DRAIN_DURATION).await;
         let report = self.repair_stores(RepairMode::List).await?;

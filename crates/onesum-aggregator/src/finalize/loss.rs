@@ -14,7 +14,7 @@ use crate::ledger::RoundLog;
 const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct CheckpointLoss {
-    /// How long a checkpoint may be absent. A disk that is mounted late looks like an empty one.
+    /// How long a checkpoint may be absent.
     timeout: Duration,
     /// The round of the latest checks, and the time since which each has found a checkpoint absent.
     absent_since: Mutex<Option<(RoundNumber, Instant)>>,

@@ -37,6 +37,7 @@ use crate::error::{AggregatorError, Result};
 use crate::lease::record_progress;
 use crate::ledger::{Head, LedgerView, RoundLog, has_abort_request};
 use crate::results::{Archive, store_refusals};
+use crate::store_binding::StoreBinder;
 
 /// After this time without a quorum for the final watermark, an attempt fails.
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -94,7 +95,7 @@ impl OutcomeBuilder {
             if is_lost {
                 Ok(STORAGE_LOST)
             } else {
-                self.choose_verdict(&round, &log, addition).await
+                self.choose_verdict(head, &round, &log, addition).await
             }
         };
         let (verdict, list_digest, ()) = tokio::try_join!(
@@ -124,6 +125,7 @@ impl OutcomeBuilder {
 
     async fn choose_verdict(
         &self,
+        head: &Head,
         round: &Round,
         log: &RoundLog,
         addition: impl Future<Output = Result<RunningSum>>,
@@ -135,14 +137,31 @@ impl OutcomeBuilder {
             Err(AggregatorError::Quorum(QuorumError::OtherRelease)) => Ok(STORAGE_LOST),
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
-                let is_requested = has_abort_request(&*self.ledger, log.round()).await?;
-                let store = &self.adder.store;
-                let is_lost = (self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
-                    || (has_superseded_checkpoint(store, log).await).unwrap_or(false);
+                let is_lost = self.has_lost_checkpoint(head, round, log).await?;
                 is_lost.then_some(STORAGE_LOST).ok_or(error)
             }
             result => result,
         }
+    }
+
+    /// Whether a checkpoint of `log`, of which a read has just failed, is lost for good.
+    async fn has_lost_checkpoint(
+        &self,
+        head: &Head,
+        round: &Round,
+        log: &RoundLog,
+    ) -> Result<bool> {
+        let is_requested = has_abort_request(&*self.ledger, log.round()).await?;
+        let store = &self.adder.store;
+        let is_absent = (self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
+            || (has_superseded_checkpoint(store, log).await).unwrap_or(false);
+        let binder = StoreBinder {
+            task: round.task().clone(),
+            ledger: Arc::clone(&self.ledger),
+            stores: store.stores().clone(),
+        };
+        // Only the operator knows whether a store's earlier disk can be mounted again.
+        Ok(is_absent && (is_requested || binder.has_kept_disks(head, log.round()).await?))
     }
 
     /// Stores the final watermark of `log` at a quorum, after which no other member can get a

@@ -7,7 +7,7 @@ use super::decisions::DecisionVersion;
 use super::records::*;
 use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::retention::Retention;
-use super::store_identities::{DirectoryToken, StoreIdentity};
+use super::store_identities::{DirectoryToken, DiskChange, StoreIdentity};
 use super::stores::{StoreCount, StoreRecord};
 
 #[test]
@@ -31,6 +31,7 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<ConfirmationBatch>(),
         fingerprint_layout::<StoreCount>(),
         fingerprint_layout::<DirectoryToken>(),
+        fingerprint_layout::<DiskChange>(),
     ];
     assert_eq!(
         actual,
@@ -53,6 +54,7 @@ fn no_format_changes_without_its_version() {
             "confirmation batch 1: d7165af2",
             "store count record 1: 40a2f3a8",
             "directory token 1: 62a00545",
+            "disk change record 1: 40a2f3a8",
         ]
     );
 }

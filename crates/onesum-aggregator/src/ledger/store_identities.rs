@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::Document;
-use onesum_storage::{Ledger, StoreId, StoreSet, Transaction, Version};
+use onesum_protocol::{Document, RoundNumber};
+use onesum_storage::{Ledger, StoreId, StoreSet, Transaction};
 
 use super::head::require_unchanged;
 use super::keys;
@@ -40,15 +40,39 @@ impl StoreIdentity {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryToken {
     pub digest: [u8; 32],
-    /// The names of the nodes that have seen it.
+    /// The nodes of an earlier build of 0.4.0 that may replace it. This build clears them.
     pub observers: BTreeSet<String>,
-    /// Whether an observer no longer sees it, and is about to replace it.
-    pub is_contested: bool,
+    /// Whether one of them is about to do that.
+    is_contested: bool,
+}
+
+impl DirectoryToken {
+    pub fn new(digest: [u8; 32]) -> Self {
+        Self {
+            digest,
+            observers: BTreeSet::new(),
+            is_contested: false,
+        }
+    }
 }
 
 impl Document for DirectoryToken {
     const NAME: &'static str = "directory token";
     const MAGIC: [u8; 4] = *b"1SLO";
+}
+
+/// The latest time at which a store came back with another disk.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DiskChange {
+    /// How many changes preceded it.
+    pub index: u64,
+    /// The round that was open when it was noticed.
+    pub round: RoundNumber,
+}
+
+impl Document for DiskChange {
+    const NAME: &'static str = "disk change record";
+    const MAGIC: [u8; 4] = *b"1SSD";
 }
 
 /// A record that the ledger has for each store.
@@ -64,6 +88,10 @@ impl PerStore for DirectoryToken {
     const KEY_PREFIX: &'static str = keys::DIRECTORY_PREFIX;
 }
 
+impl PerStore for DiskChange {
+    const KEY_PREFIX: &'static str = keys::DISK_CHANGE_PREFIX;
+}
+
 /// One read of a record of an id, which has none until a store is bound.
 pub(crate) struct StoredRecord<T> {
     key: String,
@@ -72,6 +100,7 @@ pub(crate) struct StoredRecord<T> {
 
 pub(crate) type StoredIdentity = StoredRecord<StoreIdentity>;
 pub(crate) type StoredToken = StoredRecord<DirectoryToken>;
+pub(crate) type StoredDiskChange = StoredRecord<DiskChange>;
 
 impl<T: PerStore> StoredRecord<T> {
     pub async fn read(ledger: &dyn Ledger, id: StoreId) -> Result<Self> {
@@ -89,11 +118,6 @@ impl<T: PerStore> StoredRecord<T> {
     pub fn build_change(&self, value: &T) -> Transaction {
         require_unchanged(Transaction::new(), &self.key, &self.record)
             .put(&self.key, value.to_bytes())
-    }
-
-    /// Notes that [`Self::build_change`] has applied with `version`.
-    pub fn record_change(&mut self, value: T, version: Version) {
-        self.record = Some(Versioned { value, version });
     }
 }
 

@@ -13,8 +13,9 @@ use onesum_storage::{
 use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
+use super::disks::DiskInspection;
 use crate::error::{Result, StoreMismatch};
-use crate::ledger::{StoreIdentity, StoredIdentity};
+use crate::ledger::{StoreIdentity, StoredIdentity, StoredToken};
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
@@ -40,6 +41,11 @@ pub(super) struct Inspection {
     location: String,
     identity: StoredIdentity,
     is_bucket: bool,
+    /// Whether the store has no binding, although the ledger has recorded one.
+    has_lost_binding: bool,
+    /// See [`StoreBinder::find_missing_token`].
+    pub missing_token: Option<StoredToken>,
+    pub disk: DiskInspection,
 }
 
 impl Inspection {
@@ -55,6 +61,12 @@ impl Inspection {
             && self.stored.iter().any(is_other_epoch)
         {
             return Err(StoreMismatch::OtherLedger);
+        }
+        // The first token must not go to a missing mount either.
+        if (self.missing_token.as_ref())
+            .is_some_and(|token| token.value().is_some() || self.has_lost_binding)
+        {
+            return Err(StoreMismatch::OtherDirectory);
         }
         Ok(())
     }
@@ -91,6 +103,7 @@ impl Inspection {
         };
         self.check_match().is_ok()
             && self.is_recorded()
+            && !self.disk.is_changed
             && self.names.len() == 1
             && self.stored.iter().any(is_current)
     }
@@ -134,7 +147,11 @@ impl StoreBinder {
             relative_location,
             directory_ids: directory_ids.flatten(),
         };
+        let has_lost_binding = names.is_empty() && identity.value().is_some();
         Ok(Inspection {
+            has_lost_binding,
+            missing_token: self.find_missing_token(store).await?,
+            disk: self.inspect_disk(store, has_lost_binding).await?,
             names,
             stored,
             expected,
@@ -204,6 +221,10 @@ impl StoreBinder {
         store: &StoreHandle,
         inspection: &Inspection,
     ) -> Result<()> {
+        // This comes first, since the binding hides that the store was empty.
+        if inspection.disk.is_changed {
+            self.record_disk_change(store, &inspection.disk).await?;
+        }
         let first_location = &inspection.expected.first_location;
         let content = inspection.expected.to_bytes().into();
         let own_name = store.put(BINDING_DIRECTORY, content).await?;

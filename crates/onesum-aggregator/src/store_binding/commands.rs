@@ -120,6 +120,9 @@ impl StoreBinder {
         // The stores must have their ids before they are counted, and be counted before they are bound.
         self.inspect_stores().await?;
         self.record_count(foreign_stores).await?;
+        if should_take_over {
+            self.take_over_directories().await?;
+        }
         loop {
             let mut is_changed = false;
             let mut store_error = None;
@@ -158,9 +161,8 @@ impl StoreBinder {
             }
             match store_error {
                 _ if is_changed => {}
-                _ if !should_take_over => return Ok(()),
-                Some(error) => return Err(error),
-                None => return self.take_over_directories().await,
+                Some(error) if should_take_over => return Err(error),
+                _ => return Ok(()),
             }
         }
     }

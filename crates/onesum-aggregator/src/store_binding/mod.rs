@@ -9,6 +9,7 @@ mod binding;
 mod commands;
 mod count;
 mod directories;
+mod disks;
 mod monitor;
 
 pub(crate) use binder::StoreBinder;

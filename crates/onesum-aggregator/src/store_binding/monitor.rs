@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::binder::{BINDING_DIRECTORY, StoreBinder};
+use super::disks::DISK_CHANGE_DIRECTORY;
 use crate::error::{AggregatorError, Result, StoreMismatch};
 use crate::ledger::{Head, LedgerView, assign_recorded_ids};
 use crate::lifecycle::Lifecycle;
@@ -40,8 +41,8 @@ enum NextStep {
     Recheck,
     /// The store has another id.
     Renumber,
-    /// Nothing changes while the store's bindings have these names.
-    WaitForChange(Vec<BlobName>),
+    /// Nothing changes while the store's directories have these names.
+    WaitForChange(Vec<(&'static str, Vec<BlobName>)>),
 }
 
 impl StoreMonitor {
@@ -111,7 +112,9 @@ impl StoreMonitor {
             match self.check_store(store, head).await {
                 Ok(NextStep::Recheck) => {}
                 Ok(NextStep::Renumber) => return Ok(()),
-                Ok(NextStep::WaitForChange(names)) => self.wait_for_change(store, &names).await,
+                Ok(NextStep::WaitForChange(listings)) => {
+                    self.wait_for_change(store, &listings).await
+                }
                 Err(error) => {
                     // A store that has been checked keeps its access through an outage.
                     if store.access().is_none() {
@@ -130,7 +133,13 @@ impl StoreMonitor {
             return Ok(NextStep::Renumber);
         }
         if let Err(mismatch) = inspection.check_match() {
+            let was_written = is_started && store.access() == Some(StoreAccess::Full);
             self.refuse_store(store, inspection.select_access(), mismatch);
+            if was_written && mismatch == StoreMismatch::OtherDirectory {
+                // Since the last check, checkpoints may have gone where no other node finds them.
+                let record_change = || binder.record_disk_change(store, &inspection.disk);
+                self.failures.retry_step(STEP, record_change).await?;
+            }
             sleep(ARCHIVE_CHECK_INTERVAL).await;
             return Ok(NextStep::Recheck);
         }
@@ -142,30 +151,17 @@ impl StoreMonitor {
                 return Ok(NextStep::Recheck);
             }
         };
-        let missing_token = match binder.needs_token(store) {
-            true => binder.find_missing_token(store, &self.node_name).await?,
-            false => None,
-        };
-        let is_other_directory = (missing_token.as_ref()).is_some_and(|one| one.value().is_some());
-        if is_other_directory {
-            // The start reads the stores, and precedes any claim.
-            let mismatch = StoreMismatch::OtherDirectory;
-            let access = match is_started {
-                true => StoreAccess::Denied(mismatch.to_string()),
-                false => StoreAccess::ReadOnly(mismatch.to_string()),
-            };
-            self.refuse_store(store, access, mismatch);
-        } else {
-            store.set_access(StoreAccess::Full);
-            let is_recorded =
-                inspection.is_recorded() && new_count.is_none() && missing_token.is_none();
-            self.publish_verdict(store.id(), is_recorded.then_some(Ok(())));
-            if is_recorded && inspection.is_bound() && binder.needs_token(store) {
-                sleep(ARCHIVE_CHECK_INTERVAL).await;
-                return Ok(NextStep::Recheck);
-            } else if is_recorded && inspection.is_bound() {
-                return Ok(NextStep::WaitForChange(inspection.names));
-            }
+        store.set_access(StoreAccess::Full);
+        let is_recorded =
+            inspection.is_recorded() && new_count.is_none() && inspection.missing_token.is_none();
+        self.publish_verdict(store.id(), is_recorded.then_some(Ok(())));
+        if is_recorded && inspection.is_bound() && binder.needs_token(store) {
+            sleep(ARCHIVE_CHECK_INTERVAL).await;
+            return Ok(NextStep::Recheck);
+        } else if is_recorded && inspection.is_bound() {
+            let mut listings = vec![(BINDING_DIRECTORY, inspection.names)];
+            listings.extend((inspection.disk.names).map(|names| (DISK_CHANGE_DIRECTORY, names)));
+            return Ok(NextStep::WaitForChange(listings));
         }
         if !is_started {
             // Only a ledger that the replicas accept may bind a store.
@@ -176,16 +172,12 @@ impl StoreMonitor {
             let change = head.put_store_count(Transaction::new(), count);
             let _read_back = binder.ledger.commit(change).await?;
             self.view.refresh().await?;
-        } else if let Some(stored) = missing_token {
-            (binder.claim_directory(store, &self.node_name, stored)).await?;
+        } else if let Some(stored) = &inspection.missing_token {
+            let _read_back = (binder.replace_token(store, &self.node_name, stored)).await?;
         } else {
             binder.bind_store(store, &inspection).await?;
         }
-        sleep(match is_started && is_other_directory {
-            true => ARCHIVE_CHECK_INTERVAL,
-            false => START_POLL_INTERVAL,
-        })
-        .await;
+        sleep(START_POLL_INTERVAL).await;
         Ok(NextStep::Recheck)
     }
 
@@ -197,7 +189,7 @@ impl StoreMonitor {
     }
 
     /// The health probe reports a store whose listing fails.
-    async fn wait_for_change(&self, store: &StoreHandle, names: &[BlobName]) {
+    async fn wait_for_change(&self, store: &StoreHandle, listings: &[(&str, Vec<BlobName>)]) {
         let (ids, archive_length) = self.binder.stores.list_ids();
         let interval = match ids[..archive_length].contains(&store.id()) {
             true => ARCHIVE_CHECK_INTERVAL,
@@ -205,8 +197,10 @@ impl StoreMonitor {
         };
         loop {
             sleep(interval).await;
-            if (store.list(BINDING_DIRECTORY).await).is_ok_and(|current| current != names) {
-                return;
+            for (directory, names) in listings {
+                if (store.list(directory).await).is_ok_and(|current| current != *names) {
+                    return;
+                }
             }
         }
     }

@@ -1,8 +1,11 @@
 //! Blob stores and spill files that fail, hang, fill up, or lose or corrupt a copy.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
@@ -202,18 +205,89 @@ async fn an_upload_lost_in_staging_extends_an_underfilled_round() {
     cluster.wait_for_extension().await;
 }
 
+/// Removes the blobs under `directory` from `store`, and returns them.
+async fn take_blobs(store: &MemoryBackend, directory: &str) -> Vec<(BlobName, Bytes)> {
+    let mut blobs = Vec::new();
+    for name in store.list(directory).await.unwrap() {
+        blobs.push((name.clone(), store.get(&name).await.unwrap()));
+        store.delete(&name).await.unwrap();
+    }
+    blobs
+}
+
+/// Exchanges the content of each store with its entry in `disks`. No node may be running.
+async fn swap_disks(cluster: &Cluster, disks: &mut [Vec<(BlobName, Bytes)>; 3]) {
+    for (store, disk) in cluster.stores.iter().zip(disks) {
+        for (name, content) in std::mem::replace(disk, take_blobs(store, "").await) {
+            store.put(&name, content).await.unwrap();
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator() {
     let mut cluster = Cluster::new(2);
+    crash(cluster.start_node().await).await;
+    // A change of the disks in an earlier round does not count.
+    cluster.stores.iter().for_each(MemoryBackend::clear);
     let node = cluster.start_node().await;
+    wait_for_value(async || (cluster.count_blobs("binding").await == 3).then_some(())).await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(1)).await;
     cluster.fill_round(&node, 1_000).await;
     crash(node).await;
-    cluster.stores.iter().for_each(MemoryBackend::clear);
+    for store in &cluster.stores {
+        take_blobs(store, "checkpoints").await;
+    }
 
     cluster.settings.round_duration = Duration::from_secs(2);
     let node = cluster.start_node().await;
+    let closed_at = Instant::now();
     cluster.close_round().await;
-    (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
+    (cluster.assert_aborted(&node, 2, AbortReason::StorageLost)).await;
+    assert!(closed_at.elapsed() >= cluster.settings.round_duration);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_is_not_aborted_while_its_checkpoints_are_on_unmounted_disks() {
+    let mut cluster = Cluster::new(2);
+    let (mut disks, round_duration) = (Default::default(), cluster.settings.round_duration);
+    // The second time, the mount points have the bindings from the first.
+    for round in (1..=2).map(RoundNumber) {
+        let node = cluster.start_node().await;
+        let phones = cluster.fill_round(&node, 1_000).await;
+        crash(node).await;
+        cluster.close_round().await;
+        swap_disks(&cluster, &mut disks).await;
+
+        cluster.settings.round_duration = Duration::from_secs(1);
+        let node = cluster.start_node().await;
+        // Each failed attempt reads the abort request.
+        let attempt_count = Arc::new(AtomicUsize::new(0));
+        let counter = attempt_count.clone();
+        node.faults.inject_always(Fault::FailBefore, move |call| {
+            counter.fetch_add(call.matches(CallKind::Get, "/abort").into(), Relaxed);
+            false
+        });
+        let wait_for_attempts = async || {
+            let expected_count = attempt_count.load(Relaxed) + 2;
+            wait_for_value(async || {
+                assert_eq!(cluster.read_head().await.pending_round(), round);
+                (attempt_count.load(Relaxed) >= expected_count).then_some(())
+            })
+            .await;
+        };
+        wait_for_attempts().await;
+        tokio::time::sleep(cluster.settings.round_duration).await;
+        wait_for_attempts().await;
+        crash(node).await;
+
+        swap_disks(&cluster, &mut disks).await;
+        cluster.settings.round_duration = round_duration;
+        let node = cluster.start_node().await;
+        cluster.assert_published(&node, &phones).await;
+        crash(node).await;
+    }
 }
 
 /// Spawns a node on `stores`, whose last one has `faults`.

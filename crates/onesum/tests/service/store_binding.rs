@@ -170,8 +170,7 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
 }
 
 /// An etcd cluster with the same token and peer URLs has the same id, as in a drill on an isolated network.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_recovery_on_an_etcd_snapshot_with_the_same_id_must_take_over_the_bucket() {
+async fn assert_recovery_must_take_over_the_bucket(emptied_nodes: &[&str]) {
     let mut service = Service::create(build_options(Backend::Cluster));
     let (_minio, bucket) = start_minio(&service.workspace);
     for name in AGGREGATORS {
@@ -184,7 +183,7 @@ async fn a_recovery_on_an_etcd_snapshot_with_the_same_id_must_take_over_the_buck
     save_etcd_ledger(&service);
     replace_etcd_ledger(&mut service);
     stop_nodes(&mut service);
-    for name in ENCLAVES {
+    for name in emptied_nodes {
         empty_directory(&service.cluster.get_data_directory(name));
     }
     service.workspace.expect_success("recover task --force");
@@ -194,9 +193,19 @@ async fn a_recovery_on_an_etcd_snapshot_with_the_same_id_must_take_over_the_buck
     wait_for_epoch(&mut service, 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_on_an_etcd_snapshot_with_the_same_id_must_take_over_the_bucket() {
+    assert_recovery_must_take_over_the_bucket(&ENCLAVES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucket() {
+    assert_recovery_must_take_over_the_bucket(&[&ENCLAVES[..], &ETCD_MEMBERS].concat()).await;
+}
+
 /// Each aggregator reaches the store through a link in its own directory, as through a mount.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_missing_mount_is_refused_and_a_replaced_directory_is_not() {
+async fn a_missing_mount_is_refused_until_it_is_taken_over() {
     let mut service = Service::create(build_options(Backend::Cluster));
     let shared = service.workspace.resolve("store");
     fs::create_dir(&shared).unwrap();
@@ -210,29 +219,47 @@ async fn a_missing_mount_is_refused_and_a_replaced_directory_is_not() {
     configure_directory(&service, &AGGREGATORS, Path::new("/proc/self/cwd/mount"));
     service.start_nodes().await;
 
-    service.kill_nodes(&AGGREGATORS[2..]);
-    fs::remove_file(&links[2]).unwrap();
-    service.cluster.start_all().unwrap();
-    wait_until_unready(&service, 2, "does not name the directory").await;
-    // The other nodes clear each contest, which lasts 6 s.
-    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
-    assert_eq!(
-        fs::read_dir(links[2].join("binding"))
-            .ok()
-            .map(Iterator::count),
-        None
-    );
-    service.run_operator_command("close 1");
-    service.wait_for_outcome(1).await;
+    let cohort = service.fill_round(1, FLOOR).await;
 
-    service.kill_nodes(&AGGREGATORS[1..]);
-    // The directory itself stays, so the node needs no restart.
-    for name in ["binding", "tokens"] {
-        fs::remove_dir_all(shared.join(name)).unwrap();
+    // No node that sees the directory is running. The commands use the first node's config.
+    service.kill_nodes(&AGGREGATORS);
+    fs::remove_file(&links[0]).unwrap();
+    fs::create_dir(&links[0]).unwrap();
+    service.cluster.start(AGGREGATORS[0]).unwrap();
+    let reason = "does not name the directory";
+    wait_until_unready(&service, 0, reason).await;
+    service.workspace.expect_success("add-store task");
+    service.cluster.load_added_nodes().unwrap();
+    service.cluster.start("store-3").unwrap();
+    // An earlier build displaced the directory after 6 s.
+    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
+    for command in ["backup saved", "repair", "remove-store store-0", "restore"] {
+        service.expect_operator_failure(command, reason);
     }
-    onesum_testing::wait_until("the directory is bound", || shared.join("binding").exists());
-    service.run_operator_command("close 2");
-    service.wait_for_outcome(2).await;
+    assert!(!links[0].join("binding").exists());
+
+    service.kill_nodes(&AGGREGATORS[..1]);
+    fs::remove_dir_all(&links[0]).unwrap();
+    std::os::unix::fs::symlink(&shared, &links[0]).unwrap();
+    service.start_nodes().await;
+    // The refused removal has not begun a drain, after which the archive would need this store.
+    service.kill_nodes(&["store-3"]);
+    service.publish_round(&cohort).await;
+
+    service.kill_nodes(&AGGREGATORS);
+    empty_directory(&shared);
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, reason).await;
+    onesum_testing::wait_until_async("the added store answers", async || {
+        let stores = service.fetch_status().await.stores;
+        stores
+            .iter()
+            .any(|store| store.name == "store-3" && store.error.is_none())
+    })
+    .await;
+    service.run_operator_command("restore --take-over-stores");
+    service.start_nodes().await;
+    abort_empty_round(&service, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
