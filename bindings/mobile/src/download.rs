@@ -252,10 +252,12 @@ impl Participant {
         Ok(self.store.read(round, file.get_kind(), max_bytes)?)
     }
 
-    /// Returns the gap that ended the round's download, if any did.
-    pub(crate) fn find_gap(&self, task: &Task, round: RoundNumber) -> Option<Gap> {
-        let has_outcome = self.store.contains(round, ResultFile::Outcome.get_kind());
-        Gap::find(task, round).filter(|_| !has_outcome && self.store.contains(round, GAP_KIND))
+    /// Returns the gap that ended the round's download, unless a certificate has since disproved it.
+    pub(crate) fn find_gap(&self, task: &Task, round: RoundNumber) -> Result<Option<Gap>> {
+        let is_gap = self.store.contains(round, GAP_KIND)
+            && !self.store.contains(round, ResultFile::Outcome.get_kind())
+            && !self.witnesses.has_witnessed_outcome(task, round)?;
+        Ok(Gap::find(task, round).filter(|_| is_gap))
     }
 
     pub(crate) fn request_missing_file(

@@ -46,7 +46,7 @@ impl Participant {
     /// receipt. If the member list was downloaded, it also audits that. An abort is not an error.
     pub fn verify_result(&self, round: u64) -> Result<Arc<RoundResult>, OnesumError> {
         let (round, trust) = (RoundNumber(round), self.load_trust()?);
-        let result = match self.find_gap(&trust.task, round) {
+        let result = match self.find_gap(&trust.task, round)? {
             Some(gap) => Err(gap),
             None => Ok((self.read_result_files(round)?).verify(
                 &trust,

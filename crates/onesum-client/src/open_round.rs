@@ -138,7 +138,9 @@ impl OpenRound {
     /// [`ClientError::Rollback`] unless the round is after that witness, and the aggregator has
     /// the witnessed outcome. Call it as soon as the reply has arrived.
     pub fn record_progress(&self, store: &dyn WitnessStore) -> Result<(), ClientError> {
-        store.update_witness(self.round.task(), &|known| self.check_witness(known))
+        let update = |known: &mut _| self.check_witness(known);
+        let outcome = (self.certificates.last_outcome.as_ref()).map(|last| &last.statement);
+        store.update_witness_with_outcome(self.round.task(), &update, outcome)
     }
 
     pub(crate) fn check_witness(&self, known: &mut Witness) -> Result<(), RollbackError> {

@@ -62,13 +62,14 @@ pub fn load_latest_trust(store: &dyn WitnessStore, trust: &Trust) -> Result<Trus
 }
 
 /// Adds the epochs of `task`, and `outcome` if it is of the latest, to the device's witness. Fails if
-/// either contradicts the witness. Anything that is merely older changes nothing.
+/// either contradicts the witness. Of an earlier epoch's outcome, the store keeps only the round.
 pub fn record_progress(
     store: &dyn WitnessStore,
     task: &Task,
     outcome: Option<&VerifiedOutcome>,
 ) -> Result<(), ClientError> {
-    store.update_witness(task, &|known| merge_progress(known, task, outcome))
+    let update = |known: &mut _| merge_progress(known, task, outcome);
+    store.update_witness_with_outcome(task, &update, outcome.map(VerifiedOutcome::outcome))
 }
 
 /// Applies [`record_progress`] to `known`.

@@ -461,3 +461,31 @@ fn a_pending_upload_to_a_witnessed_round_in_a_gap_is_not_refused() {
         UploadStatus::Expired
     );
 }
+
+#[test]
+fn a_round_that_was_verified_after_its_epoch_is_never_a_gap() {
+    let app = App::create();
+    let mut service = recover_with_certificates_in_gap(&app.fixture);
+    // The witness holds an earlier outcome of the same epoch.
+    let mut original = Service::new(&app.fixture, ROUND, &service.outcomes[..1]);
+    original.find_round(&app).unwrap();
+    Service::new(&service.fixture, RECOVERED_ROUND, &[])
+        .find_round(&app)
+        .unwrap();
+    download_abort_reason(&app, &mut service).unwrap();
+    app.launch().delete_round(ROUND.0).unwrap();
+    service.outcomes.pop();
+    assert_error!(download_abort_reason(&app, &mut service), ResultExpired);
+}
+
+#[test]
+fn a_later_certificate_of_the_epoch_disproves_a_stored_gap() {
+    let app = App::create();
+    let mut service = recover_with_certificates_in_gap(&app.fixture);
+    let outcomes = std::mem::take(&mut service.outcomes);
+    service.download_result(&app, RoundNumber::FIRST).unwrap();
+    app.launch().verify_result(1).unwrap();
+    service.outcomes = outcomes;
+    service.find_round(&app).unwrap();
+    assert_error!(app.launch().verify_result(1), InvalidArgument, "outcome");
+}

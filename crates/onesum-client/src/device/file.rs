@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Credential, Device, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
+    Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
 };
 use onesum_tensors::Guarantee;
 use parking_lot::Mutex;
@@ -241,7 +241,16 @@ impl WitnessStore for DeviceFile {
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
-        self.lock_contents()?.update_witness(task, update)
+        self.update_witness_with_outcome(task, update, None)
+    }
+
+    fn update_witness_with_outcome(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        outcome: Option<&Outcome>,
+    ) -> Result<(), ClientError> {
+        self.lock_contents()?.update_witness(task, update, outcome)
     }
 }
 
@@ -298,7 +307,16 @@ impl WitnessStore for WitnessFile {
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
-        LockedFile::open(&resolve_path(&self.0)?, None)?.update_witness(task, update)
+        self.update_witness_with_outcome(task, update, None)
+    }
+
+    fn update_witness_with_outcome(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        outcome: Option<&Outcome>,
+    ) -> Result<(), ClientError> {
+        LockedFile::open(&resolve_path(&self.0)?, None)?.update_witness(task, update, outcome)
     }
 }
 
@@ -376,8 +394,13 @@ impl<'a> LockedFile<'a> {
         Ok(())
     }
 
-    fn update_witness(mut self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
-        if self.contents.witnesses.update_witness(task, update)? {
+    fn update_witness(
+        mut self,
+        task: &Task,
+        update: WitnessUpdate,
+        outcome: Option<&Outcome>,
+    ) -> Result<(), ClientError> {
+        if (self.contents.witnesses).update_witness_with_outcome(task, update, outcome)? {
             self.save_contents()?;
         }
         Ok(())

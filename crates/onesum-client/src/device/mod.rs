@@ -10,7 +10,7 @@ mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{Device, Outcome, Receipt, RoundNumber, Task, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
@@ -29,6 +29,16 @@ pub trait WitnessStore: Send + Sync + 'static {
 
     /// Applies [`Witnesses::update_witness`] atomically. The change is durable when this returns `Ok`.
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError>;
+
+    /// Applies [`Witnesses::update_witness_with_outcome`] atomically. The default ignores `outcome`.
+    fn update_witness_with_outcome(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        _outcome: Option<&Outcome>,
+    ) -> Result<(), ClientError> {
+        self.update_witness(task, update)
+    }
 
     /// See [`Witnesses::has_witnessed_outcome`]. The default knows only the present witness.
     fn has_witnessed_outcome(&self, task: &Task, round: RoundNumber) -> Result<bool, ClientError> {
@@ -101,7 +111,16 @@ impl WitnessStore for MemoryDevice {
     }
 
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError> {
-        self.witnesses.lock().update_witness(task, update)?;
+        self.update_witness_with_outcome(task, update, None)
+    }
+
+    fn update_witness_with_outcome(
+        &self,
+        task: &Task,
+        update: WitnessUpdate,
+        outcome: Option<&Outcome>,
+    ) -> Result<(), ClientError> {
+        (self.witnesses.lock()).update_witness_with_outcome(task, update, outcome)?;
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! A device's witness for each task that it takes part in.
 
 use onesum_protocol::api::{decode_base64, encode_base64};
-use onesum_protocol::{Digest, Document, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{Digest, Document, Outcome, Receipt, RoundNumber, Task, Witness};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -107,20 +107,41 @@ impl Witnesses {
         task: &Task,
         update: WitnessUpdate,
     ) -> Result<bool, RollbackError> {
+        self.update_witness_with_outcome(task, update, None)
+    }
+
+    /// Like [`Self::update_witness`]. It also records that the round of the verified `outcome` has one, which
+    /// the witness cannot hold once that round's epoch has ended.
+    pub fn update_witness_with_outcome(
+        &mut self,
+        task: &Task,
+        update: WitnessUpdate,
+        outcome: Option<&Outcome>,
+    ) -> Result<bool, RollbackError> {
         let (task_digest, old_witness) = (task.root().digest(), self.get_witness(task));
         let mut witness = old_witness.clone();
         update(&mut witness)?;
-        if witness == old_witness {
-            return Ok(false);
-        }
         let mut ended_epochs =
             (self.find_entry(task)).map_or_else(Vec::new, |entry| entry.ended_epochs.clone());
         let get_descriptor =
             |witness: &Witness| Some(witness.outcome.as_ref()?.statement.descriptor);
-        if let Some(old) = get_descriptor(&old_witness)
-            && get_descriptor(&witness).is_none_or(|new| new.task_digest != old.task_digest)
-        {
-            ended_epochs.push((old.task_digest, old.round));
+        let held = get_descriptor(&witness).map(|held| (held.task_digest, held.round));
+        let mut has_changed = witness != old_witness;
+        let descriptors = [
+            get_descriptor(&old_witness),
+            outcome.map(|outcome| outcome.descriptor),
+        ];
+        for finished in descriptors.into_iter().flatten() {
+            if !(held.iter().chain(&ended_epochs)).any(|&(digest, last_round)| {
+                digest == finished.task_digest && finished.round <= last_round
+            }) {
+                ended_epochs.retain(|&(digest, _)| digest != finished.task_digest);
+                ended_epochs.push((finished.task_digest, finished.round));
+                has_changed = true;
+            }
+        }
+        if !has_changed {
+            return Ok(false);
         }
         self.replace_entry(TaskWitness {
             task_digest,

@@ -209,7 +209,6 @@ async fn a_silent_aggregator_delays_a_series_of_claims_once_and_is_asked_again_l
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a verified round counts as a gap")]
 async fn a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     mock.publish_results();
@@ -219,9 +218,6 @@ async fn a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap() 
     let fetch_result = || client.fetch_result(PUBLISHED_ROUND, None, Wait::NonBlocking);
     fetch_result().await.unwrap();
     recovered.state.lock().results.remove(&PUBLISHED_ROUND);
-    assert_eq!(
-        fetch_result().await.unwrap_err().code(),
-        Some(ErrorCode::OutcomeLost),
-        "known issue: a verified round counts as a gap"
-    );
+    assert_eq!(expect_refusal(fetch_result().await), ErrorCode::OutcomeLost);
+    expect_gap((client.fetch_outcome(PUBLISHED_ROUND.next(), Wait::NonBlocking)).await);
 }
