@@ -17,8 +17,8 @@ use crate::download::ResultFile;
 use crate::epochs::ExtraRequest;
 use crate::error::Result;
 
-/// Version 1 is still read, since the platform keeps its requests across an upgrade of the app.
-const VERSION: u32 = 2;
+/// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
+const VERSION: u32 = 3;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
@@ -155,6 +155,9 @@ pub(crate) struct Cursor {
     /// Whether the transfer has tried to confirm the open round since its last success.
     #[serde(default)]
     pub(crate) has_tried_confirmation: bool,
+    /// The requests for [`ExtraRequest::RefusedOutcome`]. Version 3 added both.
+    #[serde(default)]
+    pub(crate) refused_outcome_request_count: u32,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -199,6 +202,7 @@ impl Cursor {
             download_id: None,
             start_time: None,
             has_tried_confirmation: false,
+            refused_outcome_request_count: 0,
             delay: Duration::ZERO,
         }
     }

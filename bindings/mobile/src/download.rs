@@ -24,7 +24,7 @@ use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_file_size};
 use crate::{HttpReply, HttpRequest, OnesumError, Participant, Step};
 
 /// How long an aggregator holds a request for a pending outcome.
-const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
+pub(crate) const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 
 /// Bounds the request rate if an aggregator answers a long poll at once.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -355,7 +355,7 @@ impl Participant {
     }
 
     /// Like [`Self::check_file`] for an outcome, which it adds to the witness.
-    fn record_outcome(
+    pub(crate) fn record_outcome(
         &self,
         round: RoundNumber,
         status: u16,

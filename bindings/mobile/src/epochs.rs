@@ -37,6 +37,8 @@ pub(crate) enum ExtraRequest {
     /// The open round, whose reply has the nonce of a confirmation.
     RoundToConfirm,
     Confirmation,
+    /// The outcome of a round whose upload was refused for its size, which may free its update.
+    RefusedOutcome(RoundNumber),
 }
 
 impl Participant {
@@ -127,6 +129,18 @@ impl Participant {
                         Ok(())
                     }
                 }
+            }
+            ExtraRequest::RefusedOutcome(round) => {
+                let result = match reply {
+                    Ok((status, body)) => self.record_outcome(round, status, &body)?,
+                    Err(error) => Err(error),
+                };
+                // The update then stays in its round, and any other update can still join the open one.
+                if result.is_err() {
+                    cursor.confirmed_round = None;
+                    cursor.rotate_url(self.limits);
+                }
+                Ok(())
             }
             ExtraRequest::RoundToConfirm => return self.advance_confirmation(cursor, reply),
             ExtraRequest::Confirmation => Ok(()),

@@ -20,7 +20,7 @@ impl Client {
     pub(crate) fn confirm_service(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             if self.device.is_some() {
-                let _ = timeout(CONFIRMATION_TIMEOUT, self.fetch_open_round()).await;
+                let _ = timeout(CONFIRMATION_TIMEOUT, self.fetch_and_witness_round()).await;
             }
         })
     }

@@ -269,6 +269,11 @@ impl AbsenceClaim {
 }
 
 impl RequestError {
+    /// Whether a proxy or an aggregator of an earlier release refuses every upload of this size.
+    pub(crate) fn is_size_refusal(&self) -> bool {
+        matches!(self, Self::ProxyBodyLimit(_)) || self.code() == Some(ErrorCode::WrongLength)
+    }
+
     /// Whether the same request to the same URL may succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {

@@ -40,8 +40,8 @@ mod witness;
 pub use bundle::{Bundle, BundleError};
 pub use device::{
     Attempt, BudgetError, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT,
-    MemoryDevice, PrivacyBudget, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate,
-    Witnesses,
+    MemoryDevice, PrivacyBudget, SizeRefusal, TrainingToken, WitnessFile, WitnessStore,
+    WitnessUpdate, Witnesses,
 };
 pub use epochs::{Gap, check_round_status, verify_epochs_reply, verify_outcome_reply};
 pub use error::{AbsenceClaim, ClientError, RequestError, UrlFailure};
@@ -79,6 +79,8 @@ mod follower;
 mod network;
 #[cfg(feature = "network")]
 mod options;
+#[cfg(feature = "network")]
+mod size_refusal;
 #[cfg(feature = "network")]
 mod submit;
 #[cfg(feature = "network")]

@@ -102,14 +102,17 @@ impl Client {
                 }
                 Ok(Preparation::Overtaken) => history = load_history(&store).await?,
                 Err(error) => {
-                    // Another process may have saved the update since the history was loaded.
+                    // Another process may have saved the update since the history was loaded, or an
+                    // outcome may have voided its attempt.
                     let latest = load_history(&store).await?;
                     if latest == history {
                         return Err(error);
                     }
+                    let has_new_attempt = latest.attempts().len() > history.attempts().len();
                     history = latest;
                     // It has drawn other noise, and its tensors must not decide the requests.
                     if checked.has_noise
+                        && has_new_attempt
                         && options.round.is_none()
                         && history.find_rerun_attempt(&checked, None).is_none()
                         && let Some(last) = history.attempts().last()
@@ -232,6 +235,12 @@ impl Client {
     /// Fetches the open round and checks its announcement against the trust file, and against the
     /// witness of the [device](Self::with_device).
     pub async fn fetch_open_round(&self) -> Result<OpenRound, ClientError> {
+        let open = self.fetch_and_witness_round().await?;
+        let delay = self.resolve_size_refusal(&open).await?;
+        Ok(open.subtract_age(delay))
+    }
+
+    pub(crate) async fn fetch_and_witness_round(&self) -> Result<OpenRound, ClientError> {
         loop {
             let witness = self.load_witness().await?;
             let parse = |status, body: &[u8]| {
@@ -331,7 +340,12 @@ impl Client {
             upload,
             is_round_checked,
         );
-        let (receipt, ticket) = (self.record_gap(sending.await).await?, upload.ticket);
+        let (result, ticket) = (sending.await, upload.ticket);
+        if let Err(error) = &result {
+            self.record_size_refusal(error, ticket.entry.digest())
+                .await?;
+        }
+        let receipt = self.record_gap(result).await?;
         self.keep_receipt(&receipt).await;
         match self.device.clone() {
             _ if receipt.statement.entry_digest == ticket.entry.digest() => Ok(receipt),
@@ -435,7 +449,7 @@ impl Client {
     }
 }
 
-async fn load_history(store: &Arc<dyn DeviceStore>) -> Result<History, ClientError> {
+pub(crate) async fn load_history(store: &Arc<dyn DeviceStore>) -> Result<History, ClientError> {
     let store = Arc::clone(store);
     run_blocking(move || store.load_history()).await
 }

@@ -39,7 +39,7 @@ pub fn compute_send_budget(upload_size: usize) -> u64 {
     (upload_size as u64 * SEND_BUDGET_BODY_COUNT).max(MIN_SEND_BUDGET_BYTES)
 }
 
-/// Masks `update` for `round`, and ties it to that round for good. Blocks on the CPU and the disk.
+/// Masks `update` for `round`, and ties it to that round. Blocks on the CPU and the disk.
 ///
 /// `round` comes from [`OpenRound::bind_model`](crate::OpenRound::bind_model).
 ///
@@ -201,7 +201,12 @@ impl UploadTicket {
             Err(error) if error.is_retryable() || error.code() == Some(ErrorCode::WrongDigest) => {
                 Ok(UploadStep::Retry(error))
             }
-            Err(error) => Err(error.into()),
+            Err(error) => {
+                if error.is_size_refusal() {
+                    store.record_size_refusal(self.entry.digest())?;
+                }
+                Err(error.into())
+            }
         }
     }
 
@@ -301,6 +306,7 @@ pub(crate) fn prepare_checked_upload(
         tensor_hash: update.tensor_hash(),
         noisy_hash: checked.has_noise.then_some(checked.hashes.values_hash),
         is_repeated: false,
+        size_refusal: None,
     };
     // It is drawn for every update with noise, or the delay before the upload would reveal a repetition.
     let zero_update = EncodedValues::draw_zero_update(update)

@@ -489,3 +489,23 @@ fn a_later_certificate_of_the_epoch_disproves_a_stored_gap() {
     service.find_round(&app).unwrap();
     assert_error!(app.launch().verify_result(1), InvalidArgument, "outcome");
 }
+
+#[test]
+fn an_update_that_a_proxy_refused_joins_a_round_after_an_abort() {
+    let (app, update) = (App::create(), generate_update(1));
+    let request = expect_request(app.prepare(RoundNumber::FIRST, &update));
+    app.reply(&request, build_reply(413, [])).unwrap();
+    let outcomes = recover_with_certificates_in_gap(&app.fixture).outcomes;
+    let mut service = Service::new(&app.fixture, ROUND.next(), &outcomes);
+    let prepare_again = |service: &mut Service| {
+        let Ok(Step::RoundFound { round }) = service.run_transfer(&app, app.launch().find_round())
+        else {
+            panic!("expected a round");
+        };
+        (app.launch()).prepare_integers(&round, bytemuck::cast_slice(&update), None, None)
+    };
+    service.refusals = vec![(["".into(), "/1/outcome".into()], ErrorCode::Unavailable)];
+    assert_error!(prepare_again(&mut service), UpdateReused);
+    service.refusals.clear();
+    assert_eq!(expect_request(prepare_again(&mut service)).method, "PUT");
+}

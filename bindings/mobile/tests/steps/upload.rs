@@ -479,3 +479,29 @@ fn aggregator_is_left_after_one_lookup_that_times_out() {
     assert_ne!(get_host(&next), get_host(&upload));
     assert_eq!(next.idle_timeout, None);
 }
+
+#[test]
+fn a_request_id_of_version_2_is_still_read() {
+    let app = App::create();
+    let mut request = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let mut id: serde_json::Map<_, _> = serde_json::from_str(&request.id).unwrap();
+    id.remove("refused_outcome_request_count").unwrap();
+    id["version"] = 2.into();
+    request.id = serde_json::to_string(&id).unwrap();
+    app.save_upload(Ok(Step::Send { request }));
+}
+
+#[test]
+fn a_damaged_device_file_is_named_and_costs_no_upload() {
+    let app = App::create();
+    app.prepare(ROUND, &generate_update(1)).unwrap();
+    let (participant, path) = (app.launch(), app.build_task_path("../device.json"));
+    let contents = fs::read(&path).unwrap();
+    fs::write(&path, "{").unwrap();
+    assert_error!(participant.list_uploads(), Storage, "device.json");
+    fs::write(&path, contents).unwrap();
+    assert_eq!(
+        participant.list_uploads().unwrap()[0].status,
+        UploadStatus::Pending
+    );
+}

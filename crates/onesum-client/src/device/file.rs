@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
+    Credential, Device, Digest, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
 };
 use onesum_tensors::Guarantee;
 use parking_lot::Mutex;
@@ -267,6 +267,14 @@ impl DeviceStore for DeviceFile {
         (self.lock_contents()?).record_attempt(attempt, &self.training_token)
     }
 
+    fn record_size_refusal(&self, entry_digest: Digest) -> Result<(), ClientError> {
+        let mut file = self.lock_contents()?;
+        if file.contents.history.record_size_refusal(entry_digest) {
+            file.save_contents()?;
+        }
+        Ok(())
+    }
+
     fn load_last_receipt(&self, task: &Task) -> Result<Option<Receipt>, ClientError> {
         Ok(self.read_contents()?.witnesses.get_last_receipt(task))
     }
@@ -400,7 +408,11 @@ impl<'a> LockedFile<'a> {
         update: WitnessUpdate,
         outcome: Option<&Outcome>,
     ) -> Result<(), ClientError> {
-        if (self.contents.witnesses).update_witness_with_outcome(task, update, outcome)? {
+        let has_new_witness =
+            (self.contents.witnesses).update_witness_with_outcome(task, update, outcome)?;
+        let has_new_history =
+            outcome.is_some_and(|outcome| self.contents.history.apply_outcome(outcome));
+        if has_new_witness || has_new_history {
             self.save_contents()?;
         }
         Ok(())
@@ -495,7 +507,7 @@ impl Contents {
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
         self.version = match self.history.attempts() {
-            _ if self.witnesses.has_receipts() => VERSION,
+            _ if self.witnesses.has_receipts() || self.history.has_size_refusals() => VERSION,
             [] if !self.witnesses.has_ended_epochs() && !self.generation.is_budget_renewed => {
                 VERSION_WITHOUT_ATTEMPTS
             }

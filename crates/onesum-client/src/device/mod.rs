@@ -10,13 +10,13 @@ mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, Outcome, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{Device, Digest, Outcome, Receipt, RoundNumber, Task, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
 pub use file::{DeviceFile, WitnessFile};
 pub use generation::TrainingToken;
-pub use history::{Attempt, History};
+pub use history::{Attempt, History, SizeRefusal};
 pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
 
 use crate::witness::proves_outcome;
@@ -30,7 +30,7 @@ pub trait WitnessStore: Send + Sync + 'static {
     /// Applies [`Witnesses::update_witness`] atomically. The change is durable when this returns `Ok`.
     fn update_witness(&self, task: &Task, update: WitnessUpdate) -> Result<(), ClientError>;
 
-    /// Applies [`Witnesses::update_witness_with_outcome`] atomically. The default ignores `outcome`.
+    /// Applies [`Witnesses::update_witness_with_outcome`] and [`History::apply_outcome`]. The default ignores `outcome`.
     fn update_witness_with_outcome(
         &self,
         task: &Task,
@@ -56,6 +56,11 @@ pub trait DeviceStore: WitnessStore {
 
     /// Applies [`History::push`] atomically. The attempt is durable when this returns `Ok`.
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError>;
+
+    /// Applies [`History::record_size_refusal`] atomically. With the default, the update stays in its round.
+    fn record_size_refusal(&self, _entry_digest: Digest) -> Result<(), ClientError> {
+        Ok(())
+    }
 
     /// Returns [`Witnesses::get_last_receipt`], as any process last recorded it. The default has none, so
     /// its device confirms a service that has lost its receipt.
@@ -121,6 +126,9 @@ impl WitnessStore for MemoryDevice {
         outcome: Option<&Outcome>,
     ) -> Result<(), ClientError> {
         (self.witnesses.lock()).update_witness_with_outcome(task, update, outcome)?;
+        if let Some(outcome) = outcome {
+            self.history.lock().apply_outcome(outcome);
+        }
         Ok(())
     }
 }
@@ -136,6 +144,11 @@ impl DeviceStore for MemoryDevice {
 
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError> {
         self.history.lock().push(attempt)
+    }
+
+    fn record_size_refusal(&self, entry_digest: Digest) -> Result<(), ClientError> {
+        self.history.lock().record_size_refusal(entry_digest);
+        Ok(())
     }
 
     fn load_last_receipt(&self, task: &Task) -> Result<Option<Receipt>, ClientError> {

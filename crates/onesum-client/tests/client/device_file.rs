@@ -33,6 +33,7 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         tensor_hash: None,
         noisy_hash: None,
         is_repeated: false,
+        size_refusal: None,
         noiseless_hash: None,
         device_id: None,
     }

@@ -403,3 +403,40 @@ async fn an_overlapping_submission_of_other_tensors_keeps_its_own_error() {
     let is_wrong_model = matches!(slow_result, Err(ClientError::WrongModel { .. }));
     assert!(is_wrong_model, "{slow_result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn tensors_that_a_proxy_refused_join_a_round_after_an_abort() {
+    for (noise_multiplier, named_round) in
+        [(0.0, None), (0.0, Some(3)), (2.0, None), (2.0, Some(3))]
+    {
+        let phone = Phone::new(noise_multiplier);
+        let update = phone.encode_update(0.1, 1);
+        phone
+            .mock
+            .inject_once("PUT", Fault::Answer(413, Vec::new()));
+        phone.submit_update(None, update.clone()).await.unwrap_err();
+        phone.mock.abort_round();
+        phone.mock.abort_round();
+        let report = phone.submit_update(named_round, update).await.unwrap();
+        assert_eq!(
+            (report.receipt.statement.round.0, report.is_repeated),
+            (3, false)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_s_refusal_without_an_outcome_holds_only_its_own_update() {
+    let phone = Phone::new(0.0);
+    let submit_value = |value| phone.submit_update(None, phone.encode_update(value, 1));
+    phone
+        .mock
+        .inject_once("PUT", Fault::Answer(413, Vec::new()));
+    submit_value(0.1).await.unwrap_err();
+    phone.mock.close_round();
+    assert!(matches!(
+        submit_value(0.1).await,
+        Err(ClientError::UpdateReused { .. })
+    ));
+    submit_value(0.2).await.unwrap();
+}

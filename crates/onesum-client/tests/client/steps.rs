@@ -6,10 +6,11 @@ use futures::{StreamExt, stream};
 use http::Request;
 use onesum_client::{
     ClientError, DeviceFile, OpenRound, RequestError, UploadStep, UploadTicket, prepare_upload,
+    record_progress, verify_outcome,
 };
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, Problem};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Document, RoundNumber};
+use onesum_protocol::{AbortReason, Document, Hashable, RoundNumber, Verdict};
 use tempfile::TempDir;
 
 use crate::mock::{Mock, PUBLISHED_DIMENSION, get_published_round};
@@ -169,13 +170,66 @@ fn downloaded_bytes_are_verified_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a proxy's body limit uses up the update of a phone")]
-fn an_update_that_a_proxy_refused_joins_the_next_round() {
-    let mock = Mock::new(1);
-    let (device, trust) = (mock.build_device(), &mock.fixture.trust);
-    let prepare_for = |round| prepare_upload(&*device, &mock.fixture.derive_round(round), &[1]);
-    let ticket = prepare_for(RoundNumber(1)).unwrap().ticket;
-    (ticket.interpret_reply(trust, &*device, 413, &[])).unwrap_err();
-    prepare_for(RoundNumber(2))
-        .expect("known issue: a proxy's body limit uses up the update of a phone");
+fn only_a_certified_abort_without_a_release_frees_an_update_that_was_refused_for_its_size() {
+    let (fixture, published) = (Fixture::new(PUBLISHED_DIMENSION), get_published_round());
+    let (trust, round) = (&fixture.trust, published.outcome.round());
+    let abort = |number| {
+        fixture.build_aborted_outcome(
+            &fixture.derive_round(number),
+            published.previous.digest(),
+            &Default::default(),
+        )
+    };
+    let (mut released, mut forked) = (published.outcome, abort(round));
+    released.verdict = Verdict::Aborted {
+        reason: AbortReason::CommitmentMismatch,
+        released: Some(released.members),
+    };
+    forked.descriptor.selection_seed[0] ^= 1;
+    let encode_problem = |code| serde_json::to_vec(&Problem::new(code, "")).unwrap();
+    let (too_large, wrong_length, closed) = (
+        (413, Vec::new()),
+        (400, encode_problem(ErrorCode::WrongLength)),
+        (409, encode_problem(ErrorCode::RoundClosed)),
+    );
+    for ((status, body), outcome, is_usable) in [
+        (&too_large, abort(round), true),
+        (&wrong_length, abort(round), true),
+        (&closed, abort(round), false),
+        (&too_large, published.previous, false),
+        (&too_large, published.outcome, false),
+        (&too_large, released, false),
+        (&too_large, forked, false),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let device =
+            DeviceFile::create(directory.path().join("device"), &fixture.derive_device(0)).unwrap();
+        let prepare_for = |number| {
+            prepare_upload(
+                &device,
+                &fixture.derive_round(RoundNumber(number)),
+                &[1; PUBLISHED_DIMENSION as usize],
+            )
+        };
+        let find_owning_round = |number| match prepare_for(number) {
+            Err(ClientError::UpdateReused { round, .. }) => round.0,
+            result => result.unwrap().ticket.round.0,
+        };
+        let ticket = prepare_for(2).unwrap().ticket;
+        (ticket.interpret_reply(trust, &device, *status, body)).unwrap_err();
+        assert_eq!(find_owning_round(3), 2);
+        let verified = verify_outcome(
+            &trust.task,
+            outcome.round(),
+            &fixture.certify(outcome).to_bytes(),
+        )
+        .unwrap();
+        record_progress(&device, &trust.task, Some(&verified)).unwrap();
+        let expected = if is_usable { 3 } else { 2 };
+        assert_eq!(
+            [3, 4].map(find_owning_round),
+            [expected; 2],
+            "{status}, {outcome:?}"
+        );
+    }
 }
