@@ -109,3 +109,29 @@ impl Planner {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::plan::{GroupPlan, SeedPlan, get_group_index};
+
+    /// Any change to the planner shifts the draws, and the rarest variant has about one seed in 300.
+    #[test]
+    fn the_seeds_of_ci_have_both_variants_of_each_disaster() {
+        let variants: BTreeSet<_> = (0..1_200)
+            .filter_map(|seed| {
+                SeedPlan::draw(GroupPlan::draw(get_group_index(seed)), seed).disaster
+            })
+            .map(|disaster| match disaster.kind {
+                DisasterKind::QuorumLoss {
+                    replica_indexes, ..
+                } => ("quorum loss", replica_indexes.len() == REPLICA_COUNT),
+                DisasterKind::SnapshotRevert { reboots_hosts, .. } => ("revert", reboots_hosts),
+                DisasterKind::TotalLoss { is_repeated, .. } => ("total loss", is_repeated),
+            })
+            .collect();
+        assert_eq!(variants.len(), 6, "{variants:?}");
+    }
+}

@@ -7,6 +7,7 @@ use futures::future::{join, join_all};
 use onesum_client::Wait;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{EpochChain, Hashable, Receipt};
+use onesum_sim::history::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -26,9 +27,9 @@ impl Simulation {
         let (receipts, backup) = (Mutex::new(Vec::new()), Backup::new());
         let submit_update = async |&start| {
             injector.wait_for_trigger(start).await;
-            let device = LongLivedDevice::new(cluster);
+            let (device, submitted_at) = (LongLivedDevice::new(cluster), cluster.clock.read());
             if let Ok(receipt) = device.submit_update().await {
-                receipts.lock().push((device, receipt));
+                receipts.lock().push((device, submitted_at, receipt));
             }
         };
         let clients = join(
@@ -113,6 +114,7 @@ impl Simulation {
                     .lose_all_disks(backup, disaster.operator_delay)
                     .await;
                 if is_repeated {
+                    trace::add_count("repeated recoveries", 1);
                     self.cluster.recover(&EpochChain::default(), None).await;
                     let (device, round) = (
                         LongLivedDevice::new(&self.cluster),
@@ -132,7 +134,10 @@ impl Simulation {
                 disk,
             } => {
                 injector.wait_for_trigger(start).await;
-                trace::add_count("faults: quorum_loss", 1);
+                trace::add_count(
+                    format!("faults: lose {} replicas", replica_indexes.len()),
+                    1,
+                );
                 injector.wipe_replicas(replica_indexes, disk);
                 None
             }
@@ -153,6 +158,7 @@ impl Simulation {
             trace::record_event(format_args!("the restore failed: {error}"));
             sleep(Duration::from_secs(1)).await;
         }
+        trace::add_count("backups restored", 1);
     }
 
     /// Returns once the witness is delivered, or the service has gone on without noticing it.
@@ -176,6 +182,7 @@ impl Simulation {
         let device = LongLivedDevice::new(cluster);
         device.witness_outcome(round).await;
         trace::add_count("faults: revert everything", 1);
+        trace::add_count("reverts with a reboot", reboots_hosts.into());
         let time = cluster.clock.read();
         injector.revert_deployment(snapshot, reboots_hosts).await;
         sleep(witness_delay).await;
@@ -201,7 +208,11 @@ impl Simulation {
     }
 
     /// Requires each certificate of the earlier epoch to stand, and each receipt to get a final answer.
-    async fn check_gap(&self, checker: &GapChecker, receipts: Vec<(LongLivedDevice, Receipt)>) {
+    async fn check_gap(
+        &self,
+        checker: &GapChecker,
+        receipts: Vec<(LongLivedDevice, Timestamp, Receipt)>,
+    ) {
         let client = create_client(&self.cluster, PhonePlan::RELIABLE, None);
         for (round, digest) in checker.list_durable_outcomes() {
             let outcome = client.fetch_outcome(round, Wait::NonBlocking).await;
@@ -211,12 +222,14 @@ impl Simulation {
                 ));
             }
         }
-        for (device, receipt) in receipts {
+        for (device, submitted_at, receipt) in receipts {
             let round = receipt.statement.round;
             match device.fetch_final_answer(&receipt).await {
                 Ok(true) => trace::add_count("receipts in a gap", 1),
                 Ok(false) => {}
-                Err(_) if checker.is_decided_after_revert(round) => {}
+                Err(_) if checker.may_lack_submission(round, submitted_at) => {
+                    trace::add_count("receipts that a reverted memory image dropped", 1);
+                }
                 Err(error)
                     if error.code() == Some(ErrorCode::OutcomeLost)
                         && checker.is_removed_by_revert(round) =>

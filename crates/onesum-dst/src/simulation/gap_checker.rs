@@ -69,6 +69,14 @@ impl GapChecker {
         let mut violations = self.failures.clone();
         let delivery = self.revert.and_then(|revert| revert.delivery);
         for (&(round, subject), values) in &self.decisions {
+            // No seed has enough devices to confirm the reboot, and the operator knows of the revert.
+            if let Some(revert) = self.revert.filter(|revert| revert.reboots_hosts)
+                && values.values().any(|&time| time > revert.time)
+            {
+                violations.push(format!(
+                    "round {round}: its {subject:?} was decided after a revert with a reboot"
+                ));
+            }
             let Some(&last_time) = values.values().max().filter(|_| values.len() > 1) else {
                 continue;
             };
@@ -111,10 +119,14 @@ impl GapChecker {
         })
     }
 
-    /// Whether the round has an outcome that knows nothing of the receipts from before the revert.
-    pub fn is_decided_after_revert(&self, round: RoundNumber) -> bool {
-        (self.list_outcome_times(round))
-            .any(|time| self.revert.is_some_and(|revert| time > revert.time))
+    /// Whether the round has an outcome that may lack a submission that began at `submitted_at`. After
+    /// a reboot, the replicas must not decide one.
+    pub fn may_lack_submission(&self, round: RoundNumber, submitted_at: Timestamp) -> bool {
+        self.revert.is_some_and(|revert| {
+            !revert.reboots_hosts
+                && submitted_at <= revert.time
+                && (self.list_outcome_times(round)).any(|time| time > revert.time)
+        })
     }
 
     fn list_outcome_times(&self, round: RoundNumber) -> impl Iterator<Item = Timestamp> {

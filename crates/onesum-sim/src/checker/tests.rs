@@ -400,6 +400,35 @@ fn a_pending_outcome_after_a_final_one_fails() {
 }
 
 #[test]
+fn a_reply_to_a_phone_of_another_round_is_checked_too() {
+    let outcome = Reply::Outcome(CORRECT.build_result().0.digest());
+    let build_history = |reply| {
+        let exchanges = [
+            (ROUND, build_exchange(30, Request::Outcome, outcome)),
+            (
+                ROUND.advance_by(2),
+                build_exchange(41, Request::OtherOutcome(ROUND), reply),
+            ),
+        ];
+        let observations = exchanges.map(|(round, exchange)| {
+            Event::Observation(Observation {
+                round,
+                device_id: COHORT.submissions[0].entry.device_id(),
+                exchange,
+            })
+        });
+        [CORRECT.build_history(), observations.to_vec()].concat()
+    };
+    assert_eq!(check_events(build_history(outcome)).violations, []);
+    for (reply, expected) in [
+        (Reply::Outcome(Digest::default()), "2 different outcomes"),
+        (Reply::Problem(ErrorCode::OutcomePending), "outcome_pending"),
+    ] {
+        assert_violation(build_history(reply), Promise::P6, expected);
+    }
+}
+
+#[test]
 fn a_plain_update_on_a_disk_fails() {
     let scan = DiskScan {
         byte_count: 1,

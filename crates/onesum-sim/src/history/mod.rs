@@ -161,7 +161,9 @@ pub enum Request {
     Sum,
     Members,
     InclusionProof,
-    /// Any other route, such as the outcome of the round of a device's witness.
+    /// The outcome of any other round, such as that of a device's witness.
+    OtherOutcome(RoundNumber),
+    /// Any other route.
     Other,
 }
 

@@ -169,7 +169,14 @@ impl Recorder {
         let route = routes
             .into_iter()
             .find(|(suffix, _)| path.ends_with(suffix));
-        route.map_or(Request::Other, |(_, request)| request)
+        let find_other_outcome = || {
+            let round = RoundNumber(path.rsplit('/').nth(1)?.parse().ok()?);
+            (path.ends_with(&api::build_outcome_path(round)))
+                .then_some(Request::OtherOutcome(round))
+        };
+        (route.map(|(_, request)| request))
+            .or_else(find_other_outcome)
+            .unwrap_or(Request::Other)
     }
 
     fn classify_reply(&self, request: Request, status: StatusCode, body: &[u8]) -> Reply {
@@ -181,9 +188,11 @@ impl Recorder {
                 .ok()
                 .map(|current: CurrentRound| Reply::CurrentRound(current.round)),
             Request::Upload(_) | Request::Receipt => self.verify_receipt(body).map(Reply::Receipt),
-            Request::Outcome | Request::PreviousOutcome => Certificate::<Outcome>::from_bytes(body)
-                .ok()
-                .map(|certificate| Reply::Outcome(certificate.statement.digest())),
+            Request::Outcome | Request::PreviousOutcome | Request::OtherOutcome(_) => {
+                Certificate::<Outcome>::from_bytes(body)
+                    .ok()
+                    .map(|certificate| Reply::Outcome(certificate.statement.digest()))
+            }
             Request::Sum | Request::Members | Request::InclusionProof | Request::Other => {
                 Some(Reply::Document(Digest::hash_bytes(body), body.len() as u64))
             }
