@@ -20,12 +20,13 @@ const OPEN_ROUND: RoundNumber = RoundNumber(2);
 
 #[test]
 fn version_1_state_keeps_only_the_outcome_before_first_round() {
-    for (first_round, expected) in [
-        (OPEN_ROUND, Some((ROUND, Some(TooFewMembers)))),
-        (OPEN_ROUND.next(), None),
+    for (first_round, has_votes, expected) in [
+        (OPEN_ROUND, false, Some((ROUND, Some(TooFewMembers)))),
+        (OPEN_ROUND.next(), false, None),
+        (OPEN_ROUND.next(), true, None),
     ] {
         let fixture = migrate_fixture(|parameters| parameters.first_round = first_round);
-        let sealed = seal_version_1_without_votes(&fixture);
+        let sealed = seal_version_1(&fixture, has_votes);
         let (_, state) = create_sealer(&fixture).unseal_state(&sealed).unwrap();
         let reply = inspect_replica(&start_in_task(&fixture, 0, 0, 0, Some(state)));
         assert_eq!(reply.status, None);
@@ -49,10 +50,7 @@ fn version_1_state_keeps_only_the_outcome_before_first_round() {
 fn first_round_must_follow_every_version_1_outcome_and_vote() {
     let unseal_at = |first_round, has_votes| {
         let fixture = migrate_fixture(|parameters| parameters.first_round = first_round);
-        let sealed = match has_votes {
-            true => hex::decode(SEALED_V1.trim()).unwrap(),
-            false => seal_version_1_without_votes(&fixture),
-        };
+        let sealed = seal_version_1(&fixture, has_votes);
         create_sealer(&fixture).unseal_state(&sealed).map(drop)
     };
     for (first_round, has_votes) in [(ROUND, false), (OPEN_ROUND, true)] {
@@ -178,10 +176,14 @@ fn create_sealer(fixture: &Fixture) -> Sealer {
     Sealer::new(&Secret::from_bytes([1; 32]), &fixture.trust.task)
 }
 
-/// Returns [`SEALED_V1`] as it was before its first vote in [`OPEN_ROUND`].
-fn seal_version_1_without_votes(fixture: &Fixture) -> Vec<u8> {
+/// Returns [`SEALED_V1`], or without `has_votes` that state before its first vote in [`OPEN_ROUND`].
+fn seal_version_1(fixture: &Fixture, has_votes: bool) -> Vec<u8> {
+    let sealed = hex::decode(SEALED_V1.trim()).unwrap();
+    if has_votes {
+        return sealed;
+    }
     let (header, nonce, ciphertext): ([u8; 5], [u8; 24], Vec<u8>) =
-        borsh::from_slice(&hex::decode(SEALED_V1.trim()).unwrap()).unwrap();
+        borsh::from_slice(&sealed).unwrap();
     let (key, payload) = (
         derive_earlier_key(fixture),
         Payload {

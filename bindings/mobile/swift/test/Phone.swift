@@ -22,15 +22,20 @@ enum Phone {
             printLine("enrol \(try participant.getPublicKey())")
             try participant.installCredential(credential: Data(contentsOf: URL(fileURLWithPath: readLine()!)))
         }
-        let transfers = launchTransfers(participant: participant)
         if CommandLine.arguments[3] == "background" {
-            // Foundation for Linux can crash when a running task is cancelled, so this one must not have started.
-            transfers.start(participant.findRound(), after: 1)
-            transfers.moveToBackground()
+            launchBackgroundTransfers(participant: participant).startInBackground(participant.findRound())
         } else {
-            transfers.start(participant.findRound())
+            launchTransfers(participant: participant).start(participant.findRound())
         }
         while true { Thread.sleep(forTimeInterval: 60) }
+    }
+}
+
+extension BackgroundTransfers {
+    /// Foundation for Linux can crash when a running task is cancelled, so the request is moved before it starts.
+    func startInBackground(_ step: Step) {
+        start(step, after: 1)
+        moveToBackground()
     }
 }
 

@@ -232,6 +232,10 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     wait_for_halt(&mut service).await;
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 2).await;
+
+    lose_storage(&mut service);
+    fs::remove_file(authority.join("epochs.bin")).unwrap();
+    recover_task(&mut service, 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
