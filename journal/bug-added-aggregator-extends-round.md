@@ -9,3 +9,4 @@
 **Cost.** None.
 
 **Test.** `only_the_start_of_a_known_node_extends_an_underfilled_round`. Undoing 2a16045 was a mistake, which timed out under load: that test's nodes share a name, so its second start is a restart.
+The test fails without the fix.

@@ -17,6 +17,7 @@ A cache's `outcome_pending` could end an audit early in the same way. A follower
 
 `one_aggregator_with_the_result_outweighs_a_cache_and_all_others`, `no_refusal_of_a_cache_is_final`, `a_cache_cannot_end_the_chain_that_a_follower_reads`,
 `one_aggregator_cannot_end_a_wait`, and `reproductions/clients/audit-believes-expiry.py`.
+That script fails without the check of the order.
 
 ## Cost
 

@@ -13,6 +13,7 @@ All three call `DeviceFile::update_privacy_budget`, which keeps the stored share
 ## Tests
 
 `reproductions/training/budget-option-resets-dishonest-share.py`.
+The test fails without the fix.
 
 ## Cost
 

@@ -13,6 +13,7 @@ One `RENAME_EXCHANGE` swaps the directories. The working directory is refused be
 ## Tests
 
 `reproductions/clients/bundle-replacement.py`.
+It fails without either part of the fix.
 
 ## Cost
 

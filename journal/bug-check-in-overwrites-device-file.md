@@ -11,3 +11,4 @@
 **Cost.** An existing model is read once more.
 
 **Test.** `model_from_the_command_line_survives_a_restore_and_expires_with_its_round`. The script that showed it passed after the fix.
+The test fails without the fix.

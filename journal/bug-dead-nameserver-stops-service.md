@@ -10,5 +10,6 @@
 Replicas, stores, etcd and S3 share it. A longer connect timeout would have slowed every failover, and each new connection would still have taken 5 s.
 
 **Tests.** `reproductions/recovery/dead-nameserver-stops-service.py`, and those of `onesum-transport/src/resolver.rs`.
+Without the fix, one unit test hangs, and the other and the script fail.
 
 **Cost.** While lookups are slow, a moved node is found one lookup later.

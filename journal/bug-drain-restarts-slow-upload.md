@@ -13,3 +13,4 @@ and a draining node serves finished rounds. Naming the open round while draining
 **Cost.** A download that starts during the drain can prolong it, up to the same 60 s. The listener is closed while only such requests remain.
 
 **Tests.** `shutdown_closes_idle_connections_and_serves_until_requests_in_flight_end` and `a_draining_node_finishes_uploads_in_flight_and_serves_results`. nginx is not in the test suite. On real processes, the slow device got its receipt after 20 s for one body, against 39 s for two.
+Both tests fail without the fix.

@@ -9,3 +9,4 @@
 **Fix and cost.** The mark holds [the last command of each epoch](revocation-versions.md).
 
 **Test.** `a_backup_from_before_a_recovery_hides_no_later_loss` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.

@@ -12,5 +12,6 @@ A separate authority for etcd was the first plan, and would have protected only 
 New peer certificates also have their own common name, which the peer port requires. An existing `etcd.yaml` still admits an aggregator on the same host there, which can already write the whole ledger.
 
 **Tests.** `reproductions/service/etcd-certificate-has-every-role.py`, and `mutual_tls_accepts_only_client_certificates_of_its_authority`.
+Both tests fail without the fix.
 
 **Cost.** One more chain check in each handshake between nodes. A certificate of the operator's own with both usages must be replaced.

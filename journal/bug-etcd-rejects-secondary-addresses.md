@@ -14,5 +14,6 @@ That ran with 3.4.23 and 3.4.16; for 3.5 and 3.6 it rests on their source. A lis
 `migrate` keeps an existing `etcd.yaml`: a deployment with this fault never started, so it has nothing to migrate.
 
 **Tests.** `reproductions/deploy/etcd-rejects-secondary-addresses.py` and `a_first_start_without_the_ledger_names_the_ledger`.
+The latter fails without its part of the fix.
 
 **Cost.** A member's stolen key now works from any address that reaches the peer port.

@@ -11,5 +11,6 @@
 **Cost.** An undo that the ledger made without knowing the revocation loses in such a fork, or if the clock was behind.
 
 **Test.** `a_reinstatement_in_a_higher_epoch_of_a_fork_undoes_no_later_revocation` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.
 
 **Rejected.** Ordering by the sequence alone. A wrong clock after a recovery could then lose a revocation.

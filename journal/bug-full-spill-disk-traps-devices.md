@@ -15,3 +15,4 @@ part of the file that exists. With none, or after another error than a lack of s
 **Cost.** The node learns of a full disk from an upload, whose device sends its body again.
 
 **Test.** `reproductions/ingest/full-spill-disk-traps-devices.py` gets 30 receipts in 5 s. It now also requires the slots to return with the space.
+The test fails without the fix.

@@ -11,5 +11,6 @@
 **Cost.** None.
 
 **Test.** `a_store_that_takes_only_the_test_write_counts_as_failing` in the aggregator's `tests/store_faults.rs`.
+The test fails without the fix.
 
 **Rejected.** Marking the store as down. Readiness would then wait for a large write, which only a ready node makes.

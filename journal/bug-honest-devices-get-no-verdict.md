@@ -15,6 +15,7 @@ which `a_refused_device_is_told_to_retry_before_the_deadline` checks.
 **Cost.** Up to one slot in 32, and at least one, stays idle for 10 s after its device's last request.
 
 **Tests.** `a_device_that_keeps_retrying_gets_a_slot_among_stalling_ones` and `a_slot_is_reserved_only_briefly_and_only_for_a_device_that_has_returned`.
+Both tests fail without the fix.
 
 ## Saturation and a slow node
 

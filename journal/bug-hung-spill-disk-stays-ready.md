@@ -10,3 +10,4 @@ The age of the oldest call was rejected by reasoning: a working disk behind a th
 **Cost.** A hung write keeps its thread and its slot until it returns.
 
 **Test.** `reproductions/history/hung-spill-disk-stays-ready.py`, which now also requires a receipt after the thaw.
+The test fails without the fix.

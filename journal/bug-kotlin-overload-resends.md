@@ -15,3 +15,4 @@ A lookup that reports overload would need a second copy of the admission checks.
 
 **Test.** `overloaded_changes_the_route_and_costs_one_byte_after_the_first_body`, `no_body_is_sent_after_the_send_budget`, and
 `an_overloaded_round_under_the_floor_is_extended_once`. The first script counted a one-byte request as a body, so it was rerun counting bytes.
+The third test fails without the aggregator's part of the fix.

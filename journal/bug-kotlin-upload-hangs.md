@@ -10,3 +10,4 @@ A watchdog that only calls `disconnect` was rejected by reading: closing a TLS s
 **Cost.** A thread for each request. On the JVM with TLS, an abandoned one lives until its connection fails.
 
 **Test.** `testSilentServerEndsUploadByTimeoutOrInterrupt` in `ApiTest.kt`, and the silent URL of `swift_phones_join_a_published_round`.
+The first hangs without the write timeout.

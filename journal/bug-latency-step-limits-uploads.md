@@ -20,3 +20,4 @@ after two periods, the node admits a third more, once. If the bytes per second t
 **Cost.** A rise still causes refusals for 3 to 15 s. A link that stays saturated for 6 s gets a third more uploads. If 16 uploads or the downloads saturate a link, its queue becomes the base until a probe is faster.
 
 **Tests.** `a_lasting_delay_limits_the_uploads_only_if_they_explain_it`. On real processes, round 2 then had all 1,100 members after 26 s, against 25 s without the rise.
+The test fails without the fix.

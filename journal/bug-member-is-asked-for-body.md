@@ -10,3 +10,4 @@
 To bound the ledger's load, those reads are at least 2 ms apart for each node, which is 0.26 s with 128. Neither was measured on separate machines.
 
 **Test.** `a_member_gets_its_receipt_without_a_body_from_a_node_that_has_yet_to_see_it`.
+At first it passed without the fix too, since the receipt came once the body had timed out. It now fails at `100 Continue`.

@@ -10,3 +10,4 @@ each request that reached its head would have had no time left for a read.
 **Cost.** None.
 
 **Test.** `waiting_downloads_share_one_read_and_its_timeout`. On real processes, all ten replies came after 10.0 s.
+The test fails without the fix.

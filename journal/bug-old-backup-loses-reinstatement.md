@@ -11,3 +11,4 @@
 **Cost.** If 0.3.0 had instead lost that revocation, and the operator had accepted the loss, the restore returns to that state too.
 
 **Test.** `a_later_backup_of_release_0_3_reinstates_a_device` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.

@@ -16,3 +16,4 @@
 **Cost.** Intake pauses for those 10 s. A pause of the whole host can kill the one process that was committing, which then restarts.
 
 **Tests.** `a_process_that_is_paused_inside_a_commit_is_killed` and `a_running_process_outlives_an_armed_and_a_disarmed_timer`.
+The first fails without the timer, and the second without its thread.

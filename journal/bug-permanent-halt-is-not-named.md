@@ -9,5 +9,6 @@
 **Fix.** It counts those too, once every replica answers. The message names `predecessor.stopped` and `onesum recover`. This came with [the rule for two replacements](bug-two-replacements-release-twice.md).
 
 **Test.** `two_replicas_on_new_hosts_vote_once_an_old_process_is_declared_stopped` waits for that message. The finder's script fails on dcf348c, and passes now.
+The test fails without the fix.
 
 **Cost.** None.

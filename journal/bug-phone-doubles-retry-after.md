@@ -8,3 +8,4 @@ A third failure showed a crash of Foundation for Linux, in a phone that cancelle
 **Fix.** The jitter adds at most one backoff. The Swift test also closes its round once every phone has a receipt, instead of relying on a 60 s deadline. **Cost.** None.
 
 **Test.** `delay_follows_a_bounded_retry_after`.
+The test fails without the fix.

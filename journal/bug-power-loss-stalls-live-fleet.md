@@ -22,6 +22,7 @@ A timeout was rejected, since nobody at all would then confirm a revert. An anon
 
 **Tests.** `rebooted_deployment_decides_once_enough_devices_have_polled` on real processes, `distinct_devices_confirm_the_latest_reboot_at_any_node`,
 `only_a_service_that_follows_the_witness_gets_a_confirmation`, `test_the_server_has_idle_nodes_confirm_a_rebooted_service` for Flower, and the mobile binding's `each_transfer_confirms_once_unless_the_service_is_behind_the_witness`.
+Each fails or hangs without its part of the fix.
 
 **Cost.** Up to three more requests for each check-in during a wait, and up to 16 bytes per device and node in the ledger.
 A confirmation names its device, and a hostile server can ask for one at any time. It so learns the address of a device that is not selected.

@@ -8,5 +8,6 @@ The design had considered only devices that upload at once.
 **Fix.** Clocks keep running and rounds close. Only the last round that can take uploads does not: at each deadline its duration doubles, by at most eight rounds, which exceeds the longest training time.
 
 **Test.** `every_announced_round_opens_during_the_wait_and_the_last_keeps_its_clock_running`.
+The test fails without the fix.
 
 **Cost.** An announced deadline is never taken back, so that round may last up to eight durations past the end of the wait. `onesum close` ends it.

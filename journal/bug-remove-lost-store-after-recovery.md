@@ -10,5 +10,6 @@
 could not read.
 
 **Test.** `reproductions/storage/remove-lost-store-after-recovery.py`.
+The test fails without the fix.
 
 **Cost.** A store that starts during a command is not used by it.

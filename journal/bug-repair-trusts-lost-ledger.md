@@ -10,5 +10,6 @@ copy.
 **Fix.** `repair` fails on an empty ledger. It checks up to the latest round of the ledger or of the stores.
 
 **Test.** `absence::repair_approves_no_replacement_without_a_second_copy_or_a_ledger`.
+It fails only without the refusal. `repair_copies_the_certificates_that_a_restored_ledger_lacks` fails without the stores' bound.
 
 **Cost.** One more listing.

@@ -11,3 +11,4 @@
 **Cost.** One ledger key.
 
 **Test.** `a_repeated_restore_counts_the_devices_that_its_first_run_has_changed` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.

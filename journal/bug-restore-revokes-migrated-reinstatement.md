@@ -12,5 +12,6 @@ earlier command of that epoch, so a device that it lacks was reinstated. A backu
 **Rejected.** Ignoring every backup with fewer commands than the ledger. After `--accept-lost-revocations` or a recovery, such a ledger can really lack the revocation.
 
 **Test.** `a_reinstatement_by_release_0_3_outlasts_an_earlier_backup` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.
 
 **Cost.** Up to 278 bytes in the ledger and in a backup.

@@ -7,3 +7,4 @@
 **Fix.** The binding has `renewPrivacyBudget`, and `UploadInfo.isRepeated` for [replaced tensors](bug-noise-repeat-leaks.md). **Cost.** `listUploads` reads the device file for each upload.
 
 **Test.** `restored_directory_has_no_budget_until_it_is_renewed` and `repeated_tensors_are_replaced_under_any_weight`.
+Both tests fail without the fix.

@@ -9,3 +9,4 @@
 **Cost.** None. A request for an old round's file has one such wait for its certificate, and one for the file.
 
 **Test.** `a_download_waits_only_the_storage_timeout_and_its_read_goes_on`.
+The test fails without the fix.

@@ -7,5 +7,6 @@
 **Fix.** No round is exempt. Exempting a decided release would not do, since such a round can still be aborted.
 
 **Test.** `a_round_that_was_sealed_before_the_reboot_waits_too`.
+The test fails without the fix.
 
 **Cost.** A power loss during a finalization [needed an operator](bug-power-loss-stalls-live-fleet.md) if the next model depended on that result, until devices could confirm.

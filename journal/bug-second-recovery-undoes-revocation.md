@@ -9,3 +9,4 @@
 **Fix and cost.** Each decision carries [its own version](revocation-versions.md).
 
 **Test.** `a_reinstatement_two_recoveries_ago_undoes_no_later_revocation` in the aggregator's `tests/revocation_model.rs`.
+The test fails without the fix.

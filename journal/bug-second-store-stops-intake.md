@@ -11,3 +11,4 @@
 **Cost.** A commit waits up to 0.5 s for a silent second store, once every 5 s.
 
 **Test.** `a_second_store_does_not_stop_an_archive_of_one` in the storage crate's `checkpoints.rs`.
+The test fails without the fix.

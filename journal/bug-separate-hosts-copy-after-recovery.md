@@ -16,5 +16,6 @@ A ledger without a ratchet then halts, whether it is a copy or the command was i
 | A permit that `recover` renews while it runs | It needs no route to the replicas, but needs running aggregators and a second kind of record |
 
 **Tests.** `reproductions/known/separate-hosts-copy-after-recovery.py`, and `recovery_generates_the_keys_itself_and_leaves_no_permit_in_the_ledger`, in the command line's tests.
+Both tests fail without the fix.
 
 **Cost.** On separate hosts, `recover` needs the replicas running and their ports reachable. `migrate --abandon-unfinished-rounds` there needs a `recover` after the start.

@@ -28,3 +28,4 @@ A round trip of over 0.75 s also looks like saturation. At 1.6 s, a model-run te
 **Tests.** `reproductions/service/slow-ledger-link.py`, `a_commit_on_a_slow_link_is_not_abandoned` with a commit of 10 s instead of 4 s, `a_batch_whose_reply_was_lost_is_not_sent_again`,
 `a_call_counts_only_the_traffic_that_is_ahead_of_it_on_its_own_connection` and
 `the_batch_limit_follows_the_delay_of_the_last_batch`.
+Each of the Rust tests fails without the code that it covers.

@@ -11,3 +11,4 @@
 **Cost.** One more listing of the results per store and pass. A silent store lengthens a pass by its timeout of 60 s.
 
 **Test.** `obsolete_blobs_are_deleted_from_a_slow_store` in the storage crate's `checkpoints.rs`. No full bucket was run; it takes the same path.
+The test fails without the fix.

@@ -11,3 +11,4 @@ Each change of the holder makes the next one's time four times as long, or store
 
 **Tests.** `another_node_finalizes_while_the_first_is_stalled` and `a_duty_that_stalls_on_every_node_attracts_only_a_few`. `a_slow_finalization_attracts_no_other_node_until_it_stops` required
 the bug: it blocked all reads for 10 s, and allowed no takeover. `a_slow_duty_attracts_no_other_node_until_it_stops` has its two counts for a duty that progresses, on 16 nodes and for a minute each.
+The first two fail without the fix. The first did not as it was written: the other node recorded the outcome without the lease. It now waits for the lease to move.

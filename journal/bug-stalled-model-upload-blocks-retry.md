@@ -10,3 +10,4 @@ Letting any later request for the same model replace the holder was rejected by 
 **Cost.** A trainer that pauses for 3 s while another publishes must send its file again.
 
 **Test.** `a_silent_publication_yields_to_the_next`.
+The test fails without the fix.

@@ -14,5 +14,6 @@
 **What remains.** The file stays, with mode 0600 beside its destination, until the command is repeated. The leftover of the second of two concurrent writers of one path stays until two meet again; key files have one writer at a time.
 
 **Tests.** `reproductions/history/temporary-files-keep-keys.py`, and those of `onesum-fs/src/temporary.rs`.
+The script and one unit test fail without the removal, and the other two without the lock.
 
 **Cost.** Five more system calls for each file.

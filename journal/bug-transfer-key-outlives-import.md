@@ -9,5 +9,6 @@ Whoever recorded one, and later read that replica's memory, had the keys of ever
 The transfer key itself cannot be erased, since a later epoch needs it and only a start attests one.
 
 **Test.** `export_needs_the_import_key_that_only_an_empty_replica_has`. No test reads an enclave's memory, so the leak was not shown on a process.
+The test fails without the fix.
 
 **Cost.** Version 5 of the enclave's calls and replies, and one more HPKE operation for each export.

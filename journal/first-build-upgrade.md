@@ -12,3 +12,4 @@ The enclave's frames and sealed state are unchanged, so a launcher of either bui
 The hosts' memory is unchanged too, so this upgrade needs no confirmation.
 
 `fixtures/v4` holds a deployment of that build, and `release_0_4.rs` migrates it.
+That test fails if the enclave is not replaced, the old schedule is accepted, or a reinstatement gets no version.

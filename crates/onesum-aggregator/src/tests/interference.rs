@@ -6,7 +6,7 @@ use std::time::Duration;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
-use onesum_testing::wait_for_value;
+use onesum_testing::{wait_for_value, wait_until_async};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -114,7 +114,23 @@ async fn another_node_finalizes_while_the_first_is_stalled() {
             is_outcome_write(call) && *first_index.get_or_init(|| index) == index
         });
     }
+    // The other node would otherwise record the outcome that the replicas hold, without the lease.
+    let outcome_writes = (nodes.each_ref())
+        .map(|node| (node.faults).inject_always(Fault::BlockBefore, is_outcome_write));
+    let read_holder = async || {
+        let head = cluster.read_head().await;
+        let lease = head.leases.get(&Duty::Finalize);
+        (lease.map(|lease| lease.value.holder)).or(head.clock.value.leader)
+    };
+    let stalled_holder = Some(wait_for_value(read_holder).await);
     cluster.pass_deadline().await;
+    wait_until_async("the lease moves", async || {
+        read_holder().await != stalled_holder
+    })
+    .await;
+    for outcome_write in outcome_writes {
+        outcome_write.release().await;
+    }
     cluster.assert_published(&nodes[0], &phones).await;
 }
 

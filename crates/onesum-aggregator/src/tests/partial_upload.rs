@@ -16,6 +16,16 @@ pub async fn send_prefix(node: &TestNode, phone: &Phone, sent_size: usize) -> Tc
 
 /// Sends the headers of an upload that starts at `range.start`, and the body's bytes in `range`.
 pub async fn send_range(node: &TestNode, phone: &Phone, range: Range<usize>) -> TcpStream {
+    send_range_with_headers(node, phone, range, "").await
+}
+
+/// Each line of `extra_headers` must end with CRLF.
+pub async fn send_range_with_headers(
+    node: &TestNode,
+    phone: &Phone,
+    range: Range<usize>,
+    extra_headers: &str,
+) -> TcpStream {
     let mut stream = TcpStream::connect(node.address).await.unwrap();
     let (path, entry) = (
         node.base_path.clone() + &phone.build_path(),
@@ -23,7 +33,7 @@ pub async fn send_range(node: &TestNode, phone: &Phone, range: Range<usize>) -> 
     );
     let (offset, length) = (range.start, phone.body.len() - range.start);
     let head = format!(
-        "PUT {path} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{ENTRY_HEADER}: {entry}\r\n{OFFSET_HEADER}: {offset}\r\ncontent-length: {length}\r\n\r\n"
+        "PUT {path} HTTP/1.1\r\nhost: test\r\nconnection: close\r\n{extra_headers}{ENTRY_HEADER}: {entry}\r\n{OFFSET_HEADER}: {offset}\r\ncontent-length: {length}\r\n\r\n"
     );
     stream
         .write_all(&[head.as_bytes(), &phone.body[range]].concat())

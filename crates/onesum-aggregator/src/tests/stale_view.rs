@@ -8,7 +8,7 @@ use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, crash, get_code, is_outcome_write};
-use super::partial_upload::{read_reply, send_prefix};
+use super::partial_upload::{read_reply, send_range_with_headers};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_finished_round_is_never_reported_as_pending() {
@@ -140,11 +140,13 @@ async fn a_member_gets_its_receipt_without_a_body_from_a_node_that_has_yet_to_se
         call.matches(CallKind::Watch, "/log/")
     });
     let phones = cluster.fill_round(&current, 1).await;
-    let request = send_prefix(&stale, &phones[0], 0).await;
+    let request =
+        send_range_with_headers(&stale, &phones[0], 0..0, "expect: 100-continue\r\n").await;
     tokio::time::sleep(Duration::from_millis(300)).await;
     deliveries.release().await;
-    // A loaded machine can make the node unready, but no reply may wait for the body.
+    // A loaded machine can make the node unready, but no reply may ask for the body.
     let reply = read_reply(request).await;
+    assert!(!reply.contains("100 Continue"), "{reply}");
     assert!(
         reply.contains("200 OK") || reply.contains("unavailable"),
         "{reply}"

@@ -345,7 +345,8 @@ async fn another_node_repairs_a_store_that_the_leader_cannot_reach() {
     let _follower = cluster.start_node().await;
     faults.inject_always(Fault::FailBefore, |_| true);
     for round in 1..=2 {
-        cluster.close_round().await;
+        // An operator's close would clear the leader, so the other node could hold the duty at once.
+        cluster.pass_deadline().await;
         cluster.fetch_outcome(&leader, RoundNumber(round)).await;
     }
     wait_for_value(async || (cluster.count_blobs("results").await == 6).then_some(())).await;

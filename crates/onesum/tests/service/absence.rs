@@ -14,7 +14,7 @@ use onesum_testing::{wait_until, wait_until_async};
 use crate::backup::{abort_empty_round, lose_storage, recover_task};
 use crate::copies::FIRST_RECOVERED_ROUND;
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
-use crate::ledger_copies::{save_sqlite_ledger, wait_until_unready};
+use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
 use crate::support::list_files;
 
 async fn fetch_reply(service: &Service, path: &str) -> String {
@@ -106,6 +106,31 @@ async fn a_command_does_not_start_without_the_ledger() {
         matches!(error, Some(AggregatorError::Ledger(_))),
         "{error:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_copies_the_certificates_that_a_restored_ledger_lacks() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let saved_path = service.workspace.resolve("saved.sqlite");
+    save_sqlite_ledger(&service, &saved_path);
+    recover_task(&mut service, 1).await;
+    abort_empty_round(&service, FIRST_RECOVERED_ROUND).await;
+    let directories = [0, 1, 2].map(|index| {
+        (service.workspace).resolve(format!("task/storage/blobs-{index}/outcomes/1000"))
+    });
+    let has_all_copies = || {
+        (directories.iter())
+            .all(|directory| directory.exists() && !list_files(directory).is_empty())
+    };
+    wait_until("the certificate is archived", has_all_copies);
+
+    service.kill_nodes(&AGGREGATORS);
+    replace_sqlite_ledger(&service, &saved_path);
+    for directory in &directories[1..] {
+        fs::remove_dir_all(directory).unwrap();
+    }
+    service.run_operator_command("repair");
+    assert!(has_all_copies());
 }
 
 #[tokio::test(flavor = "multi_thread")]
