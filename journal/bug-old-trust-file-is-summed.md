@@ -18,6 +18,7 @@ A lookup can still return an unverifiable receipt, if the key changed after the 
 ## Tests
 
 `an_untrusted_receipt_key_leaves_the_update_unused` and `a_device_without_the_new_receipt_key_does_not_become_a_member`.
+The second fails if either side ignores the header. No test covered the bindings' header at first; now `upload_names_the_trusted_receipt_keys` and `test_averaging.py` fail without it.
 
 ## Cost
 

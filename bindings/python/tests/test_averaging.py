@@ -51,6 +51,7 @@ def test_the_mean_is_right_for_large_weights_and_a_disconnected_device(
     lost_update = SCHEMA.encode(MODEL, weight=MAX_WEIGHT, device=dropout, model=None)
     upload = client.prepare_upload(dropout, lost_update, client.fetch_open_round())
     headers = {**dict(upload.headers), "content-length": str(len(upload.body))}
+    assert "onesum-receipt-keys" in headers
     with closing(http.client.HTTPConnection(urlsplit(client.urls[0]).netloc)) as connection:
         # The connection stays silent, one byte short, until the round has published.
         connection.request("PUT", upload.path, upload.body[:-1], headers)

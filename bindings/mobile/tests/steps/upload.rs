@@ -12,6 +12,14 @@ use crate::support::{
 use crate::{App, assert_error, build_problem, encode_problem, generate_update, get_host};
 
 #[test]
+fn upload_names_the_trusted_receipt_keys() {
+    let app = App::create();
+    let request = expect_request(app.prepare(ROUND, &generate_update(1)));
+    let (name, expected) = app.fixture.trust.build_receipt_keys_header();
+    assert_eq!(request.headers.get(name), Some(&expected));
+}
+
+#[test]
 fn receipt_is_kept_and_the_body_deleted() {
     let app = App::create();
     let request = expect_request(app.prepare(ROUND, &generate_update(1)));
