@@ -112,6 +112,7 @@ impl Maintenance {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
             self.repeat_step(|head, _| self.delete_finished_checkpoints(head)),
+            self.repeat_step(|_, _| self.delete_expired_results()),
             self.repeat_step(|head, pass_index| async move {
                 let result = self.maintain_blobs(head, pass_index).await;
                 incomplete_passes.send_modify(|count| match result {
@@ -234,8 +235,6 @@ impl Maintenance {
 
     /// Returns whether every store of the archive answered.
     async fn maintain_blobs(&self, head: Arc<Head>, pass_index: u64) -> Result<bool> {
-        self.delete_expired_results().await?;
-
         // Each pass takes the newest group of certificates and, in rotation, one of the others.
         let is_complete = self.repair_directory(RESULTS).await?;
         let groups = list_outcome_groups(&self.task, head.pending_round());

@@ -14,6 +14,7 @@ use crate::config::{AggregatorConfig, Dependencies};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, RoundLog};
 use crate::ledger_admin::LedgerAdmin;
+use crate::maintenance::needs_repair;
 use crate::store_binding::StoreBinder;
 
 /// How long a store drains before its blobs are copied, so that most writes in flight end first. One
@@ -106,7 +107,8 @@ impl StorageAdmin {
     /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
     /// gives each checkpoint its two copies. It is safe during a round.
     pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
-        let pending_round = self.read_head().await?.pending_round();
+        let head = self.read_head().await?;
+        let pending_round = head.pending_round();
         self.binder.restrict_stores().await?;
         // The stores are ahead of a ledger that was lost or rolled back.
         let results = self.blobs.list(RESULTS).await?;
@@ -114,7 +116,12 @@ impl StorageAdmin {
         let mut total = self.repair_checkpoints(mode).await?;
         for directory in list_archive_directories(last_round) {
             let report = match mode {
-                RepairMode::List => self.blobs.repair(&directory).await?,
+                RepairMode::List => {
+                    (self
+                        .blobs
+                        .repair_where(&directory, |name| needs_repair(&head, name)))
+                    .await?
+                }
                 RepairMode::Scrub => self.blobs.scrub(&directory).await?,
             };
             total.copied_count += report.copied_count;
@@ -138,7 +145,8 @@ impl StorageAdmin {
         let stores = self.blobs.stores();
         let start_draining = |changes: &mut StoreChanges| {
             match changes.draining.replace(id) {
-                Some(other) if other != id => {
+                // A take-over can have replaced a draining store.
+                Some(other) if other != id && stores.list_ids().0.contains(&other) => {
                     return Err(AggregatorError::RemovalUnfinished(other));
                 }
                 _ => stores.apply_changes(changes)?,

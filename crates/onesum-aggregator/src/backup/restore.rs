@@ -77,12 +77,18 @@ impl StorageAdmin {
         self.binder.check_store_tasks().await?;
         let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
         let mut has_unused_store_changes = false;
+        let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
+        let remove_obsolete_stores = || {
+            self.binder
+                .remove_obsolete_stores(&removed_ids, foreign_stores)
+        };
         if let Some(directory) = directory {
             let backup = BackupDirectory::open(directory)?;
             manifest = backup.read_manifest(&self.task)?;
             manifest.drop_forked_retention(&self.task);
             has_unused_store_changes = self.select_store_changes(&mut manifest);
             let retention = self.restore_settings(&manifest).await?;
+            remove_obsolete_stores().await?;
             self.record_witnesses(&backup, &manifest).await?;
             self.apply_configured_retention(&mut manifest);
             manifest.retention.merge(&retention);
@@ -93,8 +99,11 @@ impl StorageAdmin {
                 later_or_forked => later_or_forked,
             };
             report = Some(contents.build_report(&task, &manifest));
+        } else {
+            remove_obsolete_stores().await?;
         }
         if foreign_stores == ForeignStores::Refuse {
+            // The replicas may have returned during the copy.
             let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
             self.binder.check_removed_stores(&removed_ids).await?;
         }

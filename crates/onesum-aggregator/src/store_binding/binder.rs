@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
 use super::disks::DiskInspection;
 use crate::error::{Result, StoreMismatch};
-use crate::ledger::{StoreIdentity, StoredIdentity, StoredToken};
+use crate::ledger::{StoreIdentity, StoredIdentity, StoredToken, read_store_locations};
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
@@ -252,6 +252,23 @@ impl StoreBinder {
         }
         Ok(())
     }
+}
+
+/// Gives each directory beside a SQLite ledger the id of its recorded location. A directory whose
+/// index is that of a removed store is never inspected, so its binding could not.
+pub(crate) async fn assign_directory_ids(ledger: &dyn Ledger, stores: &StoreSet) -> Result<()> {
+    let Some(ledger_path) = ledger.get_path() else {
+        return Ok(());
+    };
+    let ids = read_store_locations(ledger).await?;
+    for (name, path) in stores.list_configured_directories() {
+        let paths = [ledger_path.to_owned(), path];
+        let (location, _) = run_blocking(move || describe_relative_location(paths)).await;
+        if let Some(&id) = ids.get(&location) {
+            stores.assign_id(&name, id);
+        }
+    }
+    Ok(())
 }
 
 /// Returns the names of the bindings of `store`, and those that are intact. A corrupt one counts as

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use onesum_storage::{CommitStatus, StoreAccess, StoreHandle, StoreId, Transaction};
+use onesum_storage::{CommitStatus, StoreAccess, StoreChanges, StoreHandle, StoreId, Transaction};
 
 use super::binder::{Inspection, StoreBinder};
 use crate::error::{AggregatorError, Result, StoreMismatch};
@@ -96,6 +96,45 @@ impl StoreBinder {
                 && inspection.is_ok_and(|one| one.find_bound_id() == Some(store.id()))
             {
                 return Err(describe_mismatch(&store, StoreMismatch::Removed));
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the added stores that `stores` does not list and that are no longer the task's: those of
+    /// `removed_ids`, or all if a take-over lists only new stores. No edit of `stores` can drop one.
+    pub async fn remove_obsolete_stores(
+        &self,
+        removed_ids: &BTreeSet<StoreId>,
+        foreign_stores: ForeignStores,
+    ) -> Result<()> {
+        let names = self.stores.list_configured_names();
+        while let Some(head) = Head::read(&*self.ledger, &self.task).await? {
+            let mut changes = head.get_store_changes();
+            let (listed, unlisted): (Vec<_>, Vec<_>) = (self.inspect_stores().await?.into_iter())
+                .partition(|(store, _)| names.iter().any(|name| name == store.name()));
+            let is_move = foreign_stores == ForeignStores::TakeOver
+                && !self.stores.has_assigned_store()
+                && (listed.iter()).all(|(store, inspection)| {
+                    inspection.is_ok() && !changes.added.contains_key(&store.id())
+                });
+            let ids = unlisted.iter().map(|(store, _)| store.id());
+            changes.merge(&StoreChanges {
+                removed: ids
+                    .filter(|id| is_move || removed_ids.contains(id))
+                    .collect(),
+                ..StoreChanges::default()
+            });
+            // An archive that would be too small keeps its stores.
+            if changes == head.get_store_changes()
+                || self.stores.apply_changes(&changes).is_err()
+                || self
+                    .ledger
+                    .commit(head.build_store_changes(changes))
+                    .await?
+                    != CommitStatus::Conflict
+            {
+                break;
             }
         }
         Ok(())

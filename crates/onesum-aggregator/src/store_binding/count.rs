@@ -35,13 +35,16 @@ impl StoreBinder {
                 own.initial_count == recorded.initial_count
                     && own.archive_count >= recorded.archive_count
             }
-            // The first build of 0.4.0 recorded only the stores that it bound.
+            // The first build of 0.4.0 recorded only the stores that it bound, and a minority may have been down.
             None => {
                 let bound_ids = read_store_locations(&*self.ledger).await?.into_values();
                 let bound_ids = BTreeSet::from_iter(bound_ids);
                 let ids = &bound_ids | &changes.added.keys().copied().collect();
-                bound_ids.is_empty()
-                    || (&ids - &changes.removed).len() == self.stores.list_ids().0.len()
+                let (bound_count, own_count) = (
+                    (&ids - &changes.removed).len(),
+                    self.stores.list_ids().0.len(),
+                );
+                bound_ids.is_empty() || (own_count / 2 + 1..=own_count).contains(&bound_count)
             }
         };
         Ok(match is_match {

@@ -12,6 +12,6 @@ mod directories;
 mod disks;
 mod monitor;
 
-pub(crate) use binder::StoreBinder;
+pub(crate) use binder::{StoreBinder, assign_directory_ids};
 pub use commands::ForeignStores;
 pub(crate) use monitor::StoreMonitor;

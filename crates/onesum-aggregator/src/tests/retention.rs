@@ -163,9 +163,30 @@ async fn no_expired_result_is_repaired_from_a_store_that_cannot_delete() {
 
     let is_write = |call: &Call| call.matches(CallKind::PutBlob, "results/1/");
     let write = healthy.inject_always(Fault::FailAfter, is_write);
-    // An outcome starts a pass, and each pass deletes before it repairs.
-    let deletion_count = deletion.get_trigger_count();
+    // A repair copies in the order of the names.
+    put_single_copies(&cluster, "results/9", 1).await;
     cluster.close_round().await;
-    wait_for_value(async || (deletion.get_trigger_count() > deletion_count).then_some(())).await;
+    wait_for_value(async || (cluster.count_blobs("results/9").await == 3).then_some(())).await;
     assert_eq!(write.get_trigger_count(), 0);
+}
+
+async fn put_single_copies(cluster: &Cluster, directory: &str, count: u8) {
+    let store = BlobStore::from_backends(vec![Arc::new(cluster.stores[0].clone())]).unwrap();
+    for index in 0..count {
+        store.put(directory, vec![index].into()).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn results_expire_while_a_repair_runs() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.retained_rounds = 1;
+    let node = cluster.start_node().await;
+    let is_copy = |call: &Call| call.matches(CallKind::PutBlob, "results/9");
+    let repair = node.faults.inject_always(Fault::BlockBefore, is_copy);
+    put_single_copies(&cluster, "results/9", 200).await;
+    finish_rounds(&cluster, &node, 1).await;
+    repair.wait_until_triggered().await;
+    cluster.close_round().await;
+    wait_for_deletion(&cluster, "results/1").await;
 }

@@ -72,6 +72,10 @@ impl BlobStore {
             .find_missing_copies(directory, &is_needed, &mut report)
             .await?
         {
+            // The copies before this one can have taken hours.
+            if !is_needed(&name) {
+                continue;
+            }
             if !candidates.contains_key(&name) {
                 // Only a store that both listings reached shows that the blob's put is in flight.
                 let is_unconfirmed =

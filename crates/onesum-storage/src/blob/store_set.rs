@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::num::ParseIntError;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -224,7 +225,7 @@ impl StoreSet {
     }
 
     /// Gives each configured backend its assigned id, or else that of the same `added` store, or else
-    /// its index. One whose id another has taken gets an unused id.
+    /// its index. One whose id another has taken, or had until its removal, gets an unused id.
     fn identify_configured_backends(
         &self,
         added: &BTreeMap<StoreId, Arc<dyn Backend>>,
@@ -239,13 +240,21 @@ impl StoreSet {
         candidates.sort_by_key(|&(known_id, index, _)| {
             (known_id.is_none(), known_id != Some(&StoreId(index)))
         });
+        let is_new_list = candidates.iter().all(|(known_id, ..)| known_id.is_none());
         let mut backends = BTreeMap::new();
         for (known_id, index, backend) in candidates {
+            // A directory's path differs between nodes, and a release before 0.4 removed a store without
+            // recording its location.
+            let is_other_store = known_ids.iter().any(|(name, id)| {
+                (backend.get_path().is_none() || name.contains("://"))
+                    && (id.0 == index || (is_new_list && !added.contains_key(id)))
+            });
+            let index_id =
+                Some(StoreId(index)).filter(|id| !(removed.contains(id) && is_other_store));
             let unused_ids = ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId))
                 .filter(|id| !added.contains_key(id) && !removed.contains(id));
-            let id = (std::iter::once(known_id.copied().unwrap_or(StoreId(index)))
-                .chain(unused_ids))
-            .find(|id| !backends.contains_key(id));
+            let id = (known_id.copied().or(index_id).into_iter().chain(unused_ids))
+                .find(|id| !backends.contains_key(id));
             backends.extend(id.map(|id| (id, backend.clone())));
         }
         backends
@@ -276,6 +285,19 @@ impl StoreSet {
     /// Lists the path or URL of each configured store, including those that are removed.
     pub fn list_configured_names(&self) -> Vec<String> {
         (self.0.configured.iter().map(|backend| backend.get_name())).collect()
+    }
+
+    /// Lists the name and the path of each configured directory, including those that are removed.
+    pub fn list_configured_directories(&self) -> Vec<(String, PathBuf)> {
+        (self.0.configured.iter())
+            .filter_map(|backend| Some((backend.get_name(), backend.get_path()?.to_owned())))
+            .collect()
+    }
+
+    /// Returns whether [`Self::assign_id`] has named a configured store.
+    pub fn has_assigned_store(&self) -> bool {
+        let assigned_ids = self.0.assigned_ids.lock();
+        (self.0.configured.iter()).any(|backend| assigned_ids.contains_key(&backend.get_name()))
     }
 
     /// Returns whether `ids` has each configured URL. A directory's path differs between nodes, so it
