@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use onesum_client::{
     RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
-    verify_epochs_reply, verify_outcome_reply,
+    verify_epochs_reply, verify_witnessed_outcome_reply,
 };
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH, build_outcome_path};
 use onesum_protocol::{Document, RoundNumber, Trust};
@@ -121,7 +121,7 @@ impl Participant {
                 let task = self.load_trust()?.task;
                 let witness = self.witnesses.load_witness(&task)?;
                 match reply.and_then(|(status, body)| {
-                    verify_outcome_reply(&task, &witness, round, status, &body)
+                    verify_witnessed_outcome_reply(&task, &witness, round, status, &body)
                 }) {
                     Err(error) if error.code() != Some(ErrorCode::OutcomeLost) => Err(error),
                     _ => {

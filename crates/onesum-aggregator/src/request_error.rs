@@ -62,9 +62,15 @@ impl From<AggregatorError> for RequestError {
             AggregatorError::Quorum(_) => {
                 "too few enclave replicas answered the aggregator; retry here or at another node"
             }
+            AggregatorError::OutcomeMissing(_) => {
+                "no store that answers has the round's certificate, and one that may have it is down; retry once the operator has started or replaced it"
+            }
             _ => "the aggregator's storage is unreachable or busy; retry here or at another node",
         };
-        let problem = Problem::new(ErrorCode::Unavailable, detail);
+        let problem = Problem {
+            is_certificate_missing: matches!(cause, AggregatorError::OutcomeMissing(_)),
+            ..Problem::new(ErrorCode::Unavailable, detail)
+        };
         Self {
             cause: Some(Arc::new(error)),
             ..problem.into()

@@ -116,6 +116,23 @@ pub fn verify_outcome_reply(
     Ok(outcome)
 }
 
+/// Like [`verify_outcome_reply`], for the round of [`find_unlinked_round`](crate::find_unlinked_round). A
+/// certificate that most stores lack counts as `outcome_lost`, or one store's outage would exclude the device.
+pub fn verify_witnessed_outcome_reply(
+    task: &Task,
+    known: &Witness,
+    round: RoundNumber,
+    status: u16,
+    body: &[u8],
+) -> Result<(), RequestError> {
+    match verify_outcome_reply(task, known, round, status, body) {
+        Err(RequestError::Problem(problem)) if problem.is_certificate_missing => Err(
+            RequestError::Problem(Problem::new(ErrorCode::OutcomeLost, problem.detail)),
+        ),
+        result => result.map(drop),
+    }
+}
+
 /// Tells an authentic chain that is superseded from an invalid one.
 pub(crate) fn advance_trust(trust: &Trust, chain: &EpochChain) -> Result<Trust, RequestError> {
     trust.advance_to(chain).map_err(|error| match error {

@@ -22,7 +22,7 @@ use crate::result::{
 };
 use crate::{
     Bundle, Client, ClientError, Gap, Progress, RequestError, ResultFiles, RoundResult, Wait,
-    check_round_status, find_unlinked_round, verify_outcome_reply,
+    check_round_status, find_unlinked_round, verify_outcome_reply, verify_witnessed_outcome_reply,
 };
 
 /// How long an aggregator holds a request for a pending outcome. A longer wait would save requests
@@ -181,13 +181,14 @@ impl Client {
         };
         // A cache could hold the outcome of the history that the service has lost.
         let aggregators = self.with_witness(witness.clone());
-        match self
-            .poll_outcome(aggregators, witness, round, Wait::NonBlocking)
-            .await
-        {
+        let parse = |status, body: &[u8]| {
+            let task = &self.get_latest_trust().task;
+            verify_witnessed_outcome_reply(task, witness, round, status, body)
+        };
+        match aggregators.fetch(&build_outcome_path(round), parse).await {
             // Nothing can be compared then, and a refusal would exclude the device for good.
             Err(error) if error.code() == Some(ErrorCode::OutcomeLost) => Ok(()),
-            result => result.map(drop),
+            result => result,
         }
     }
 

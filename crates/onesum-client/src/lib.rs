@@ -43,7 +43,10 @@ pub use device::{
     MemoryDevice, PrivacyBudget, SizeRefusal, TrainingToken, WitnessFile, WitnessStore,
     WitnessUpdate, Witnesses,
 };
-pub use epochs::{Gap, check_round_status, verify_epochs_reply, verify_outcome_reply};
+pub use epochs::{
+    Gap, check_round_status, verify_epochs_reply, verify_outcome_reply,
+    verify_witnessed_outcome_reply,
+};
 pub use error::{AbsenceClaim, ClientError, RequestError, UrlFailure};
 pub use files::{
     FileError, FileLock, hash_model_file, lock_file, read_file, read_key_file, read_receipt_file,

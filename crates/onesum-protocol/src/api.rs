@@ -357,6 +357,9 @@ pub struct Problem {
     /// With `outcome_pending`: whether [`CurrentRound`] has a `confirmation_nonce`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_confirmation: bool,
+    /// With `unavailable`: whether most stores lack the round's certificate, and the others did not answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_certificate_missing: bool,
 }
 
 impl Problem {
@@ -370,6 +373,7 @@ impl Problem {
             retry,
             received_bytes: None,
             needs_confirmation: false,
+            is_certificate_missing: false,
         }
     }
 

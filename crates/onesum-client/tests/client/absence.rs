@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onesum_client::{ClientError, ClientOptions, DeviceStore, Wait};
 use onesum_protocol::RoundNumber;
-use onesum_protocol::api::ErrorCode;
+use onesum_protocol::api::{ErrorCode, Problem};
 use tokio::time::{Instant, sleep};
 
 use crate::epochs::{FIRST_ROUND, expect_gap};
@@ -220,4 +220,29 @@ async fn a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap() 
     recovered.state.lock().results.remove(&PUBLISHED_ROUND);
     assert_eq!(expect_refusal(fetch_result().await), ErrorCode::OutcomeLost);
     expect_gap((client.fetch_outcome(PUBLISHED_ROUND.next(), Wait::NonBlocking)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witnessed_certificate_that_most_stores_lack_excludes_no_device() {
+    for is_certificate_missing in [false, true] {
+        let mock = Mock::new(1);
+        let device = mock.build_device();
+        mock.abort_round();
+        submit_value(&mock, &device, 1).await.unwrap();
+        mock.abort_round();
+        mock.abort_round();
+        let problem = Problem {
+            is_certificate_missing,
+            ..Problem::new(ErrorCode::Unavailable, "")
+        };
+        let reply = Fault::Answer(problem.status, serde_json::to_vec(&problem).unwrap());
+        mock.inject_always("/1/outcome", reply);
+        let result = submit_value(&mock, &device, 2).await;
+        assert_eq!(result.is_ok(), is_certificate_missing, "{result:?}");
+        let client = mock.build_client(1).with_device(device);
+        let result = client
+            .fetch_outcome(RoundNumber::FIRST, Wait::NonBlocking)
+            .await;
+        assert_eq!(result.unwrap_err().code(), Some(ErrorCode::Unavailable));
+    }
 }

@@ -39,6 +39,11 @@ async fn no_absence_is_final_while_a_store_is_down() {
     for (path, _) in &final_replies {
         let reply = fetch_reply(&service, path).await;
         assert!(reply.contains("unavailable"), "{path}: {reply}");
+        let is_certificate_missing = reply.contains(r#""is_certificate_missing":true"#);
+        assert!(
+            is_certificate_missing || !path.ends_with("/outcome"),
+            "{reply}"
+        );
     }
     service.start_nodes().await;
     for (path, expected) in &final_replies {
