@@ -41,7 +41,7 @@ pub struct CheckpointLocation {
 /// What [`CheckpointStore::restore_copies`] requires of a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyCheck {
-    /// The store lists it, which takes one small request.
+    /// Its first byte is readable, which takes one small request. A failed disk may still list it.
     Presence,
     /// Its content has its digest.
     Digest,
@@ -149,12 +149,17 @@ impl CheckpointStore {
         validate_directory(&name.directory)?;
         let mut targets = list_targets(&self.0.get_members(), name, location.holders);
         let copy_count = COPY_COUNT.min(targets.len());
+        // A store whose disk has failed may still read from its cache, so others replace it if they can.
+        let working = Vec::from_iter(targets.iter().filter(|one| !one.is_failing()).cloned());
+        if working.len() >= copy_count {
+            targets = working;
+        }
         // A copy that an earlier repair wrote is at the first store that then took it.
         let mut checks = FanOut::start(targets.clone(), copy_count, hedge_delay, |replica| {
             let name = name.clone();
             async move {
                 match check {
-                    CopyCheck::Presence => replica.check_copy(name).await,
+                    CopyCheck::Presence => replica.get_range(name, 0..1).await.map(drop),
                     CopyCheck::Digest => replica.get(name).await.map(drop),
                 }
             }

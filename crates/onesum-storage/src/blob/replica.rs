@@ -175,7 +175,11 @@ impl Replica {
     }
 
     pub fn is_degraded(&self) -> bool {
-        self.is_slow() || Instant::now() < *self.failing_until.lock()
+        self.is_slow() || self.is_failing()
+    }
+
+    pub fn is_failing(&self) -> bool {
+        Instant::now() < *self.failing_until.lock()
     }
 
     pub fn is_slow(&self) -> bool {

@@ -200,6 +200,25 @@ async fn a_restored_copy_survives_the_loss_of_both_holders_in_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_a_failed_disk_still_lists_or_caches_is_replaced() {
+    for failing_kind in [CallKind::GetBlob, CallKind::PutBlob] {
+        let fixture = Fixture::new(3);
+        let location = fixture.put_checkpoint().await;
+        let faults = &fixture.faults[fixture.list_holders(&location.name).await[0]];
+        faults.inject_always(Fault::FailBefore, move |call| call.kind == failing_kind);
+        fixture.stores.check_backends(|_| true).await;
+        for expected_count in [1, 0] {
+            let result = fixture
+                .checkpoints
+                .restore_copies(&location, Presence)
+                .await;
+            assert_eq!(result, Ok(expected_count), "{failing_kind:?}");
+        }
+        assert_eq!(fixture.list_holders(&location.name).await.len(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_check_of_digests_rewrites_a_corrupt_copy() {
     let fixture = Fixture::new(6);
     let location = fixture.put_checkpoint().await;
