@@ -7,6 +7,7 @@ use std::num::NonZeroU16;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -209,6 +210,10 @@ impl Ledger for Metered<dyn Ledger> {
         self.inner.count_received_bytes()
     }
 
+    fn get_min_round_trip(&self) -> Duration {
+        self.inner.get_min_round_trip()
+    }
+
     async fn maintain(&self) -> Result<(), LedgerError> {
         self.inner.maintain().await
     }
@@ -217,7 +222,6 @@ impl Ledger for Metered<dyn Ledger> {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::time::Duration;
 
     use tokio::time::timeout;
 

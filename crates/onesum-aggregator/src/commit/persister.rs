@@ -118,7 +118,7 @@ impl Persister<'_> {
     }
 
     /// Runs `append`, and returns for how long it may have delayed the reads of the ledger. A slow disk
-    /// delays only the append, and smaller batches would not help it.
+    /// delays only the append, and smaller batches would not help it, nor a distant ledger.
     async fn measure_read_delay<T>(&self, append: impl Future<Output = T>) -> (T, Duration) {
         let Appender { ledger, view, .. } = self.appender;
         // Such a ledger is on this host.
@@ -131,7 +131,13 @@ impl Persister<'_> {
             let age = view.head().map(|head| head.read_at.elapsed());
             max_age = max_age.max(age.unwrap_or_default());
             if let Ok(output) = output {
-                return (output, max_age.min(started_at.elapsed()));
+                // Without any batch, an append takes one round trip, and the view's age reaches two.
+                let round_trip = ledger.get_min_round_trip();
+                let append_delay = started_at.elapsed().saturating_sub(round_trip);
+                return (
+                    output,
+                    append_delay.min(max_age.saturating_sub(2 * round_trip)),
+                );
             }
         }
     }

@@ -203,6 +203,17 @@ impl Cluster {
         (self.selection.borrow()).is_some_and(|selection| selection.probe_time.elapsed() < max_age)
     }
 
+    /// Returns that of the selected member's probes, or zero.
+    pub fn get_min_round_trip(&self) -> Duration {
+        let member_index = self
+            .selection
+            .borrow()
+            .map(|selection| selection.member_index);
+        member_index.map_or(Duration::ZERO, |index| {
+            self.members[index].min_round_trip.get_duration()
+        })
+    }
+
     /// Call it after a timeout: the connection for requests can fail while probes succeed.
     pub fn reset_connections(&self) {
         self.members.iter().for_each(Member::reset_connection);

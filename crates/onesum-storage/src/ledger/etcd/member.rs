@@ -24,6 +24,7 @@ use url::Url;
 use super::PAGE_RECORD_COUNT;
 use super::messages::{RangeRequest, Request, ResponseHeader};
 use super::probe_timeout::ProbeTimeout;
+use super::round_trip::MinRoundTrip;
 use super::traffic::{CountedStream, Traffic};
 use crate::{LedgerError, MAX_TRANSACTION_SIZE};
 
@@ -33,6 +34,7 @@ const MAX_RESPONSE_SIZE: usize = (PAGE_RECORD_COUNT + 1) * MAX_TRANSACTION_SIZE;
 
 pub struct Member {
     pub url: Url,
+    pub min_round_trip: MinRoundTrip,
     endpoint: Endpoint,
     /// Present if and only if the URL's scheme is `https`.
     tls: Option<Arc<rustls::ClientConfig>>,
@@ -71,6 +73,7 @@ impl Member {
         let endpoint = Endpoint::from_shared(url.to_string()).map_err(|_| reject("is invalid"))?;
         Ok(Self {
             url: url.clone(),
+            min_round_trip: MinRoundTrip::default(),
             endpoint,
             tls,
             request_channel: Mutex::default(),
@@ -116,6 +119,7 @@ impl Member {
         };
         let header = response?.header;
         self.probe_timeout.record_latency(start_time.elapsed());
+        self.min_round_trip.record_latency(start_time.elapsed());
         Ok(header)
     }
 
