@@ -17,6 +17,9 @@ use crate::request_error::{RequestResult, StorageBudget};
 /// A view older than this turns uploads away. It outlasts an etcd election.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
 
+/// The same for a ledger that answers reads, but fails the writes of the round's clock.
+const MAX_WRITE_OUTAGE: Duration = MAX_VIEW_AGE;
+
 pub(crate) struct Readiness {
     pub lifecycle: Arc<Lifecycle>,
     pub view: Arc<LedgerView>,
@@ -57,6 +60,15 @@ impl Readiness {
     }
 
     pub fn check_readiness(&self) -> Result<(), Unready> {
+        self.check_clock_preconditions()?;
+        if self.view.measure_write_outage() > MAX_WRITE_OUTAGE {
+            return Err(Unready::StorageFailing);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_readiness`], but ignores failed writes of the clock, which only another one clears.
+    pub fn check_clock_preconditions(&self) -> Result<(), Unready> {
         if self.lifecycle.draining.is_cancelled() {
             return Err(Unready::Draining);
         }

@@ -34,6 +34,8 @@ pub(crate) struct LedgerView {
     read_request: watch::Sender<Option<Instant>>,
     /// The latest failure of such a read.
     read_failure: watch::Sender<Option<LedgerError>>,
+    /// The version of the latest clock record that this process failed to replace, and when it first tried.
+    clock_failure: Mutex<Option<(Version, Instant)>>,
 }
 
 impl LedgerView {
@@ -46,6 +48,7 @@ impl LedgerView {
             version: Default::default(),
             read_request: Default::default(),
             read_failure: Default::default(),
+            clock_failure: Default::default(),
         }
     }
 
@@ -97,6 +100,21 @@ impl LedgerView {
 
     pub fn is_round_open(&self, round: RoundNumber) -> bool {
         self.head().is_some_and(|head| head.open_round() == round)
+    }
+
+    /// Notes that a write, which began at `started_at`, failed to replace the clock of `head`.
+    pub fn record_clock_failure(&self, head: &Head, started_at: Instant) {
+        let mut failure = self.clock_failure.lock();
+        failure.take_if(|(version, _)| *version != head.clock.version);
+        failure.get_or_insert((head.clock.version, started_at));
+    }
+
+    /// Returns for how long this process has failed to write the clock, and no other has written it.
+    pub fn measure_write_outage(&self) -> Duration {
+        let latest_version = self.head().map(|head| head.clock.version);
+        (self.clock_failure.lock())
+            .filter(|&(version, _)| Some(version) == latest_version)
+            .map_or(Duration::ZERO, |(_, started_at)| started_at.elapsed())
     }
 
     /// Returns the log of a round that has opened and has no outcome.

@@ -124,6 +124,25 @@ async fn a_store_outage_stops_the_clock_and_keeps_the_staged_upload() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn idle_nodes_are_unready_while_the_ledger_takes_no_write() {
+    let cluster = Cluster::new(2);
+    let nodes = [cluster.start_node().await, cluster.start_node().await];
+    let [first_outage, second_outage] = nodes.each_ref().map(|node| {
+        (node.faults).inject_always(Fault::FailBefore, |call| call.kind == CallKind::Commit)
+    });
+    for node in &nodes {
+        let problem = wait_for_value(async || node.get("/readyz").await.err()).await;
+        assert_eq!(problem.code, ErrorCode::Unavailable);
+    }
+    first_outage.release().await;
+    second_outage.release().await;
+    for node in &nodes {
+        wait_for_value(async || node.get("/readyz").await.ok()).await;
+        cluster.fill_round(node, 1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rounds_take_uploads_while_finalization_fails_and_finalize_in_order() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;

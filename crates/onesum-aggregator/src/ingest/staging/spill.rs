@@ -4,8 +4,8 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -18,9 +18,18 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct SpillFile {
     file: File,
+    directory: PathBuf,
+    /// That of `directory` when `file` was created.
+    mount: Mount,
     allocation: Mutex<Allocation>,
     /// The count of pending calls, and when the first began or the last returned.
     calls: Mutex<(usize, Instant)>,
+}
+
+/// The file system of a directory.
+struct Mount {
+    device_number: u64,
+    is_mount_point: bool,
 }
 
 /// The index of a chunk in the file.
@@ -42,6 +51,8 @@ impl SpillFile {
         std::fs::create_dir_all(directory)?;
         Ok(Self {
             file: tempfile::tempfile_in(directory)?,
+            directory: directory.to_owned(),
+            mount: read_mount(directory)?,
             allocation: Mutex::default(),
             calls: Mutex::new((0, Instant::now())),
         })
@@ -100,6 +111,15 @@ impl SpillFile {
             || self.allocation.lock().has_io_error
     }
 
+    /// Whether another file system now holds the directory. The one below an unmounted disk does not
+    /// count. This blocks.
+    pub fn is_disk_replaced(&self) -> bool {
+        read_mount(&self.directory).is_ok_and(|mount| {
+            mount.device_number != self.mount.device_number
+                && (mount.is_mount_point || !self.mount.is_mount_point)
+        })
+    }
+
     pub fn free(&self, index: SpillIndex) {
         self.allocation.lock().free_indexes.push(index);
     }
@@ -138,6 +158,14 @@ impl SpillFile {
             SpillIndex(allocation.chunk_count - 1)
         })
     }
+}
+
+fn read_mount(directory: &Path) -> io::Result<Mount> {
+    let device_number = directory.metadata()?.dev();
+    Ok(Mount {
+        device_number,
+        is_mount_point: directory.join("..").metadata()?.dev() != device_number,
+    })
 }
 
 impl SpillIndex {

@@ -1,5 +1,6 @@
 //! Tells whether the disk of the spill file works, and notices when it works again.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +19,21 @@ impl Staging {
         self.pool.spill_file.is_broken() || self.slot_count() == 0
     }
 
-    /// Repeats the spill file's failed writes until they succeed. It never returns.
+    /// Repeats the spill file's failed writes until they succeed.
+    ///
+    /// Fails once a broken disk has been replaced. The file and its bodies are then lost, and a confined
+    /// process may create no other, so the node must restart.
     pub async fn run_spill_probe(&self, failures: &FailureLog) -> Result<()> {
         loop {
             sleep(PROBE_INTERVAL).await;
+            let pool = Arc::clone(&self.pool);
+            if pool.spill_file.is_broken()
+                && run_blocking(move || pool.spill_file.is_disk_replaced()).await
+            {
+                return Err(AggregatorError::Staging(io::Error::other(
+                    "the disk of staging.spill_directory was replaced; restart the process so that it uses the new one",
+                )));
+            }
             if self.pool.spill_file.find_chunk_limit().is_none() {
                 continue;
             }
