@@ -23,7 +23,7 @@ Each connection now has its own.
 | A batch limit from the append's duration | A slow disk at etcd would then get small batches, which only lowers its throughput |
 
 **Cost.** If only the connection for requests is lost and probes still succeed, a call fails 0.27 s later for each entry of a pending batch. On a saturated link, readiness still comes and goes.
-A round trip of over 0.75 s also looks like saturation. At 1.6 s, a model-run test got 8 receipts a second from a node, against 20 to 33 without the limit. No fix was tried.
+A long round trip [first looked like saturation too](bug-high-latency-shrinks-batches.md).
 
 **Tests.** `reproductions/service/slow-ledger-link.py`, `a_commit_on_a_slow_link_is_not_abandoned` with a commit of 10 s instead of 4 s, `a_batch_whose_reply_was_lost_is_not_sent_again`,
 `a_call_counts_only_the_traffic_that_is_ahead_of_it_on_its_own_connection` and

@@ -1,11 +1,20 @@
-# With very slow replicas, admitted uploads wait over 3 s (open)
+# With very slow replicas, admitted uploads waited over 3 s
 
-**Found** by the simulation, after [validation took two queries](bug-lying-replica-aborts-round.md). At 133 ms a query, 3 of 29 `overload` seeds wait 3.4 to 5.1 s for a receipt. They passed before.
-The profile now injects half of that slowdown. `QUERIES_PER_UPLOAD = 1` in `plan/overload.rs` restores it, and should be restored with the fix.
+**Found** by the simulation, after [validation took two queries](bug-lying-replica-aborts-round.md). At 133 ms a query, the replicas validate 15 uploads a second, or 11 if one has given a wrong reply.
+The `overload` profile was then changed to half of that slowdown, which weakened a fault test. It is restored, and 5 of its first 29 seeds failed with waits of 3.2 to 4.5 s.
 
-**Cause.** A node then validates 8 to 15 uploads a second, so even its minimum window of 16 is late. `Target` takes a late verdict among at most 32 uploads for base latency, and reopens the window to its peak.
-In one seed, the first burst at one node also delayed the other nodes' queries.
+| Cause | Fix |
+|---|---|
+| `Target` took a late verdict among few uploads for base latency, and reopened the window | The wait behind other validations is no base latency. An outage of the replicas and the round trips to them still are. |
+| One node kept 16 queries at the replicas, and each query of another node waited 1.5 s behind them | Each queued reply lowers a node's limit, down to 4 |
+| A slow upload that was admitted early became complete behind the whole backlog | Queries that have waited 2.5 s alternate with the others |
+| Hedges displaced other queries, and left each replica that they overtook idle for 5 s | While replies queue, a hedge waits 1.5 s, and any reply ends its replica's cooldown |
+| The minimum window of 16 was late by itself | It is 4 while verdicts are late because of that queue |
 
-**Attempts.** Sending an upload's two queries at once left 4 seeds failing, and was dropped. Next, exclude from base latency a verdict that mostly waited for validation. That was not run.
+**Wrong guesses.** The first cause was taken for the only one, but its fix alone passed one of the five seeds. Ending the cooldown, without the lower limit, passed no more.
+Sending an upload's two queries at once left four seeds failing. A lowest limit of 8 or 16 queries was no better than 4.
 
-**Test.** `a_node_that_validates_8_uploads_a_second_gives_each_receipt_within_3_seconds`, an expected failure.
+**Cost.** While the others have queues, a hung replica delays a query by 1.5 s instead of 0.25 s. A backlog that is already late shares the replicas with later uploads.
+
+**Tests.** The `overload` seeds; `a_node_that_validates_8_uploads_a_second_gives_each_receipt_within_3_seconds`, which was an expected failure; `a_node_that_validates_4_uploads_a_second_admits_fewer_than_16`;
+`one_clients_backlog_does_not_queue_at_slow_replicas` and `a_late_backlog_does_not_make_a_later_upload_late`.

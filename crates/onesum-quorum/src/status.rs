@@ -10,7 +10,7 @@ use onesum_protocol::{
     Certificate, Digest, EnclaveIdentity, Outcome, QUORUM_SIZE, RoundNumber, Signed,
     generate_secret,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::gather::require_replica;
 use crate::quorum::list_replicas;
@@ -188,7 +188,9 @@ impl Quorum {
 
     /// Brings a replica up to the latest known outcome, and returns its status.
     async fn update_replica(&self, replica_index: u8) -> Result<Status, ReplicaError> {
+        let sent_at = Instant::now();
         let status = self.fetch_current_status(replica_index).await?;
+        (self.0.query_balancer).record_round_trip(replica_index, sent_at.elapsed());
         if !(self.send_last_outcome(replica_index, status.next_round())).await? {
             return Ok(status);
         }

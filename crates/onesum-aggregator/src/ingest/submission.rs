@@ -262,17 +262,19 @@ impl Submissions {
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
         let CompleteUpload { body, received } = upload;
         let losses = Arc::clone(&self.losses);
+        let validation = Arc::clone(&self.validation);
         let task = tokio::spawn(async move {
             tokio::select! {
-                            biased;
-                            verdict = check.finish(received) => {
-                                queue.push(pending, verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _));
-                            }
-                            _ = view.wait_for(|head| head.open_round() > round) => {
-            window_guard.abandon_upload();
-            pending.reply.settle();
+                biased;
+                verdict = check.finish(received) => {
+                    window_guard.record_validation(validation.estimate_min_duration());
+                    queue.push(pending, verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _));
+                }
+                _ = view.wait_for(|head| head.open_round() > round) => {
+                    window_guard.abandon_upload();
+                    pending.reply.settle();
+                }
             }
-                        }
             let result = done.await.inspect_err(|_| losses.record_loss());
             drop((guard, window_guard));
             result
@@ -329,10 +331,10 @@ impl Submissions {
         cause: impl ToString,
     ) -> RequestError {
         self.losses.record_loss();
-        // The other half is for the upload.
+        // The client's jitter may double the delay, and the other half is for the upload.
         let remaining_ms =
             (self.view.head()).map_or(0, |head| self.timer.estimate_remaining_ms(&head));
-        let max_delay = Duration::from_millis(remaining_ms / 2);
+        let max_delay = Duration::from_millis(remaining_ms / 4);
         let delay = match self.staging.is_next_for_slot(round, device_id) {
             true => Duration::ZERO,
             false => self.admission.schedule_retry(max_delay),

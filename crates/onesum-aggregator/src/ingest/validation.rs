@@ -4,6 +4,7 @@
 //! challenge, and no verdict rests on one reply.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use onesum_crypto::{Header, InvalidUpload, ProvenUpload, ReceivedUpload, Validator};
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
@@ -80,6 +81,11 @@ impl Validation {
             entry,
             query: SharedQuery::default(),
         }
+    }
+
+    /// Estimates how long a valid upload's queries take if no others are ahead of them.
+    pub fn estimate_min_duration(&self) -> Duration {
+        self.quorum.estimate_round_trip() * REQUIRED_PASS_COUNT as u32
     }
 
     /// All nodes derive the same challenges, so that a replica prepares for only one per round.

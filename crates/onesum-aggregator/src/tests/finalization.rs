@@ -1,12 +1,18 @@
 //! The addition of many checkpoints by ranges, and the copies that finalization needs.
 
+use std::time::Duration;
+
 use onesum_protocol::{RoundNumber, api};
 use onesum_storage::Backend;
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{apply_timeout, wait_for_value};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use super::harness::{Cluster, Phone, TestNode, crash, is_outcome_write};
+use crate::Aggregator;
 use crate::blobs::locate_checkpoint;
+use crate::ledger::Duty;
 
 /// Returns a leader without a checkpoint, five nodes with one each, and the members.
 async fn fill_round_at_five_nodes(cluster: &Cluster) -> (TestNode, Vec<TestNode>, Vec<Phone>) {
@@ -103,4 +109,28 @@ async fn a_node_proves_inclusion_without_reading_the_member_list() {
     cluster.fetch_outcome(&node, RoundNumber::FIRST).await;
     let path = api::build_proof_path(RoundNumber::FIRST, phones[0].device.id());
     node.get(&path).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_finalizer_renews_its_lease_again_once_a_stage_ends() {
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    let node = Aggregator::new(cluster.settings.clone(), cluster.open_dependencies(&faults));
+    let _tasks = JoinSet::from_iter(node.unwrap().tasks);
+    let list_write = faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
+    });
+    let _outcome_write = faults.inject_always(Fault::BlockBefore, is_outcome_write);
+    cluster.wait_for_announcement(RoundNumber::FIRST).await;
+    cluster.close_round().await;
+    list_write.wait_until_triggered().await;
+
+    let read_lease_version_after = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.read_head().await.leases[&Duty::Finalize].version
+    };
+    // The close changed the holder, so the stall timeout is 6 s. The write times out after 10 s.
+    let stalled_version = read_lease_version_after(7_000).await;
+    assert_eq!(read_lease_version_after(1_200).await, stalled_version);
+    list_write.release().await;
+    assert!(read_lease_version_after(1_200).await > stalled_version);
 }

@@ -85,26 +85,3 @@ async fn accepted_uploads_do_not_wrap_the_sum_of_an_earlier_task_without_a_norm_
         "known issue: the verified sum has wrapped"
     );
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a slow node admits more than it can finish")]
-async fn a_node_that_validates_8_uploads_a_second_gives_each_receipt_within_3_seconds() {
-    use tokio::time::{Duration, Instant, advance};
-
-    let admission = std::sync::Arc::new(crate::ingest::Admission::new(234_000));
-    let add_upload = || (Instant::now(), admission.track_verdict(Duration::ZERO));
-    let mut queue = std::collections::VecDeque::from_iter((0..80).map(|_| add_upload()));
-    for verdict_index in 0..400 {
-        advance(Duration::from_millis(125)).await;
-        let wait = queue.pop_front().unwrap().0.elapsed();
-        // The first burst shows the node its capacity.
-        assert!(
-            verdict_index < 80 || wait <= Duration::from_secs(3),
-            "known issue: a slow node admits more than it can finish, and an upload waited {wait:?}"
-        );
-        // The other uploads arrive after 4 s, as in the simulation's `overload` profile.
-        while verdict_index >= 32 && queue.len() < admission.compute_window_size() {
-            queue.push_back(add_upload());
-        }
-    }
-}

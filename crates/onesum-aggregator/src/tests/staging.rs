@@ -199,5 +199,9 @@ async fn a_refused_device_is_told_to_retry_before_the_deadline() {
         .unwrap();
     let problem: api::Problem = refusal.json().await.unwrap();
     assert_eq!(problem.code, api::ErrorCode::Overloaded);
-    assert!(seconds <= 12, "Retry-After is {seconds} s, with 25 s left");
+    // The client waits up to twice as long.
+    assert!(
+        2 * seconds <= 12,
+        "Retry-After is {seconds} s, with 25 s left"
+    );
 }

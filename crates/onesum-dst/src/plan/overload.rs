@@ -11,7 +11,6 @@ use crate::processor::Work;
 
 /// The uploads per second that the slow hosts can take.
 const CAPACITY: u32 = 30;
-const QUERIES_PER_UPLOAD: u32 = 2;
 /// These start at once. Their late verdicts show the node its capacity.
 const FIRST_PHONE_COUNT: usize = 80;
 /// The time after the prefix at which the others begin to arrive, at three times [`CAPACITY`].
@@ -25,7 +24,7 @@ impl Planner {
             true => (vec![Host::Aggregator(0)], Work::Upload.get_cost()),
             false => (
                 list_replicas(),
-                Work::Query.get_cost() * QUERIES_PER_UPLOAD / REPLICA_COUNT as u32,
+                Work::Query.get_cost() / REPLICA_COUNT as u32,
             ),
         };
         let slowdown = (cost * CAPACITY).as_secs_f64().recip() as u32;

@@ -135,7 +135,7 @@ async fn hedges_to_overloaded_replicas_have_one_budget_at_any_node_count() {
     for aggregator_count in [1, 48, 128] {
         let (enclave, _, round) = start_round().await;
         let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
-        let links = counts.wrap_links(&enclave, &query).await;
+        let links = counts.wrap_links(&enclave, &query, SERVICE_TIME).await;
         let connect = |_| Quorum::with_links(enclave.fixture.trust.clone(), links.clone());
         let quorums = Vec::from_iter((0..aggregator_count).map(connect));
         let send_queries = async |query_count| {
@@ -170,12 +170,50 @@ async fn hedges_to_overloaded_replicas_have_one_budget_at_any_node_count() {
 async fn abandoned_queries_are_withdrawn_from_the_replicas() {
     let (enclave, _, round) = start_round().await;
     let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
-    let links = counts.wrap_links(&enclave, &query).await;
+    let links = counts.wrap_links(&enclave, &query, SERVICE_TIME).await;
     let quorum = Quorum::with_links(enclave.fixture.trust.clone(), links);
     let queries = join_all((0..32).map(|_| quorum.fetch_validation_reply(|_| &query, &[])));
     assert!(timeout(SERVICE_TIME / 2, queries).await.is_err());
     sleep(Duration::from_secs(10)).await;
     assert_eq!(counts.served.load(Ordering::Relaxed), 4);
+}
+
+/// Sends the queries of 100 uploads to replicas that validate 15 a second, and 4 s later those of one more.
+/// Returns how long that one and the whole backlog take.
+async fn measure_waits_behind_backlog(is_same_client: bool) -> (Duration, Duration) {
+    let (enclave, _, round) = start_round().await;
+    let (query, counts) = (build_first_query(&enclave, &round), CallCounts::default());
+    let links = counts
+        .wrap_links(&enclave, &query, Duration::from_millis(133))
+        .await;
+    let quorums =
+        [(); 2].map(|()| Quorum::with_links(enclave.fixture.trust.clone(), links.clone()));
+    let measure_wait = async |quorum: &Quorum, delay_seconds, upload_count| {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        let started_at = Instant::now();
+        let pairs = (0..upload_count).map(|_| quorum.fetch_validation_reply_pair(|_| &query));
+        assert!(join_all(pairs).await.iter().all(Result::is_ok));
+        started_at.elapsed()
+    };
+    let later_upload = measure_wait(&quorums[usize::from(is_same_client)], 4, 1);
+    join(later_upload, measure_wait(&quorums[1], 0, 100)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_clients_backlog_does_not_queue_at_slow_replicas() {
+    let (wait, backlog_time) = measure_waits_behind_backlog(false).await;
+    assert!(wait < Duration::from_secs(1), "{wait:?}");
+    // The queries alone take 6.7 s.
+    assert!(
+        backlog_time < Duration::from_millis(7_200),
+        "{backlog_time:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_backlog_does_not_make_a_later_upload_late() {
+    let (wait, _) = measure_waits_behind_backlog(true).await;
+    assert!(wait < Duration::from_millis(1_500), "{wait:?}");
 }
 
 const SERVICE_TIME: Duration = Duration::from_millis(4);
@@ -193,8 +231,9 @@ impl CallCounts {
         &self,
         enclave: &TestReplicas,
         query: &ValidationQuery,
+        service_time: Duration,
     ) -> [Arc<dyn ReplicaLink>; 4] {
-        struct SerialLink(Arc<Mutex<LinkReply>>, CallCounts);
+        struct SerialLink(Arc<Mutex<LinkReply>>, CallCounts, Duration);
 
         #[async_trait]
         impl ReplicaLink for SerialLink {
@@ -203,7 +242,7 @@ impl CallCounts {
                 let reply = Arc::clone(&self.0).lock_owned().await;
                 self.1.served.fetch_add(1, Ordering::Relaxed);
                 // As in an enclave, an answer that has started cannot be cancelled.
-                let answer = tokio::spawn(sleep(SERVICE_TIME).map(move |()| reply.clone()));
+                let answer = tokio::spawn(sleep(self.2).map(move |()| reply.clone()));
                 Ok(answer.await.unwrap())
             }
         }
@@ -214,7 +253,11 @@ impl CallCounts {
             .await
             .unwrap();
         std::array::from_fn(|_| {
-            Arc::new(SerialLink(Arc::new(reply.clone().into()), self.clone())) as _
+            Arc::new(SerialLink(
+                Arc::new(reply.clone().into()),
+                self.clone(),
+                service_time,
+            )) as _
         })
     }
 }

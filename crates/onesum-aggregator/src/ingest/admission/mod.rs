@@ -114,6 +114,11 @@ impl Admission {
 }
 
 impl WindowGuard {
+    /// Notes that a complete upload's validation has ended, which takes `min_duration` at idle replicas.
+    pub fn record_validation(&self, min_duration: Duration) {
+        (self.admission.window.lock()).record_validation(self.id, min_duration);
+    }
+
     /// Removes a complete upload whose round closed during its validation. It counts as no verdict.
     pub fn abandon_upload(&self) {
         self.admission.window.lock().abandon_upload(self.id);

@@ -15,7 +15,7 @@ const LATE_FACTOR: f64 = 1.25;
 const BASE_LATENCY_FACTOR: u32 = 3;
 /// A sample expires after this time. Behind a standing queue, nothing else would lower the target.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
-/// So few uploads explain no late verdict.
+/// So few uploads explain no late verdict, unless they queue at the replicas.
 const MAX_UNQUEUED_COUNT: usize = 32;
 
 #[derive(Default)]
@@ -45,9 +45,16 @@ impl Target {
         latency > self.get_duration().mul_f64(LATE_FACTOR)
     }
 
-    /// Records a verdict, during whose `latency` there were `upload_count` complete uploads. If it
-    /// raises the target, returns the most uploads of a recent verdict.
-    pub fn record_verdict(&mut self, latency: Duration, upload_count: usize) -> Option<usize> {
+    /// Records a verdict, during whose `latency` there were `upload_count` complete uploads. They are
+    /// known to have caused `queue_time` of it. If it raises the target, returns the most uploads of a
+    /// recent verdict.
+    pub fn record_verdict(
+        &mut self,
+        latency: Duration,
+        queue_time: Duration,
+        upload_count: usize,
+    ) -> Option<usize> {
+        let latency = latency.saturating_sub(queue_time);
         let sample = Sample {
             latency,
             upload_count,

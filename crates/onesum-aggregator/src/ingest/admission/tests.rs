@@ -88,7 +88,8 @@ impl Node {
             }
             let valid_count = count_events(self.validation_rate, step_index);
             let valid = (self.validating).drain(..valid_count.min(self.validating.len()));
-            self.queued.extend(valid);
+            let record_validation = |(_, guard): &(_, WindowGuard)| guard.record_validation(STEP);
+            self.queued.extend(valid.inspect(record_validation));
             if self.commit_started_at.elapsed().as_secs_f64() >= self.commit_seconds {
                 latencies.extend(self.committing.drain(..).map(|(start, _)| now - start));
                 self.committing = std::mem::take(&mut self.queued);
@@ -396,4 +397,63 @@ async fn a_late_verdict_after_the_close_is_explained_by_the_discarded_queue() {
     uploads[20..].iter().for_each(WindowGuard::abandon_upload);
     uploads.clear();
     assert_eq!(admission.compute_window_size(), MIN_WINDOW_SIZE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_validates_8_uploads_a_second_gives_each_receipt_within_3_seconds() {
+    assert_short_waits_at_slow_replicas(Duration::from_millis(125)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_validates_4_uploads_a_second_admits_fewer_than_16() {
+    assert_short_waits_at_slow_replicas(Duration::from_millis(250)).await;
+}
+
+async fn assert_short_waits_at_slow_replicas(validation_interval: Duration) {
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let add_upload = || (Instant::now(), admission.track_verdict(Duration::ZERO));
+    let mut queue = VecDeque::from_iter((0..80).map(|_| add_upload()));
+    for verdict_index in 0..400 {
+        advance(validation_interval).await;
+        let wait = queue.pop_front().unwrap().0.elapsed();
+        // The first burst shows the node its capacity.
+        assert!(
+            verdict_index < 80 || wait <= Duration::from_secs(3),
+            "an upload waited {wait:?}"
+        );
+        // The other uploads arrive after 4 s, as in the simulation's `overload` profile.
+        while verdict_index >= 32 && queue.len() < admission.compute_window_size() {
+            queue.push_back(add_upload());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_replicas_under_light_load_does_not_hold_back_a_later_ramp() {
+    let mut node = Node::new(0.01);
+    for (validation_rate, seconds) in [(400.0, 10), (0.0, 3), (400.0, 10)] {
+        node.validation_rate = validation_rate;
+        node.run(seconds).await;
+    }
+    node.offered_rate = 350.0;
+    assert_eq!(node.run(10).await.refused_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_trips_to_distant_replicas_do_not_limit_the_window() {
+    const VALIDATION_TIME: Duration = Duration::from_secs(3);
+    let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
+    let mut uploads = VecDeque::new();
+    for _ in 0..6_000 {
+        if uploads.len() < admission.compute_window_size() {
+            uploads.push_back((Instant::now(), admission.track_verdict(STEP)));
+        }
+        advance(STEP).await;
+        if let Some((_, guard)) =
+            uploads.pop_front_if(|(time, _)| time.elapsed() >= VALIDATION_TIME)
+        {
+            guard.record_validation(VALIDATION_TIME);
+        }
+    }
+    assert!(admission.compute_window_size() >= 300);
 }

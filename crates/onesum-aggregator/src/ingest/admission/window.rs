@@ -4,12 +4,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use onesum_protocol::REPLICA_COUNT;
 use tokio::time::Instant;
 
 use super::target::Target;
 
-/// A node with fewer uploads refuses none.
+/// A node with fewer uploads refuses none, unless even those queue at the replicas.
 pub(crate) const MIN_WINDOW_SIZE: usize = 16;
+/// The minimum in that case. It still gives each replica a query.
+const MIN_QUEUED_WINDOW_SIZE: usize = REPLICA_COUNT;
 /// What a starting node is assumed to finish within the target time, as uploads and as their bytes.
 const INITIAL_CAPACITY: usize = 300;
 const INITIAL_CAPACITY_BYTES: usize = 1 << 30;
@@ -25,6 +28,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// A validation takes one round trip, so one that has lasted this long has waited behind others.
 const MIN_QUEUED_VALIDATION_TIME: Duration = Duration::from_millis(250);
+
+/// A longer time without the end of any validation is an outage of the replicas, not a queue.
+const MAX_VALIDATION_GAP: Duration = Duration::from_secs(1);
 
 /// Ids ascend with time.
 pub(super) type UploadId = u64;
@@ -44,6 +50,9 @@ pub(super) struct Window {
     last_late_verdict: Option<(PendingUpload, Instant)>,
     verdict_count: usize,
     abandoned_count: usize,
+    last_validation_at: Instant,
+    /// The sum of the gaps between two validations that were at most [`MAX_VALIDATION_GAP`].
+    busy_time: Duration,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
@@ -54,6 +63,9 @@ struct PendingUpload {
     completed_at: Instant,
     earlier_verdict_count: usize,
     earlier_abandoned_count: usize,
+    earlier_busy_time: Duration,
+    /// The wait behind other uploads' validations, once its own has ended.
+    queue_time: Option<Duration>,
 }
 
 impl Window {
@@ -61,7 +73,8 @@ impl Window {
         Self {
             target: Target::default(),
             arrival_weight: (ARRIVAL_BYTES / upload_size as f64).min(1.0),
-            capacity: INITIAL_CAPACITY.min(INITIAL_CAPACITY_BYTES / upload_size),
+            capacity: (INITIAL_CAPACITY_BYTES / upload_size)
+                .clamp(MIN_WINDOW_SIZE, INITIAL_CAPACITY),
             arrival_times: BTreeMap::new(),
             pending: BTreeMap::new(),
             verdict_times: VecDeque::new(),
@@ -69,6 +82,8 @@ impl Window {
             last_late_verdict: None,
             verdict_count: 0,
             abandoned_count: 0,
+            last_validation_at: Instant::now(),
+            busy_time: Duration::ZERO,
             next_id: 0,
             last_retry_at: Instant::now(),
         }
@@ -80,10 +95,9 @@ impl Window {
             .is_some_and(|(_, oldest)| self.target.is_late(oldest.completed_at.elapsed()));
         match is_stalled {
             // New uploads compete with the late ones for the CPU, so a whole window would double their wait.
-            true => self.count_recent_verdicts() / 2,
+            true => (self.count_recent_verdicts() / 2).max(self.capacity.min(MIN_WINDOW_SIZE)),
             false => self.capacity,
         }
-        .max(MIN_WINDOW_SIZE)
     }
 
     pub fn is_full(&mut self) -> bool {
@@ -109,14 +123,31 @@ impl Window {
             completed_at: Instant::now(),
             earlier_verdict_count: self.verdict_count,
             earlier_abandoned_count: self.abandoned_count,
+            earlier_busy_time: self.busy_time,
+            queue_time: None,
         };
         self.pending.insert(self.next_id, upload);
         self.next_id
     }
 
+    /// Only the first call for an upload counts.
+    pub fn record_validation(&mut self, id: UploadId, min_duration: Duration) {
+        let Some(upload) = (self.pending.get_mut(&id)).filter(|upload| upload.queue_time.is_none())
+        else {
+            return;
+        };
+        let gap = std::mem::replace(&mut self.last_validation_at, Instant::now()).elapsed();
+        if gap <= MAX_VALIDATION_GAP {
+            self.busy_time += gap;
+        }
+        let wait = (self.busy_time - upload.earlier_busy_time).min(upload.completed_at.elapsed());
+        upload.queue_time = Some(wait.saturating_sub(min_duration));
+    }
+
     /// Removes an arrival, or a complete upload that has its verdict.
     pub fn remove_upload(&mut self, id: UploadId) {
         self.arrival_times.remove(&id);
+        self.record_validation(id, Duration::ZERO);
         let Some(upload) = self.pending.remove(&id) else {
             return;
         };
@@ -125,7 +156,11 @@ impl Window {
         let upload_count = self.pending.len()
             + (self.verdict_count - upload.earlier_verdict_count)
             + (self.abandoned_count - upload.earlier_abandoned_count);
-        if let Some(peak_count) = self.target.record_verdict(latency, upload_count) {
+        let queue_time = upload.queue_time.unwrap_or_default();
+        if let Some(peak_count) = self
+            .target
+            .record_verdict(latency, queue_time, upload_count)
+        {
             // The window shrank without need.
             self.capacity = self.capacity.max(peak_count);
         }
@@ -145,6 +180,10 @@ impl Window {
         {
             capacity = capacity.min(self.measure_capacity_since(late_upload));
         }
+        capacity = capacity.max(match queue_time > latency / 4 {
+            true => MIN_QUEUED_WINDOW_SIZE,
+            false => MIN_WINDOW_SIZE,
+        });
         if is_late || capacity > self.capacity {
             self.capacity = capacity;
         }
@@ -158,9 +197,8 @@ impl Window {
         };
         self.abandoned_count += 1;
         let wait = upload.completed_at.elapsed();
-        let capacity = self.measure_capacity_since(upload);
-        if wait >= MIN_QUEUED_VALIDATION_TIME && self.pending.len() > capacity.max(MIN_WINDOW_SIZE)
-        {
+        let capacity = self.measure_capacity_since(upload).max(MIN_WINDOW_SIZE);
+        if wait >= MIN_QUEUED_VALIDATION_TIME && self.pending.len() > capacity {
             self.capacity = self.capacity.min(capacity);
         }
     }
