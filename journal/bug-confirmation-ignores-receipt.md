@@ -17,7 +17,7 @@ During a wait the aggregator looks it up before the request counts. If its round
 | No check of a round with an outcome | A snapshot with the outcome has every receipt of that round. The check would load up to 480 member lists just after a power loss. |
 | A failure to store the receipt is ignored | An error would hide that the update is saved |
 
-**Tests.** `rebooted_snapshot_halts_once_a_device_with_a_lost_receipt_polls` on real processes, the aggregator's `lost_receipts.rs`, and the mobile binding's `confirmation.rs`.
+**Tests.** `rebooted_snapshot_halts_once_a_device_with_a_lost_receipt_polls` on real processes, the aggregator's `lost_receipts.rs`, and the mobile binding's `confirmation.rs`. Each fails without its part of the fix.
 
 **Cost.** One more write of the device file for each submission, and its version 6. 275 bytes for each upload. A witness of a later round names its device.
 An app of an earlier build presents no receipt, and still counts: see [what remains](bug-memory-image-publishes-twice.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 256 scans instead of one.
 
-**Test.** `no_read_covers_more_than_one_shard` in the aggregator's `tests/revocation_model.rs`.
+**Test.** `no_read_covers_more_than_one_shard` in the aggregator's `tests/revocation_model.rs`. It fails without the fix.

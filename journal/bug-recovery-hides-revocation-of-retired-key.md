@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_retired_receipt_key_and_a_recovery_hide_no_lost_revocation` in the aggregator's `tests/revocation_model.rs`.
+**Test.** `a_retired_receipt_key_and_a_recovery_hide_no_lost_revocation` in the aggregator's `tests/revocation_model.rs`. It fails without the fix.
