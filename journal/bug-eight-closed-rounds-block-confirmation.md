@@ -1,9 +1,13 @@
-# After eight closed rounds, no device can confirm a reboot
+# After eight closed rounds, no device could confirm a reboot
 
-**Found** by a model's reading of [the devices' confirmation](bug-power-loss-stalls-live-fleet.md), and reproduced in the aggregator's tests. It is open, and no fix has been tried.
+**Found** by a model's reading of [confirmations](bug-power-loss-stalls-live-fleet.md).
 
-**Cause.** The nonce comes with the open round, and the enclave announces only eight rounds without an outcome. If all eight had closed before the reboot, no round is open. The results then wait for `onesum confirm`.
+**Cause.** Replicas announce eight rounds past their last outcome. With all of those closed, the open round had no announcement. So every node was unready, and served no nonce.
 
-**Fix to try.** Serve the nonce and the latest outcome in a reply of their own, which needs no announcement.
+**Fix.** During a wait, such a node is ready, and presents the last announced round with no time left. Its clock stays stopped.
+A separate request for the nonce was rejected: a load balancer sends nothing to an unready node, and apps of an earlier build would not make it.
+Keeping the eighth round open at all times would have changed every backlog, to help a rare one.
 
-**Test.** The expected failure `devices_can_confirm_a_reboot_after_every_announced_round_has_closed`.
+**Test.** `devices_can_confirm_a_reboot_after_every_announced_round_has_closed`.
+
+**Cost.** A `submit` in that state waits for the next round, instead of failing after its retry timeout.

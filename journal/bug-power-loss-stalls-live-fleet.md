@@ -27,4 +27,4 @@ Each fails or hangs without its part of the fix.
 **Cost.** Up to three more requests for each check-in during a wait, and up to 16 bytes per device and node in the ledger.
 A confirmation names its device, and a hostile server can ask for one at any time. It so learns the address of a device that is not selected.
 
-If eight closed rounds lacked an outcome before the reboot, no round is open, so there is nothing to compare. That task still needs `onesum confirm`.
+It missed [eight closed rounds](bug-eight-closed-rounds-block-confirmation.md), [a mixed fleet](bug-mixed-fleet-never-ends-wait.md) and [lost receipts](bug-confirmation-ignores-receipt.md).

@@ -1,6 +1,7 @@
 //! An operator's commands. Each is a ledger write that the running aggregators act on.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use url::Url;
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, LedgerMismatch};
 use crate::ledger::{
-    Clock, Head, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices, write_permit,
+    Clock, Head, RecoveryScope, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
+    write_permit,
 };
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 use crate::retry::RETRY_INTERVAL;
@@ -244,6 +246,18 @@ impl Admin {
         write_permit(&*self.ledger, task).await
     }
 
+    /// Lets aggregators with `trust_path` and `enclave_urls` bring those replicas into the epoch `task`,
+    /// whichever ledger they name.
+    pub async fn record_recovery_scope(
+        &self,
+        task: &Task,
+        trust_path: &Path,
+        enclave_urls: &[Url; REPLICA_COUNT],
+    ) -> Result<(), AggregatorError> {
+        let scope = RecoveryScope::new(&*self.ledger, task, trust_path, enclave_urls).await?;
+        scope.write_record(&*self.ledger).await
+    }
+
     /// Returns the latest epoch of the replicas at `enclave_urls`, if that follows the ledger's.
     pub async fn find_later_epoch(
         &self,
@@ -251,6 +265,18 @@ impl Admin {
         tls: &ClientTls,
     ) -> Result<Option<EpochChain>, AggregatorError> {
         Ok(fetch_later_epoch(&self.connect_replicas(enclave_urls, tls).await?).await)
+    }
+
+    /// Brings those of the replicas at `enclave_urls` that answer into the ledger's epoch, whichever ledger
+    /// they name.
+    pub async fn relay_epoch(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<(), AggregatorError> {
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        quorum.probe_replicas().await;
+        Ok(())
     }
 
     /// Lists the indexes of the replicas at `enclave_urls` that answer none of several probes.

@@ -56,7 +56,10 @@ impl CheckIns {
         );
         let mut deadline_in_ms = 0;
         let describe_round = |(offset, intake_ms): (u64, u64)| {
-            let (round, opens_in_ms) = (head.open_round().advance_by(offset), deadline_in_ms);
+            let (round, opens_in_ms) = (
+                head.find_presented_round().advance_by(offset),
+                deadline_in_ms,
+            );
             let announced = self.announcements.get(round)?;
             deadline_in_ms += intake_ms;
             Some(UpcomingRound {

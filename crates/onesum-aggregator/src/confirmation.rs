@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{Digest, QUORUM_SIZE};
+use onesum_protocol::{Digest, Entry, QUORUM_SIZE};
 use onesum_quorum::Quorum;
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::error::Result;
-use crate::ledger::{LedgerView, UnconfirmedStart};
+use crate::ledger::{Head, LedgerView, UnconfirmedStart};
 use crate::probes::{ReplicaProbe, ReplicaReport};
-use crate::retry::FailureLog;
+use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 /// This many replicas include a member of every quorum, and one that is not faulty.
 const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;
@@ -104,10 +104,7 @@ impl StateConfirmer {
             report.count_working_replicas() - new_starts.count() >= INTERSECTING_COUNT
         };
         if let Some(recorded) = recorded.filter(is_current) {
-            if self.has_enough_uploads(recorded)
-                || head.list_confirming_devices(&*self.ledger).await?.len()
-                    >= self.min_member_count as usize
-            {
+            if self.has_enough_devices(&head, recorded).await? {
                 self.quorum.confirm_states(starts).await?;
             }
             return Ok(true);
@@ -129,18 +126,32 @@ impl StateConfirmer {
         self.view.refresh().await.map(|_| true)
     }
 
-    /// Each round counts alone, since a device can be a member of several.
-    fn has_enough_uploads(&self, start: &UnconfirmedStart) -> bool {
-        self.view
-            .list_logs_from(start.open_round)
-            .iter()
-            .any(|log| {
-                let earlier_count = if log.round() == start.open_round {
-                    start.member_count
-                } else {
-                    0
-                };
-                log.count_members().saturating_sub(earlier_count) >= self.min_member_count
-            })
+    /// Whether `min_member_count` distinct devices have confirmed `start`, or have uploaded since.
+    async fn has_enough_devices(&self, head: &Head, start: &UnconfirmedStart) -> Result<bool> {
+        let min_count = self.min_member_count as usize;
+        let mut device_ids = head.list_confirming_devices(&*self.ledger).await?;
+        for log in self.view.list_logs_from(start.open_round) {
+            let earlier_count = match log.round() == start.open_round {
+                true => start.member_count as usize,
+                false => 0,
+            };
+            let members = log.members().read();
+            let entries = members.entries().iter().skip(earlier_count);
+            device_ids.extend(entries.take(min_count).map(Entry::device_id));
+        }
+        Ok(device_ids.len() >= min_count)
+    }
+}
+
+/// Returns once fresh replies show that two replicas are confirmed. The ledger's [`UnconfirmedStart`] can
+/// lag behind a reboot by a probe, if the aggregators kept running.
+pub(crate) async fn wait_for_confirmed_replicas(quorum: &Quorum) -> Result<()> {
+    loop {
+        let states = quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let confirmed = (states.iter()).filter(|(_, state)| state.unconfirmed_start.is_none());
+        if confirmed.count() >= INTERSECTING_COUNT {
+            return Ok(());
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }

@@ -62,6 +62,8 @@ impl LedgerAdmin {
 
     /// States that no replica's disk was reverted, so that decisions need not wait for uploads.
     pub async fn confirm_replicas(&self) -> Result<()> {
+        // This refuses an unmigrated ledger.
+        self.read_head().await?;
         let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
         let starts: Vec<_> = (states.iter())
             .filter_map(|(index, state)| Some((*index, state.unconfirmed_start?)))

@@ -80,6 +80,10 @@ pub(crate) enum Unready {
     )]
     RolledBack,
     #[error(
+        "the enclave replicas are in an earlier epoch, and name another ledger, so this one may be a drill's; correct `ledger` and `enclave_urls`, or run `onesum recover --force` while the replicas run, which ends their epoch"
+    )]
+    ForeignReplicas,
+    #[error(
         "the task is halted: enclave replicas are in an epoch that the last recovery did not know of, because the ledger and the authority's directory were restored; run `onesum recover` again"
     )]
     EpochForked,

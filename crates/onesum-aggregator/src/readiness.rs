@@ -98,6 +98,11 @@ impl Readiness {
         if is_blocking(replicas.count_replicas_with(&Refusal::OtherRatchet.into())) {
             return Err(Unready::OtherRatchet);
         }
+        if replicas.count_working_replicas() < QUORUM_SIZE
+            && replicas.count_replicas_with(&ReplicaError::OtherLedger) > 0
+        {
+            return Err(Unready::ForeignReplicas);
+        }
         let replaced_count = replicas.count_replicas_with(&ReplicaError::Replaced);
         let unadmitted_count = replicas.count_replicas_with(&ReplicaError::NotAdmitted);
         if replaced_count > 0 && is_blocking(replaced_count + unadmitted_count) {
@@ -143,7 +148,11 @@ impl Readiness {
         if (self.is_staging_failing)() {
             return Err(Unready::SpillFailing);
         }
-        (self.announcements.get(head.open_round()).map(drop)).ok_or(Unready::NotAnnounced)
+        (self
+            .announcements
+            .get(head.find_presented_round())
+            .map(drop))
+        .ok_or(Unready::NotAnnounced)
     }
 
     fn get_current_head(&self) -> Result<Arc<Head>, Unready> {

@@ -412,6 +412,8 @@ impl Client {
                         open: round,
                     });
                 }
+                // A waiting service may present a closed round, in which the update would be lost.
+                Some(_) if open.needs_confirmation() && open.remaining.is_zero() => false,
                 Some(requested) => requested == round,
                 None if has_attempt => {
                     let look_up = || self.fetch_receipt(round, device_id);

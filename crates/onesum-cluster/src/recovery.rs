@@ -53,10 +53,15 @@ impl Deployment {
         self.check_ledger(&connection, options.is_forced).await?;
         let LedgerConnection { admin, tls, .. } = &connection;
         let begin_epoch = || self.begin_epoch(admin, &owner_keys, options.absent_replica);
-        if !self.spec.topology.has_separate_hosts() {
-            return begin_epoch().await;
-        }
         let urls = self.list_replica_urls()?;
+        if !self.spec.topology.has_separate_hosts() {
+            let task = begin_epoch().await?;
+            // An aggregator that sees the directory under another path is outside the recovery's scope.
+            if options.is_forced {
+                admin.relay_epoch(&urls, tls).await.map_err(Box::new)?;
+            }
+            return Ok(task);
+        }
         let mut indexes = (admin.list_unreachable_replicas(&urls, tls).await).map_err(Box::new)?;
         indexes.retain(|&index| Some(index) != options.absent_replica);
         if let Some(&index) = indexes.first() {
@@ -90,6 +95,12 @@ impl Deployment {
         if !self.spec.topology.has_separate_hosts() {
             admin.permit_generation(&task).await.map_err(Box::new)?;
             self.write_permits(&task)?;
+            let (config, directory) = self.read_aggregator_config()?;
+            let trust_path = directory.join(&config.trust);
+            (admin
+                .record_recovery_scope(&task, &trust_path, &config.enclave_urls)
+                .await)
+                .map_err(Box::new)?;
         }
         (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
         Ok(task)

@@ -8,6 +8,7 @@
 mod catch_up;
 mod confirmation;
 mod decisions;
+mod epoch_entry;
 mod error;
 mod feed;
 mod fencing;
@@ -22,6 +23,7 @@ pub mod testing;
 mod validation;
 mod watermark;
 
+pub use epoch_entry::ForeignMarkPredicate;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};

@@ -15,7 +15,7 @@ use url::Url;
 
 use crate::feed::Feeds;
 use crate::validation::QueryBalancer;
-use crate::{HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
+use crate::{ForeignMarkPredicate, HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
 
 /// Bounds one request. The slowest takes a sync of the replica's disk, or tens of milliseconds.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,7 +34,8 @@ pub(crate) struct Shared {
     pub trust: Trust,
     pub connections: [Connection; REPLICA_COUNT],
     /// The ratchet that every call names.
-    ratchet_id: Mutex<Option<Digest>>,
+    pub ratchet_id: Mutex<Option<Digest>>,
+    pub foreign_mark_predicate: Mutex<Option<ForeignMarkPredicate>>,
     /// The latest incarnation of each replica that this client has seen registered.
     pub incarnations: Mutex<IncarnationVector>,
     /// The latest verified outcome that this client has seen, for replicas that missed it.
@@ -91,12 +92,23 @@ impl Quorum {
             trust,
             connections,
             ratchet_id: Mutex::default(),
+            foreign_mark_predicate: Mutex::default(),
             incarnations: Mutex::default(),
             last_outcome: Mutex::default(),
             last_release: Mutex::default(),
             feeds: Mutex::default(),
             query_balancer: QueryBalancer::default(),
         }))
+    }
+
+    /// Returns a new client of the same replicas, in the epoch of `trust`.
+    #[must_use]
+    pub fn with_trust(&self, trust: Trust) -> Self {
+        let connections = self.0.connections.each_ref();
+        Self::with_links(
+            trust,
+            connections.map(|connection| Arc::clone(&connection.link)),
+        )
     }
 
     /// Makes a replica that holds another ratchet than `ratchet_id` refuse every later call.
@@ -123,6 +135,7 @@ impl Quorum {
         if advanced.is_ok_and(|trust| trust.task.digest() != self.task().digest()) {
             return Err(ReplicaError::LaterEpoch(chain));
         }
+        Box::pin(self.check_epoch_entry(replica_index, chain)).await?;
         let entry_request = Request::EnterEpoch(self.task().to_chain());
         self.send_request(replica_index, &entry_request).await?;
         self.send_request(replica_index, request).await
@@ -146,7 +159,7 @@ impl Quorum {
     /// Once sent, the request runs to its end even if this future is dropped. So the slowest
     /// replica still receives each decision, and its connection is reused instead of closed.
     /// Only a validation query ends with this future, since nobody else needs its work.
-    async fn send_request(
+    pub(crate) async fn send_request(
         &self,
         replica_index: u8,
         request: &Request,

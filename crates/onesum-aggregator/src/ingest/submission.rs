@@ -75,9 +75,10 @@ impl Submissions {
         self.readiness.check_readiness()?;
         let head = self.timer.wait_for_intake(&self.view).await;
         let head = head.or_else(|| self.view.head()).ok_or(Unready::Starting)?;
-        let announced = (self.announcements.get(head.open_round())).ok_or(Unready::NotAnnounced)?;
+        let round = head.find_presented_round();
+        let announced = (self.announcements.get(round)).ok_or(Unready::NotAnnounced)?;
         Ok(CurrentRound {
-            round: head.open_round(),
+            round,
             duration_ms: get_deadline_ms(&head),
             remaining_ms: self.timer.estimate_min_remaining_ms(&head),
             model_digest: head.get_model(head.open_round()),

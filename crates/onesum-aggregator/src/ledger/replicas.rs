@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DeviceId, Digest, Document, Task};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber, Task};
 use onesum_storage::{Ledger, LedgerId, Transaction};
 
 use super::head::{Head, require_unchanged};
@@ -90,6 +90,16 @@ impl Head {
             NONCE_CONTEXT,
             &start.replica_starts,
         ))
+    }
+
+    /// Returns the round that devices compare with their witness. That is the open round, unless it can get
+    /// no announcement before a wait ends. It is then the last announced one, which is closed.
+    pub fn find_presented_round(&self) -> RoundNumber {
+        let last_announced = self.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD - 1);
+        match self.unconfirmed_start {
+            Some(_) => self.open_round().min(last_announced),
+            None => self.open_round(),
+        }
     }
 
     /// Builds the transaction that counts `device_ids` for `nonce`, unless this head's wait has ended.

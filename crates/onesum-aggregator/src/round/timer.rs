@@ -23,9 +23,12 @@ impl RoundTimer {
         get_deadline_ms(head).saturating_sub(self.estimate_elapsed_ms(head))
     }
 
-    /// Returns the time for which that round stays open at least. Devices are told this.
+    /// Returns the time for which the presented round stays open at least. Devices are told this.
     pub fn estimate_min_remaining_ms(&self, head: &Head) -> u64 {
         let (round, clock) = (head.open_round(), &head.clock.value);
+        if head.find_presented_round() < round {
+            return 0;
+        }
         let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
         get_deadline_ms(head).saturating_sub(elapsed_ms)
     }

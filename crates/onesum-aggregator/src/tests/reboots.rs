@@ -203,7 +203,17 @@ async fn distinct_devices_confirm_the_latest_reboot_at_any_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: no device can confirm")]
+async fn confirmations_and_uploads_to_any_round_count_together() {
+    let cluster = Cluster::new(2);
+    let node = reboot_hosts(&cluster, cluster.start_node().await, 4).await;
+    cluster.fill_round(&node, 5).await;
+    cluster.close_round().await;
+    cluster.fill_round(&node, 5).await;
+    confirm_current_round(&cluster, &node, 990).await;
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn devices_can_confirm_a_reboot_after_every_announced_round_has_closed() {
     let cluster = Cluster::new(2);
     crash(cluster.start_node().await).await;
@@ -211,10 +221,57 @@ async fn devices_can_confirm_a_reboot_after_every_announced_round_has_closed() {
         cluster.close_round().await;
     }
     (cluster.enclave.replicas.iter()).for_each(|replica| replica.reboot());
-    let node = cluster.spawn_node().await;
-    let is_served = wait_for_value(async || match node.get(api::CURRENT_ROUND_PATH).await {
-        Ok(_) => Some(true),
-        Err(problem) => problem.detail.contains("not announced").then_some(false),
+    let node = cluster.start_node().await;
+    let body = send(node.http.get(node.url.clone() + api::CHECK_IN_PATH)).await;
+    let check_in: api::CheckInReply = serde_json::from_slice(&body.unwrap()).unwrap();
+    assert!(check_in.needs_confirmation);
+    assert!((check_in.rounds.iter()).all(|round| round.deadline_in_ms == 0));
+
+    let current = confirm_current_round(&cluster, &node, 999).await;
+    assert_eq!(
+        (current.round.0, current.remaining_ms),
+        (DESCRIPTOR_LOOKAHEAD, 0)
+    );
+    assert_eq!(cluster.read_head().await.clock.value.elapsed_ms, 0);
+    confirm_current_round(&cluster, &node, 1_000).await;
+    (cluster.assert_aborted(&node, DESCRIPTOR_LOOKAHEAD, AbortReason::TooFewMembers)).await;
+}
+
+/// Returns the reply that `device_count` devices have confirmed.
+async fn confirm_current_round(
+    cluster: &Cluster,
+    node: &TestNode,
+    device_count: u64,
+) -> api::CurrentRound {
+    let body = node.get(api::CURRENT_ROUND_PATH).await.unwrap();
+    let current: api::CurrentRound = serde_json::from_slice(&body).unwrap();
+    let nonce = current.confirmation_nonce.unwrap();
+    let post_confirmation = async |index| {
+        let device = cluster.enclave.fixture.derive_device(index);
+        let confirmation = DeviceConfirmation::sign(&cluster.trust().task, nonce, &device);
+        let request = node.http.post(node.url.clone() + api::CONFIRMATION_PATH);
+        send(request.body(confirmation.to_bytes())).await.unwrap();
+    };
+    (stream::iter(0..device_count).for_each_concurrent(32, post_confirmation)).await;
+    current
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_finalizer_that_retries_during_the_reboot_waits_too() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let list_write = (node.faults).inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "results/")
     });
-    assert!(is_served.await, "known issue: no device can confirm");
+    cluster.close_round().await;
+    list_write.wait_until_triggered().await;
+    let replicas = &cluster.enclave.replicas;
+    replicas.iter().for_each(|replica| replica.stop());
+    replicas.iter().for_each(|replica| replica.reboot());
+    list_write.release().await;
+    wait_for_value(async || read_earlier_member_count(&cluster).await).await;
+    let path = api::build_outcome_path(RoundNumber::FIRST) + "?wait_ms=3000";
+    node.get(&path).await.unwrap_err();
+    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
 }

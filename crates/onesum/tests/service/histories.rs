@@ -115,6 +115,30 @@ async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    stop_nodes(&mut service);
+    copy_contents(&service, "task", "drill");
+    service.workspace.expect_success("recover drill");
+    // The confinement admits only paths within the deployment.
+    copy_contents(&service, "drill/storage/ledger", "task/storage/drill");
+    service.start_nodes().await;
+    let (name, path) = (AGGREGATORS[1], "task/aggregator-1/config.toml");
+    service.kill_nodes(&[name]);
+    let text = service.workspace.read_text(path);
+    (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
+    service.cluster.start(name).unwrap();
+    wait_until_unready(&service, 1, "name another ledger").await;
+    let restore_command = &format!("restore --take-over-stores --config {path}");
+    service
+        .workspace
+        .expect_failure(restore_command, 1, "names another ledger");
+    service.kill_nodes(&[name]);
+    service.run_operator_command("close 1");
+    service.expect_abort(1, AbortReason::TooFewMembers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recovery_refuses_a_running_task_whose_aggregators_it_cannot_reach() {
     let service = Service::start(build_options(Backend::Local)).await;
     let cohort = service.fill_round(1, FLOOR).await;

@@ -97,6 +97,7 @@ pub fn assert_commands_are_refused(workspace: &Workspace, extra_commands: &[&str
         &format!("restore backup {CONFIG_ARGUMENT}"),
         &format!("backup backup {CONFIG_ARGUMENT}"),
         &format!("repair {CONFIG_ARGUMENT}"),
+        &format!("confirm {CONFIG_ARGUMENT}"),
         &format!("aggregator {CONFIG_ARGUMENT}"),
         "upgrade-enclave task --activate",
         "rotate-receipt-key task",

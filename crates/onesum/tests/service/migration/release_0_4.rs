@@ -1,4 +1,4 @@
-//! A deployment of the first build of 0.4.0.
+//! Deployments of the earlier builds of 0.4.0.
 
 use super::release_0_3::{
     assert_commands_are_refused, stage_enclave_binary, start_on_adopted_ledger,
@@ -22,6 +22,18 @@ async fn open_round_goes_on_and_an_old_backup_undoes_no_reinstatement() {
     let workspace = extract_deployment(&["v4/1004ca0-local"], "task");
     stage_enclave_binary(&workspace, "task");
     assert_commands_are_refused(&workspace, &[&format!("close 2 {CONFIG_ARGUMENT}")]);
+    check_migration(workspace).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_of_the_second_build_migrates_alike() {
+    let workspace = extract_deployment(&["v5/650c5a4-local"], "task");
+    stage_enclave_binary(&workspace, "task");
+    workspace.expect_failure("up task", 1, "onesum migrate");
+    check_migration(workspace).await;
+}
+
+async fn check_migration(workspace: Workspace) {
     let output = workspace.expect_success("migrate task");
     assert!(output.contains("the open round goes on"), "{output}");
     assert_eq!(

@@ -1,0 +1,80 @@
+//! Keeps a client of the wrong ledger, such as a drill's, from bringing replicas into its epoch. That
+//! would erase the ratchet of a task that may be running.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use onesum_enclave::message::{Reply, Request};
+use onesum_protocol::{Digest, EpochChain, QUORUM_SIZE, REPLICA_COUNT};
+
+use crate::quorum::list_replicas;
+use crate::{LedgerMark, Quorum, ReplicaError};
+
+/// Once this many replicas have left an epoch, it has no quorum.
+const BLOCKING_COUNT: usize = REPLICA_COUNT - QUORUM_SIZE + 1;
+
+/// Whether a mark names another ledger than the client's.
+pub type ForeignMarkPredicate = Arc<dyn Fn(&LedgerMark) -> bool + Send + Sync>;
+
+impl Quorum {
+    /// A replica of an earlier epoch whose mark meets `predicate` stays there, and its calls fail with
+    /// [`ReplicaError::OtherLedger`]. With `None`, the default, every replica enters this client's epoch.
+    pub fn set_foreign_mark_predicate(&self, predicate: Option<ForeignMarkPredicate>) {
+        *self.0.foreign_mark_predicate.lock() = predicate;
+    }
+
+    /// Checks that the replica may leave the last epoch of `chain`. No reply is verified, since a false one
+    /// only decides what the owners have already signed.
+    pub(crate) async fn check_epoch_entry(
+        &self,
+        replica_index: u8,
+        chain: EpochChain,
+    ) -> Result<(), ReplicaError> {
+        let Some(is_foreign) = self.0.foreign_mark_predicate.lock().clone() else {
+            return Ok(());
+        };
+        // The replica refuses an epoch that does not follow its own.
+        let trust = self.0.trust.with_epochs(&chain).ok();
+        let Some(trust) = trust.filter(|trust| trust.advance_to(&self.task().to_chain()).is_ok())
+        else {
+            return Ok(());
+        };
+        let request = &Request::GetStatus {
+            challenge: Digest::default(),
+            recipient: None,
+        };
+        let mark = match self
+            .with_trust(trust)
+            .send_request(replica_index, request)
+            .await
+        {
+            Ok(Reply::Status(reply)) => {
+                reply.status.and_then(|status| status.statement.ledger_mark)
+            }
+            Err(error @ ReplicaError::Link(_)) => return Err(error),
+            // Another call has brought it into a later epoch.
+            _ => None,
+        };
+        if !mark.is_some_and(|mark| is_foreign(&mark.statement)) {
+            return Ok(());
+        }
+        // Any other replica took part in the generation, so this one is of another deployment.
+        let may_join = self.0.ratchet_id.lock().is_none()
+            || self.task().epoch().and_then(|epoch| epoch.absent_replica) == Some(replica_index);
+        if may_join {
+            let mut calls = FuturesUnordered::new();
+            for index in list_replicas() {
+                calls.push(self.send_request(index, request));
+            }
+            let mut entered_count = 0;
+            while let Some(reply) = calls.next().await {
+                entered_count += usize::from(reply.is_ok());
+                if entered_count == BLOCKING_COUNT {
+                    return Ok(());
+                }
+            }
+        }
+        Err(ReplicaError::OtherLedger)
+    }
+}
