@@ -77,14 +77,21 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
     }
 
     /// Resumes each pending upload that has no running request. Call it at launch: a forced quit cancels all tasks.
-    public func resumePendingUploads() {
+    ///
+    /// With `includingSaved`, each saved upload whose round has no running request ends with `saved` again, until
+    /// `deleteRound`. The app can then resume the download of its result.
+    public func resumePendingUploads(includingSaved: Bool = false) {
         backgroundSession.getAllTasks { tasks in
             let backgroundUrls = tasks.compactMap { $0.originalRequest?.url?.absoluteString }
             self.queue.addOperation {
                 let urls = backgroundUrls + self.foregroundRequests.values.map(\.request.url)
                 self.advance(in: self.foregroundSession) {
                     try self.participant.listUploads()
-                        .filter { upload in upload.status == .pending && !urls.contains { $0.contains("/rounds/\(upload.round)/updates/") } }
+                        .filter { upload in
+                            let path = "/rounds/\(upload.round)/" + (upload.status == .pending ? "updates/" : "")
+                            let isUnfinished = upload.status == .pending || (includingSaved && upload.status == .saved)
+                            return isUnfinished && !urls.contains { $0.contains(path) }
+                        }
                         .map { try self.participant.resumeUpload(round: $0.round) }
                 }
             }

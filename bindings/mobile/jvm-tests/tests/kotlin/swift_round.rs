@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use onesum_client::{Client, DeviceStore};
+use onesum_client::{Client, DeviceStore, Wait};
 use onesum_cluster::Deployment;
 use onesum_mobile::{Participant, UploadStatus};
 use onesum_protocol::RoundNumber;
@@ -80,11 +80,31 @@ fn swift_phones_join_a_published_round() {
             thread::sleep(Duration::from_millis(100));
         }
     }
+    // One phone is killed while it awaits its result.
+    let (phone, process) = phones.remove(0);
+    drop(process);
     let mut close = Command::new(build_target_path("debug/onesum"));
     close
         .args(["close", "1", "--config"])
         .arg(cluster.get_config_path("aggregator-0"));
     assert!(close.status().unwrap().success());
+    let phone_urls = cluster.get_aggregator_urls()[..1].into();
+    let client = Client::new(cluster.get_trust().clone(), phone_urls).unwrap();
+    (runtime.block_on(client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal))).unwrap();
+    let process = Jvm::spawn_command(
+        Command::new(build_target_path("mobile/swift-phone"))
+            .arg(&phone.directory)
+            .args([&phone.weight.to_string(), "foreground"]),
+    );
+    let deadline = Instant::now() + UPLOAD_TIMEOUT;
+    while !phone.directory.join("mean.bin").exists() {
+        assert!(
+            Instant::now() < deadline,
+            "the relaunched phone has no result"
+        );
+        thread::sleep(Duration::from_millis(100));
+    }
+    phones.push((phone, process));
 
     for (phone, process) in &mut phones {
         let line = phone.read_line(process);
