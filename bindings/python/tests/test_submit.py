@@ -204,9 +204,10 @@ def test_a_file_s_text_in_place_of_its_path_is_not_quoted(
     cluster: onesum.LocalCluster, device: onesum.Device
 ) -> None:
     trust_text, contents = cluster.trust_path.read_text(), json.loads(device.path.read_text())
-    with pytest.raises(onesum.FileError, match="instead of its path") as trust_error:
-        onesum.Client(trust_text, cluster.client.urls)
-    assert tomllib.loads(trust_text)["url_key"] not in str(trust_error.value)
+    for line_separator in ("\n", " ", "\\n"):
+        with pytest.raises(onesum.FileError, match="instead of its path") as trust_error:
+            onesum.Client(trust_text.replace("\n", line_separator), cluster.client.urls)
+        assert tomllib.loads(trust_text)["url_key"] not in str(trust_error.value)
     with pytest.raises(onesum.FileError, match="instead of its path") as device_error:
         onesum.Device(json.dumps(contents))
     assert contents["private_key"] not in str(device_error.value)

@@ -34,8 +34,9 @@ impl FileError {
     /// `action` completes "cannot ... PATH".
     pub fn new(action: &'static str, path: &Path, cause: io::Error) -> Self {
         // A trust file's text has the URL key, and a device file's the private key.
-        let bytes = path.as_os_str().as_encoded_bytes();
-        let is_contents = bytes.contains(&b'\n') || bytes.starts_with(b"{");
+        let text = path.to_string_lossy();
+        let is_contents =
+            text.contains('\n') || text.trim_start().starts_with('{') || text.contains("url_key =");
         Self {
             action,
             path: match is_contents {
