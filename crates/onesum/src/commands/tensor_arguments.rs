@@ -8,7 +8,7 @@ use onesum_client::{RoundResult, read_file, read_text_file, write_file_atomicall
 use onesum_crypto::MAX_DIMENSION;
 use onesum_protocol::{ModelDigest, SigningKey, Task};
 use onesum_tensors::{
-    EncodedUpdate, Model, RawTensor, Schema, format_safetensors, parse_safetensors,
+    EncodeError, EncodedUpdate, Model, RawTensor, Schema, format_safetensors, parse_safetensors,
 };
 use serde::Serialize;
 use zeroize::Zeroizing;
@@ -26,7 +26,7 @@ pub struct EncodeArguments {
     schema: Option<PathBuf>,
     /// The update's weight in the mean, such as its example count
     #[arg(long, default_value_t = 1, requires = "schema")]
-    weight: u32,
+    weight: u64,
     /// The value of one of the schema's metrics; repeat it for each
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metric, requires = "schema")]
     metric: Vec<(String, f64)>,
@@ -52,10 +52,17 @@ impl EncodeArguments {
         let schema = read_schema(schema_path)?;
         (schema.check_task(task)).with_context(|| describe_unusable(schema_path))?;
         let (metrics, model) = (collect_metrics(&self.metric)?, Model::Digest(model_digest));
+        let max_weight = schema.parameters().max_weight;
+        let weight = match u32::try_from(self.weight) {
+            Ok(weight) => weight,
+            // With noise, no weight is too large.
+            Err(_) if schema.parameters().noise_multiplier > 0.0 => max_weight,
+            Err(_) => return Err(EncodeError::WeightTooLarge { max_weight }.into()),
+        };
         let update = with_tensor_file(path, |tensors| {
             let tensors = tensors.iter().map(RawTensor::to_tensor);
             let tensors = tensors.collect::<Result<Vec<_>, _>>()?;
-            Ok(schema.encode_with_metrics(&tensors, &metrics, self.weight, device_key, model)?)
+            Ok(schema.encode_with_metrics(&tensors, &metrics, weight, device_key, model)?)
         })?;
         Ok(Some(update))
     }

@@ -517,7 +517,8 @@ fn safetensors_files_go_through_a_round_with_noise_and_metrics() {
     service.expect_failure(&format!("{submit} {options}"), 1, "above its budget of 3");
 
     let submit = format!("{submit} {options} --privacy-budget 100");
-    assert_eq!(service.run_for_json(&submit)["repeated"], false);
+    let report = service.run_for_json(&format!("{submit} --weight {}", 1_u64 << 32));
+    assert_eq!(report["repeated"], false);
     service.close_round(2);
     let report = service.run_for_json(&format!("{submit} --round 3"));
     assert_eq!(
