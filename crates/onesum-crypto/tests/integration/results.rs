@@ -4,7 +4,7 @@ use num_bigint::BigInt;
 use onesum_crypto::testing::{Part, ResultParts, commit_hash, get_result_parts, hash_masked_sum};
 use onesum_crypto::*;
 
-use crate::harness::{CONTEXT, Published, TestRound};
+use crate::harness::{CONTEXT, Published, TestRound, Upload};
 use crate::reference::{DEGREE, Model};
 
 fn publish_pair(round: &TestRound) -> Published {
@@ -280,4 +280,38 @@ fn sum_that_no_accepted_members_reach_is_refused() {
             );
         }
     }
+}
+
+/// No check of a result can therefore detect every wrap in a task without a norm bound.
+#[test]
+fn a_wrapped_sum_can_equal_that_of_honest_uploads() {
+    const DIMENSION: usize = 65_536;
+    let publish_uploads = |prepare: &dyn Fn(&TestRound, usize) -> Upload| {
+        let round = TestRound::new(DIMENSION, 32, 1000, None);
+        let stage = |index| round.stage_upload(prepare(&round, index)).unwrap();
+        let staged: Vec<_> = (0..16).map(stage).collect();
+        let published = round.publish_sum([staged.iter().collect()]);
+        let certified = &published.certified;
+        (
+            published.verify_result().unwrap(),
+            certified.member_count,
+            certified.key_digest,
+            certified.masked_sum_digest,
+        )
+    };
+    // A slot has 43 bits.
+    let wrapped = publish_uploads(&|round, _| {
+        round.prepare_altered(&vec![0; DIMENSION], |part| {
+            if let Part::Slots(slots) = part {
+                slots[0] = 1 << 39;
+            }
+        })
+    });
+    let honest = publish_uploads(&|round, index| {
+        let values = wrapped.0.iter().map(|&value| i32::try_from(value).unwrap());
+        round.prepare_honest(&Vec::from_iter(
+            values.map(|value| value * i32::from(index == 0)),
+        ))
+    });
+    assert!(wrapped == honest);
 }
