@@ -59,7 +59,13 @@ def main() -> None:
     results = client.follow_results(number)
     while True:
         publish_model(client, optimizer.model, range(number, number + arguments.lead))
-        result = next(results)
+        try:
+            result = next(results)
+        except onesum.ResultExpiredError as error:
+            print(f"trainer: skipping round {number}: {error}", file=sys.stderr, flush=True)
+            number += 1
+            results = client.follow_results(number)
+            continue
         if result.abort_reason is None:
             mean = schema.decode(result)
             optimizer.apply_change(mean.tensors)

@@ -211,7 +211,7 @@ fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
         ErrorCode::RoundClosed | ErrorCode::RoundFull => RoundClosedError::new_err(arguments),
         ErrorCode::NotSelected => NotSelectedError::new_err(arguments),
         ErrorCode::OutcomePending => OutcomePendingError::new_err(arguments),
-        ErrorCode::ResultExpired => ResultExpiredError::new_err(arguments),
+        ErrorCode::ResultExpired | ErrorCode::OutcomeLost => ResultExpiredError::new_err(arguments),
         ErrorCode::WrongModel => WrongModelError::new_err(arguments),
         ErrorCode::InvalidUpload => InvalidUploadError::new_err(arguments),
         ErrorCode::ModelPending => ModelPendingError::new_err(arguments),

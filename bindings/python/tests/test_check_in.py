@@ -1,11 +1,13 @@
 """A trainer publishes models, and devices find, verify and train on them."""
 
 import pickle
+import runpy
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pytest
-from support import LAYOUTS, ROUND_SECONDS
+from support import LAYOUTS, REPOSITORY_DIRECTORY, ROUND_SECONDS
 
 import onesum
 
@@ -76,3 +78,21 @@ def test_a_device_trains_on_the_model_of_its_check_in(
     client.wait_for_upload_time(check_in, timeout=120)
     with pytest.raises(ValueError, match="announced at most"):
         client.check_in(device, training_seconds=8 * ROUND_SECONDS)
+
+
+def test_the_manual_s_device_discards_a_late_update(
+    cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path
+) -> None:
+    page, script = REPOSITORY_DIRECTORY / "docs/training.md", tmp_path / "sample.py"
+    script.write_text(page.read_text("utf-8").partition("```python\n")[2].partition("```")[0])
+    sample = runpy.run_path(str(script))
+    sample["publish_model"](cluster.client, 1, TENSORS)
+    while not cluster.client.check_in(device).is_selected:
+        pass
+
+    def train_too_slowly(*_: object) -> object:
+        cluster.close_round()
+        return {"weight": TENSORS["weight"]}
+
+    assert sample["join_round"](cluster.client, SCHEMA, device, train_too_slowly) > 0
+    assert cluster.client.fetch_result(1, timeout=120).member_count == 0

@@ -137,3 +137,24 @@ def test_a_model_whose_order_cannot_be_known_is_refused_before_training():
     client = MagicMock(**{"fetch_schedule.side_effect": AssertionError("a round began")})
     with pytest.raises(ValueError, match=r"\['first'\].*\['query'\]"):
         _strategy.Averager(client, schema, None).run_round(MagicMock(Grid), [message], {})
+
+
+def test_a_strategy_can_add_a_frozen_tensor_to_the_mean(monkeypatch):
+    model = {"backbone": np.float64([0.1]), "head": np.float16([0.5])}
+    mock_averager(monkeypatch, _strategy, {"head": model["head"]})
+    strategy = FedAvgM(fraction_evaluate=0)
+    strategy.aggregate_train = lambda *_: (
+        build_array_record(model | {"head": np.float32([1])}),
+        None,
+    )
+    arrays = name_tensors(run_strategy(strategy, model))
+    np.testing.assert_array_equal(arrays["backbone"], model["backbone"], strict=True)
+    np.testing.assert_array_equal(arrays["head"], np.float16([1]), strict=True)
+
+
+def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_mean_s_first(monkeypatch):
+    tensors = [np.float64([0.1]), np.int64([3])]
+    mock_averager(monkeypatch, _workflow, name_tensors(tensors[1:]))
+    strategy = legacy_strategy.FedAvg()
+    strategy.aggregate_fit = lambda *_: (ndarrays_to_parameters(tensors), {})
+    assert run_workflow(strategy, tensors) == tensors

@@ -15,7 +15,7 @@ from flwr.app import ArrayRecord, Context, Error, Message, MetricRecord, RecordD
 from flwr.serverapp import Grid
 from flwr.serverapp.strategy import FedAvg
 from flwr.supercore.run import Run
-from support import POLL_SECONDS, ROUND_SECONDS, is_member
+from support import POLL_SECONDS, ROUND_SECONDS, is_member, submit_all
 
 import onesum
 from onesum.flower import OnesumMod, OnesumStrategy, _averager, _confirmation, name_tensors
@@ -99,7 +99,19 @@ def test_the_update_holds_the_change_and_the_metrics_and_the_reply_holds_nothing
     # The same result cannot join a second round, but the node still does.
     assert not run_node(client, device, assign_round(cluster), build_handler()).content
     assert "the update is zero" in caplog.text
-    assert is_member(cluster.client, device)
+    schedule = cluster.client.fetch_schedule()
+    model = schedule.model_digests[schedule.open_round_number]
+    others = cluster.enroll_devices(onesum.MIN_MEMBER_COUNT - 1)
+    tensors, metrics = name_tensors([MODEL[0] * 0]), {"loss": 0.0}
+    updates = [
+        SCHEMA.encode(tensors, weight=int(index == 0), device=other, model=model, metrics=metrics)
+        for index, other in enumerate(others)
+    ]
+    submit_all(cluster.client, others, updates)
+    mean = SCHEMA.decode(cluster.client.fetch_result(cluster.close_round()))
+    assert mean.total_weight == 1
+    np.testing.assert_allclose(mean.tensors["0"], 0, atol=0.01)
+    assert mean.metrics["loss"] == pytest.approx(0, abs=0.3)
 
 
 def test_a_repeated_message_succeeds_whatever_the_second_result(
@@ -217,6 +229,39 @@ class InterruptedClient:
         return call_method if name in self._must_fail else getattr(self._client, name)
 
 
+class OutageClient:
+    """Makes the first call of each method while every aggregator is down."""
+
+    def __init__(self, cluster: onesum.LocalCluster, *method_names: str) -> None:
+        self._cluster, self.remaining_names = cluster, set(method_names)
+        self._node_names = [name for name in cluster.node_names if name.startswith("aggregator")]
+
+    def __getattr__(self, name: str) -> Any:
+        client = self._cluster.client
+
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            if name not in self.remaining_names:
+                return getattr(client, name)(*arguments, **options)
+            self.remaining_names.remove(name)
+            nonblocking_client = onesum.Client(
+                client.trust,
+                client.urls,
+                trainer_key=self._cluster.directory / "authority/trainer.key",
+                retry_timeout=0,
+                outage_timeout=0,
+            )
+            for node_name in self._node_names:
+                self._cluster.kill_node(node_name)
+            try:
+                getattr(nonblocking_client, name)(*arguments, **options)
+            finally:
+                for node_name in self._node_names:
+                    self._cluster.start_node(node_name)
+            pytest.fail(f"{name} succeeded without an aggregator")
+
+        return call_method if name in self.remaining_names else getattr(client, name)
+
+
 def build_grid(run_nodes: Callable[[Message], object]) -> Any:
     """Returns a grid that passes the first train message of each round to `run_nodes`."""
 
@@ -235,16 +280,17 @@ def test_the_server_and_a_node_repeat_each_call_after_an_outage(
     cluster: onesum.LocalCluster, device: onesum.Device
 ) -> None:
     round_number = open_next_round(cluster)
-    names = "fetch_schedule", "assign_model", "submit", "fetch_result"
-    client: Any = InterruptedClient(cluster.client, onesum.UnavailableError("an outage"), *names)
+    client: Any = OutageClient(cluster, "fetch_schedule", "assign_model", "fetch_result")
+    node_client = OutageClient(cluster, "fetch_schedule", "submit")
 
     def run_node_and_close_round(message: Message) -> None:
-        run_node(client, device, message, build_handler())
+        run_node(node_client, device, message, build_handler())
         cluster.close_round()
 
     strategy = OnesumStrategy(FedAvg(fraction_evaluate=0), client, SCHEMA)
     strategy.start(build_grid(run_node_and_close_round), ArrayRecord(MODEL), num_rounds=1)
     assert cluster.client.fetch_result(round_number).member_count == 1
+    assert client.remaining_names == node_client.remaining_names == set()
 
 
 def test_a_second_start_takes_the_round_that_the_first_failed_to_assign(
@@ -288,3 +334,20 @@ def test_the_server_has_idle_nodes_confirm_a_rebooted_service(
     assert node_ids == [1, 2]
     assert node_client.fetch_open_round.call_args.args[0].id == device.id
     handler.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("error", "pending_round_number", "expected"),
+    [
+        (onesum.ResultExpiredError("lost", "outcome_lost"), 2, None),
+        (onesum.UnavailableError("a store is down"), 1_000_001, None),
+        (onesum.UnavailableError("an outage"), 2, "the result"),
+    ],
+)
+def test_the_server_goes_on_without_a_result_that_is_lost_or_in_a_gap(
+    error: Exception, pending_round_number: int, expected: object
+) -> None:
+    client = MagicMock()
+    client.fetch_schedule().pending_round_number = pending_round_number
+    client.fetch_result.side_effect = [onesum.WaitTimeoutError(), error, "the result"]
+    assert _confirmation.wait_for_result(client, 1, MagicMock(Grid), "train") == expected

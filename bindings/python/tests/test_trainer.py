@@ -1,13 +1,20 @@
 """The manual's trainer, and devices that arrive before it."""
 
+import os
 import runpy
+import shutil
+import time
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from queue import SimpleQueue
+from threading import Thread
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
-from support import REPOSITORY_DIRECTORY, ROUND_SECONDS, submit_all
+from support import POLL_SECONDS, REPOSITORY_DIRECTORY, ROUND_SECONDS, is_member, submit_all
 
 import onesum
 
@@ -67,3 +74,60 @@ def test_the_trainer_applies_each_mean_although_a_device_arrives_first(
             cluster.close_round()
             training.result()
     np.testing.assert_allclose(np.load(tmp_path / "model-3.npz")["weight"], 0.75, rtol=1e-5)
+
+
+@pytest.mark.usefixtures("run_trainer")
+def test_the_manual_s_device_counts_toward_the_end_of_the_wait_after_a_power_loss(
+    tmp_path: Path,
+) -> None:
+    join_round = runpy.run_path(str(tmp_path / "trainer.py"))["join_round"]
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
+        client, devices = cluster.client, cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)
+        client.assign_model(1, MODEL)
+        updates = [
+            SCHEMA.encode(CHANGE, weight=1, device=device, model=MODEL) for device in devices
+        ]
+        results = SimpleQueue[onesum.RoundResult]()
+        Thread(
+            target=lambda: results.put(join_round(client, devices[0], 1, updates[0])), daemon=True
+        ).start()
+        while not is_member(client, devices[0]):
+            time.sleep(POLL_SECONDS)
+
+        for name in cluster.node_names:
+            cluster.kill_node(name)
+        for platform_key in tomllib.loads(cluster.trust_path.read_text())["platform_keys"]:
+            shutil.rmtree(f"/dev/shm/onesum-{os.geteuid()}/{platform_key}")
+        for name in cluster.node_names:
+            cluster.start_node(name)
+        retrying_client = onesum.Client(client.trust, client.urls, retry_timeout=120)
+        submit_all(retrying_client, devices[1:], updates[1:])
+        cluster.close_round()
+        assert results.get(timeout=120).member_count == len(devices)
+
+
+def test_the_trainer_passes_a_round_whose_files_are_lost(
+    run_trainer: Trainer, tmp_path: Path
+) -> None:
+    with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS, aggregator_count=1) as cluster:
+        for _ in range(2):
+            cluster.client.fetch_result(cluster.close_round())
+        cluster.kill_node("aggregator-0")
+        for path in cluster.directory.glob("storage/blobs-*/outcomes/0/1"):
+            shutil.rmtree(path)
+        cluster.start_node("aggregator-0")
+        run_trainer(cluster.client, SCHEMA, tmp_path, 1)
+        with pytest.raises(onesum.ResultExpiredError) as error:
+            cluster.client.fetch_result(1)
+    assert error.value.code == "outcome_lost"
+    assert (tmp_path / "model-2.npz").exists()
+
+
+def test_the_trainer_passes_an_unavailable_result_only_in_a_gap(
+    run_trainer: Trainer, tmp_path: Path
+) -> None:
+    client = MagicMock()
+    client.assign_model.side_effect = [None, onesum.RoundInGapError("a gap", 1_000_001)]
+    client.fetch_result.side_effect = onesum.UnavailableError("a store is down")
+    run_trainer(client, SCHEMA, tmp_path, 1)
+    assert {path.stem for path in tmp_path.glob("*.npz")} == {"model-1", "model-1000001"}

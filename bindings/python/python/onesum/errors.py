@@ -117,7 +117,7 @@ class OutcomePendingError(RefusedError):
 
 
 class ResultExpiredError(RefusedError):
-    """The round's sum and member list are no longer retained. Its outcome is."""
+    """The round's sum and member list are no longer retained, or the service has lost its files."""
 
 
 class UnavailableError(OnesumError):

@@ -95,6 +95,8 @@ class Averager:
         message_type = messages[0].metadata.message_type
         result = wait_for_result(self._client, self._round_number, grid, message_type)
         replies = self._pull_replies(grid, message_ids)
+        if result is None:
+            return None
         if result.abort_reason is None and result.model_digest != model_digest:
             raise VerificationError(
                 f"{result!r} has the model {result.model_digest}; expected {model_digest}"

@@ -7,7 +7,7 @@ from functools import partial
 from flwr.app import ConfigRecord, Message, RecordDict
 from flwr.serverapp import Grid
 
-from onesum import Client, RoundResult, UnavailableError, WaitTimeoutError
+from onesum import Client, ResultExpiredError, RoundResult, UnavailableError, WaitTimeoutError
 from onesum.flower._outage import retry_during_outage
 
 # The only record of a train message that asks a node for its confirmation.
@@ -19,7 +19,16 @@ logger = logging.getLogger(__name__)
 
 def wait_for_result(
     client: Client, round_number: int, grid: Grid, message_type: str
-) -> RoundResult:
+) -> RoundResult | None:
+    """Returns `None`, with a warning, if the run must go on without the result."""
+    try:
+        return poll_result(client, round_number, grid, message_type)
+    except (ResultExpiredError, UnavailableError) as error:
+        logger.warning("the model is unchanged after round %d: %s", round_number, error)
+        return None
+
+
+def poll_result(client: Client, round_number: int, grid: Grid, message_type: str) -> RoundResult:
     """Has every node confirm the service, for as long as the result waits for that."""
     fetch_result = partial(client.fetch_result, round_number)
     pending_node_ids = dict[str, int]()
@@ -31,6 +40,9 @@ def wait_for_result(
         except UnavailableError as error:
             logger.warning("waiting for the service: %s", error)
             continue
+        if schedule.pending_round_number > round_number + 1:
+            # After a recovery, a round in its gap gets no verdict while a store is down.
+            return fetch_result()
         if schedule.pending_round_number > round_number:
             # Only the download was too slow.
             return retry_during_outage(fetch_result)

@@ -103,9 +103,14 @@ def widen_types(mean: Tensors) -> Tensors:
 def restore_types(model: Tensors, mean: Tensors) -> Tensors:
     """Undoes all conversions to wider types, which the schema would refuse in the next round.
 
-    An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean.
+    An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean. A tensor
+    that the mean lacks, such as a frozen one, is unchanged.
     """
-    return {
+    # In a list of another length, the indexes of the mean name other tensors.
+    if len(model) != len(mean) and all(map(str.isdecimal, model)):
+        return model
+    return model | {
         name: mean[name] if mean[name].dtype.kind == "i" else tensor.astype(mean[name].dtype)
         for name, tensor in model.items()
+        if name in mean
     }
