@@ -181,6 +181,25 @@ async fn a_failed_cache_delays_neither_a_second_call_nor_an_upload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_next_call_returns_to_a_cache_that_has_recovered() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    mock.inject_always("node9", Fault::RefuseConnection);
+    let client = mock.build_cached_client();
+    let fetch_outcome = || client.fetch_outcome(RoundNumber(2), Wait::NonBlocking);
+    fetch_outcome().await.unwrap();
+    mock.clear_faults();
+    fetch_outcome().await.unwrap();
+    // It also has its retries again.
+    mock.inject_once("node9", Fault::RefuseConnection);
+    fetch_outcome().await.unwrap();
+    assert_eq!(
+        mock.count_requests("/outcome") - mock.count_requests("node9"),
+        1
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wait_leaves_a_cache_whose_origin_becomes_unready() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     let client = mock.build_cached_client();

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use onesum_client::{
-    ClientError, DeviceFile, DeviceStore, MAX_WITNESS_COUNT, MemoryDevice, RollbackError,
-    SubmitOptions, Wait, WitnessStore, prepare_upload,
+    Client, ClientError, ClientOptions, DeviceFile, DeviceStore, MAX_WITNESS_COUNT, MemoryDevice,
+    Progress, RollbackError, SubmitOptions, Wait, WitnessStore, prepare_upload, record_progress,
+    verify_outcome,
 };
 use onesum_protocol::api::{CurrentRound, ErrorCode};
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{Digest, Receipt, Round, RoundNumber};
+use onesum_protocol::{Digest, Document, Receipt, Round, RoundNumber};
 use tempfile::TempDir;
 
 use crate::mock::{Fault, Mock, NODE_COUNT};
@@ -378,4 +379,30 @@ async fn a_recovery_hides_no_second_outcome_of_the_witnessed_round() {
     let error = fetch_outcome(&recovered).await.unwrap_err();
     assert!(error.to_string().contains("contradicts"), "{error}");
     submit_value(&recovered, &device, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_round_that_another_process_sees_end_during_the_masking_is_chosen_again() {
+    let mock = Mock::new(1);
+    let device = mock.build_device();
+    let (service, store) = (Arc::clone(&mock), Arc::clone(&device));
+    let end_first_round = move |progress: Progress<'_>| {
+        if let Progress::Preparing {
+            round: round @ RoundNumber::FIRST,
+        } = progress
+        {
+            let task = &service.fixture.trust.task;
+            let certificate = service.fixture.certify(service.abort_round());
+            let outcome = verify_outcome(task, round, &certificate.to_bytes()).unwrap();
+            record_progress(&*store, task, Some(&outcome)).unwrap();
+        }
+    };
+    let options = ClientOptions {
+        progress: Some(Arc::new(end_first_round)),
+        ..ClientOptions::default()
+    };
+    let urls = vec!["http://node0.invalid".parse().unwrap()];
+    let client = Client::with_transport(mock.get_trust_file(), urls, mock, options).unwrap();
+    let receipt = (client.submit(device, vec![1], &SubmitOptions::default())).await;
+    assert_eq!(receipt.unwrap().statement.round.0, 2);
 }
