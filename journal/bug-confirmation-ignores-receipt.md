@@ -12,7 +12,7 @@ During a wait the aggregator looks it up before the request counts. If its round
 |---|---|
 | The aggregator compares, not the device | A lookup by the device can fail or precede the revert, while the upload still counts |
 | A header, not a new document | Aggregators of earlier builds ignore it. The wait binds only honest aggregators, so it needs no signature. |
-| A round that is marked as lost halts nothing | A restore of the ledger alone also loses receipts, but the replicas then know that the round has no outcome |
+| A round that is marked as lost halts nothing | A restore of the ledger alone also loses receipts. [Only an operator](bug-lost-round-hides-lost-receipts.md) ends that wait. |
 | No check outside a wait | A stolen receipt key, also a retired one, could halt the task at any time |
 | No check of a round with an outcome | A snapshot with the outcome has every receipt of that round. The check would load up to 480 member lists just after a power loss. |
 | A failure to store the receipt is ignored | An error would hide that the update is saved |

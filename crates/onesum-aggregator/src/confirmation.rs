@@ -19,7 +19,7 @@ use crate::retry::{FailureLog, RETRY_INTERVAL};
 const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;
 
 /// Why the task decides no round while the ledger has an [`UnconfirmedStart`].
-pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted or were upgraded, and cannot tell that from a reverted snapshot; results wait until min_member_count devices have confirmed the open round, or uploaded to it. If no disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
+pub(crate) const DELAY_REASON: &str = "the replicas' hosts have rebooted or were upgraded, and cannot tell that from a reverted snapshot; results wait until min_member_count devices have confirmed the open round, or uploaded, which does not suffice if the ledger has lost receipts. If no replica's disk was reverted, `onesum confirm` ends the wait; otherwise run `onesum recover --force`";
 
 pub(crate) struct StateConfirmer {
     pub min_member_count: u32,
@@ -104,7 +104,8 @@ impl StateConfirmer {
             report.count_working_replicas() - new_starts.count() >= INTERSECTING_COUNT
         };
         if let Some(recorded) = recorded.filter(is_current) {
-            if self.has_enough_devices(&head, recorded).await? {
+            // No receipt of a lost round shows whether the replicas were reverted together with the ledger.
+            if head.lost_rounds.is_empty() && self.has_enough_devices(&head, recorded).await? {
                 self.quorum.confirm_states(starts).await?;
             }
             return Ok(true);

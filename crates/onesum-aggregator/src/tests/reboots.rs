@@ -237,6 +237,43 @@ async fn devices_can_confirm_a_reboot_after_every_announced_round_has_closed() {
     (cluster.assert_aborted(&node, DESCRIPTOR_LOOKAHEAD, AbortReason::TooFewMembers)).await;
 }
 
+/// Whether round 1 gets its outcome within two counts of the devices.
+async fn has_prompt_outcome(node: &TestNode) -> bool {
+    let path = api::build_outcome_path(RoundNumber::FIRST) + "?wait_ms=7000";
+    node.get(&path).await.is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_operator_ends_the_wait_of_a_ledger_that_has_lost_receipts() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let snapshot = cluster.ledger.create_snapshot();
+    cluster.fill_round(&node, 1).await;
+    crash(node).await;
+    cluster.ledger.restore_snapshot(&snapshot);
+    (cluster.enclave.replicas.iter()).for_each(|replica| replica.reboot());
+    let node = cluster.start_node().await;
+    confirm_current_round(&cluster, &node, 1_000).await;
+    assert!(!has_prompt_outcome(&node).await);
+    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: earlier members of old apps do not count")]
+async fn a_fleet_that_sends_no_confirmation_ends_the_wait() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 500).await;
+    let node = reboot_hosts(&cluster, node, 4).await;
+    cluster.fill_round(&node, 500).await;
+    cluster.close_round().await;
+    assert!(
+        has_prompt_outcome(&node).await,
+        "known issue: earlier members of old apps do not count"
+    );
+}
+
 /// Returns the reply that `device_count` devices have confirmed.
 async fn confirm_current_round(
     cluster: &Cluster,
