@@ -21,6 +21,7 @@ use crate::ledger::{
     Clock, Head, RecoveryScope, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
     write_permit,
 };
+use crate::ledger_admin::LedgerAdmin;
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 use crate::retry::RETRY_INTERVAL;
 
@@ -185,6 +186,19 @@ impl Admin {
         let unused_key = SigningKey::generate();
         let marks = LedgerMarks::new(trust, unused_key, quorum, self.ledger.clone());
         marks.find_mismatch(&held_marks).await
+    }
+
+    /// Makes the check of [`LedgerAdmin::check_ledger`] with the replicas at `enclave_urls`.
+    pub async fn check_ledger(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<(), AggregatorError> {
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        let (ledger, trust) = (self.ledger.clone(), self.read_trust().await?);
+        let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
+        let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
+        admin.check_ledger().await
     }
 
     /// Returns the open round's duration without extensions, unless the ledger is empty, or the wait after

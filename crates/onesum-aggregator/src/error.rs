@@ -227,6 +227,10 @@ pub enum StoreMismatch {
         "`onesum remove-store` removed it, which the ledger has lost; restore a later backup, or list the current stores in `stores`, or use it again with --take-over-stores"
     )]
     Removed,
+    #[error(
+        "it does not answer, so it may be one that `onesum remove-store` removed, which the ledger has lost; restore a later backup, or list the current stores in `stores` and start each, with an empty disk if its own is lost"
+    )]
+    Unidentified,
 }
 
 impl AggregatorError {

@@ -141,6 +141,8 @@ impl StorageAdmin {
     /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
     /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
     pub async fn remove_store(&self, id: StoreId) -> Result<RepairReport> {
+        // A change of a ledger that has lost one would hide that loss.
+        self.ledger_admin.check_ledger().await?;
         self.binder.restrict_stores().await?;
         let stores = self.blobs.stores();
         let start_draining = |changes: &mut StoreChanges| {

@@ -100,6 +100,10 @@ impl Deployment {
         let changes = (connection.admin.read_store_changes().await).map_err(Box::new)?;
         let is_removed = |other: &Placement| changes.removed.contains(&StoreId(other.index as u16));
         spec.topology.check_copy_isolation(&placement, is_removed)?;
+        // A change of a ledger that has lost one would hide that loss.
+        let replica_urls = self.list_replica_urls()?;
+        let check = (connection.admin).check_ledger(&replica_urls, &connection.tls);
+        check.await.map_err(Box::new)?;
         (connection.admin.add_store(id, &url).await).map_err(Box::new)?;
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
     }

@@ -184,7 +184,7 @@ impl Deployment {
         }
     }
 
-    fn list_replica_urls(&self) -> Result<[Url; REPLICA_COUNT], ClusterError> {
+    pub(crate) fn list_replica_urls(&self) -> Result<[Url; REPLICA_COUNT], ClusterError> {
         if !self.spec.topology.has_separate_hosts() {
             return Ok(self.read_aggregator_config()?.0.enclave_urls);
         }

@@ -10,6 +10,7 @@ use onesum_storage::{BlobError, BlobName, BlobStore};
 use super::manifest::BackupManifest;
 use crate::blobs::{OUTCOMES, build_result_name, parse_round};
 use crate::error::Result;
+use crate::ledger::Retention;
 
 /// Each copy holds one blob in memory.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -78,12 +79,13 @@ pub(super) async fn copy_blobs(
 }
 
 impl Contents {
-    /// Lists the rounds before the pending round of `manifest` that lack a retained file or, outside
-    /// a gap, their certificate.
+    /// Lists the rounds before the pending round of `manifest` that lack a file that `retention` keeps or,
+    /// outside a gap, their certificate.
     pub fn find_incomplete_rounds(
         &self,
         task: &Task,
         manifest: &BackupManifest,
+        retention: &Retention,
     ) -> BTreeSet<RoundNumber> {
         let mut incomplete: BTreeSet<_> = self.unreadable.iter().filter_map(parse_round).collect();
         let mut certified = BTreeSet::new();
@@ -96,7 +98,7 @@ impl Contents {
                     Verdict::Aborted { .. } => true,
                 };
             certified.insert(round);
-            if !has_files && !manifest.retention.is_expired(round) {
+            if !has_files && !retention.is_expired(round) {
                 incomplete.insert(round);
             }
         }
@@ -107,8 +109,11 @@ impl Contents {
     }
 
     pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
-        let mut incomplete_rounds = self.find_incomplete_rounds(task, manifest);
-        incomplete_rounds.retain(|&round| !manifest.is_lost(round));
+        // After a loss of the ledger, the recorded boundary lags the one by which results were deleted.
+        let retention = (manifest.retention.clone()).advance_to(task, manifest.pending_round);
+        let rounds = self.find_incomplete_rounds(task, manifest, &retention);
+        let (lost_rounds, incomplete_rounds) =
+            (rounds.into_iter()).partition(|&round| manifest.is_lost(round));
         let mut unreadable = self.unreadable.clone();
         unreadable.retain(|name| {
             !manifest.is_expired(name)
@@ -122,7 +127,7 @@ impl Contents {
             revoked_count: manifest.decisions.list_revoked_devices().len(),
             unreadable,
             incomplete_rounds: group_rounds(incomplete_rounds),
-            lost_rounds: manifest.lost_rounds.clone(),
+            lost_rounds: group_rounds(lost_rounds),
         }
     }
 

@@ -102,11 +102,9 @@ impl StorageAdmin {
         } else {
             remove_obsolete_stores().await?;
         }
-        if foreign_stores == ForeignStores::Refuse {
-            // The replicas may have returned during the copy.
-            let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
-            self.binder.check_removed_stores(&removed_ids).await?;
-        }
+        // The replicas may have returned during the copy.
+        let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
+        (self.binder.restore_removals(&removed_ids, foreign_stores)).await?;
         let adoption = self.ledger_admin.restore_ledger(
             &manifest.decisions,
             &manifest.commands,

@@ -64,9 +64,12 @@ impl StorageAdmin {
         (manifest.retention).raise_boundary(&head.retention, first_stored_round);
         let mut report = contents.build_report(task, &manifest);
         if is_listing_complete {
-            manifest.lost_rounds = group_rounds(contents.find_incomplete_rounds(task, &manifest));
-            report.lost_rounds.clone_from(&manifest.lost_rounds);
-            report.incomplete_rounds.clear();
+            let rounds = contents.find_incomplete_rounds(task, &manifest, &manifest.retention);
+            manifest.lost_rounds = group_rounds(rounds);
+            report = BackupReport {
+                unreadable: report.unreadable,
+                ..contents.build_report(task, &manifest)
+            };
         }
         let intact = contents.intact.into_iter();
         manifest.blobs = intact.filter(|name| !manifest.is_expired(name)).collect();
@@ -132,7 +135,12 @@ impl StorageAdmin {
             .map_err(|reason| backup.describe_error(reason))?;
         let stores = self.blobs.stores();
         if stores.has_configured_stores(&previous.store_locations) {
-            manifest.store_changes.merge(&previous.store_changes);
+            // A restore without this backup can have undone its changes, or lost later ones.
+            let (changes, (used_ids, _)) = (&mut previous.store_changes, stores.list_ids());
+            changes.draining = None;
+            changes.removed.retain(|id| !used_ids.contains(id));
+            (changes.added).retain(|id, _| used_ids.contains(id) || changes.removed.contains(id));
+            manifest.store_changes.merge(changes);
             manifest.store_locations = previous.store_locations;
         }
         // A store that an earlier release removed has no record, and is known only by its index.

@@ -81,6 +81,11 @@ impl Retention {
         self.first_retained_round = self.first_retained_round.max(boundary);
     }
 
+    /// Returns the largest `retained_rounds` of any node.
+    pub fn get_retained_rounds(&self) -> Option<u64> {
+        self.settings.values().map(|one| one.retained_rounds).max()
+    }
+
     pub fn is_expired(&self, round: RoundNumber) -> bool {
         Some(round) < self.first_retained_round
     }
@@ -88,7 +93,7 @@ impl Retention {
     /// Raises the boundary to that of `pending_round`, and then drops the settings that have lapsed.
     /// Without a setting, no further round expires.
     pub fn advance_to(mut self, task: &Task, pending_round: RoundNumber) -> Self {
-        let largest = self.settings.values().map(|one| one.retained_rounds).max();
+        let largest = self.get_retained_rounds();
         let boundary = largest.and_then(|count| task.count_back(pending_round, count));
         self.first_retained_round = self.first_retained_round.max(boundary);
         self.settings.retain(|_, setting| {
@@ -99,7 +104,7 @@ impl Retention {
 
     /// See [`MAX_DELETION_DELAY_ROUNDS`].
     pub fn permits_deletion(&self, task: &Task, pending_round: RoundNumber) -> bool {
-        let largest = self.settings.values().map(|one| one.retained_rounds).max();
+        let largest = self.get_retained_rounds();
         self.first_round
             .zip(largest)
             .is_some_and(|(first_round, largest)| {

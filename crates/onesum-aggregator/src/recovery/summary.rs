@@ -191,7 +191,9 @@ impl LedgerSummary {
         if lost_count > 0 {
             return Err(LedgerMismatch::LostRevocations(lost_count));
         }
-        if marked.store_change_count > self.store_change_count {
+        let has_lost_removal = self.removed_stores.len() < MAX_REMOVED_STORE_COUNT
+            && !marked.removed_stores.is_subset(&self.removed_stores);
+        if has_lost_removal || marked.store_change_count > self.store_change_count {
             return Err(LedgerMismatch::LostStoreChanges);
         }
         for (&round, &model) in marked.models.range(first_round..) {
@@ -269,6 +271,22 @@ mod tests {
             removed_stores: (0..).map(StoreId).take(MAX_REMOVED_STORE_COUNT).collect(),
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
+    }
+
+    #[test]
+    fn other_store_changes_do_not_hide_a_lost_removal() {
+        let ledger_id = LedgerId::Etcd {
+            cluster_id: 7,
+            key_prefix: "k".into(),
+        };
+        let content = borsh::to_vec(&(*b"1SLU\x01", ledger_id, [0_u64; 3], 0_u32)).unwrap();
+        let mut summary = LedgerSummary::decode(&content).unwrap();
+        summary.store_change_count = 2;
+        let mut marked = summary.clone();
+        marked.removed_stores.insert(StoreId(0));
+        let error = summary.find_lost_records(&marked, RoundNumber::FIRST);
+        assert_eq!(error.unwrap_err(), LedgerMismatch::LostStoreChanges);
+        assert!(marked.includes(&summary));
     }
 
     #[test]

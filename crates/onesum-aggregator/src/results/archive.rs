@@ -21,7 +21,7 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use super::certificates::find_latest_certificate;
 use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, LedgerView};
+use crate::ledger::{Head, LedgerView, Retention};
 
 const CACHED_OUTCOME_COUNT: u64 = 256;
 
@@ -235,12 +235,24 @@ impl Archive {
     /// Explains why every store lacks a file of `round`. The round may have expired since the request's
     /// head was read.
     async fn explain_missing_result(&self, round: RoundNumber) -> Result<AggregatorError> {
-        Ok(
-            match self.view.refresh().await?.retention.is_expired(round) {
-                true => AggregatorError::ResultExpired(round),
-                false => AggregatorError::ResultLost(round),
-            },
-        )
+        let retention = &self.view.refresh().await?.retention;
+        if retention.is_expired(round) || self.has_expired_in_gap(retention, round).await? {
+            return Ok(AggregatorError::ResultExpired(round));
+        }
+        Ok(AggregatorError::ResultLost(round))
+    }
+
+    /// Whether the outcome with which `round` expired is in a gap. A recovery on an old ledger has lost
+    /// that boundary, and `retention` counts no round in a gap.
+    async fn has_expired_in_gap(&self, retention: &Retention, round: RoundNumber) -> Result<bool> {
+        let expiry_round = (retention.get_retained_rounds()).map(|count| round.advance_by(count));
+        let Some(expiry_round) = expiry_round.filter(|&one| self.task.find_gap(one).is_some())
+        else {
+            return Ok(false);
+        };
+        let task_digest = self.task.for_round(round).digest();
+        let certificate = self.find_certificate(expiry_round).await?;
+        Ok(certificate.is_some_and(|one| one.statement.task_digest() == task_digest))
     }
 
     /// Keeps the members of a closed round's log. Otherwise every node would read the whole list from

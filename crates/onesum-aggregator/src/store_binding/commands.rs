@@ -89,13 +89,55 @@ impl StoreBinder {
         Ok(is_changed)
     }
 
-    /// Fails if this process would use a store that answers with one of `removed_ids`.
-    pub async fn check_removed_stores(&self, removed_ids: &BTreeSet<StoreId>) -> Result<()> {
-        for (store, inspection) in self.inspect_stores().await? {
-            if removed_ids.contains(&store.id())
-                && inspection.is_ok_and(|one| one.find_bound_id() == Some(store.id()))
-            {
-                return Err(describe_mismatch(&store, StoreMismatch::Removed));
+    /// Compares the stores with `removed_ids`, which the adoption of the ledger erases from the replicas.
+    /// Unless `foreign_stores` takes them over, it fails if this process might use one of those stores.
+    /// The ledger gets the unused ids, so that no earlier backup adds their stores again.
+    pub async fn restore_removals(
+        &self,
+        removed_ids: &BTreeSet<StoreId>,
+        foreign_stores: ForeignStores,
+    ) -> Result<()> {
+        let names = self.stores.list_configured_names();
+        while let Some(head) = Head::read(&*self.ledger, &self.task).await? {
+            let mut changes = head.get_store_changes();
+            let lost_ids = removed_ids - &changes.removed;
+            if lost_ids.is_empty() {
+                break;
+            }
+            // A lower id is an index of `stores`, which a store has until its binding has been read.
+            let mut unused_ids = lost_ids.clone();
+            unused_ids.retain(|id| usize::from(id.0) >= names.len());
+            for (store, inspection) in self.inspect_stores().await? {
+                unused_ids.remove(&store.id());
+                let has_known_id = self.stores.has_assigned_id(store.name())
+                    || !names.iter().any(|name| name == store.name())
+                    || (inspection.as_ref())
+                        .is_ok_and(|one| one.find_bound_id() == Some(store.id()));
+                let mismatch = match has_known_id {
+                    true if lost_ids.contains(&store.id()) => StoreMismatch::Removed,
+                    false if inspection.is_err() => StoreMismatch::Unidentified,
+                    _ => continue,
+                };
+                match foreign_stores {
+                    ForeignStores::Refuse => return Err(describe_mismatch(&store, mismatch)),
+                    ForeignStores::TakeOver if has_known_id => {}
+                    ForeignStores::TakeOver => return Ok(()),
+                }
+            }
+            if unused_ids.is_empty() {
+                break;
+            }
+            changes.merge(&StoreChanges {
+                removed: unused_ids.clone(),
+                ..StoreChanges::default()
+            });
+            let mut transaction = head.build_store_changes(changes);
+            if let Some(mut count) = head.store_count.as_ref().map(|record| record.value) {
+                count.initial_count += unused_ids.len() as i64;
+                transaction = head.put_store_count(transaction, count);
+            }
+            if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
+                break;
             }
         }
         Ok(())

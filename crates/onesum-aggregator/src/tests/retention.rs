@@ -126,9 +126,9 @@ async fn a_backup_drops_the_boundary_of_a_forked_epoch() {
     assert!(!manifest.retention.is_expired(RoundNumber(1_000_001)));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() {
-    let (mut cluster, directory) = (Cluster::new(1), tempfile::tempdir().unwrap());
+/// Returns a stopped cluster whose ledger has no record that round 1 has expired.
+async fn lose_retention_boundary() -> Cluster {
+    let mut cluster = Cluster::new(1);
     cluster.settings.retained_rounds = 1;
     let node = cluster.start_node().await;
     finish_rounds(&cluster, &node, 2).await;
@@ -137,13 +137,36 @@ async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() 
     let deletion = Transaction::new().delete(keys::RETENTION);
     let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
     crash(cluster.start_node().await).await;
+    cluster
+}
 
+async fn list_lost_rounds(cluster: &Cluster) -> Vec<u64> {
+    let directory = tempfile::tempdir().unwrap();
     let dependencies = cluster.open_dependencies(&FaultInjector::new());
     let settings = cluster.settings.clone();
     let (trust, key) = (settings.trust, settings.receipt_key);
     let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1);
     let report = admin.write_backup(directory.path(), ResultRetention::All);
-    assert_eq!(report.await.unwrap().lost_rounds, []);
+    let ranges = report.await.unwrap().lost_rounds.into_iter();
+    ranges.flat_map(|one| one.start.0..one.end.0).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() {
+    let cluster = lose_retention_boundary().await;
+    assert!(list_lost_rounds(&cluster).await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_result_does_not_make_a_backup_report_expired_ones_as_lost() {
+    let cluster = lose_retention_boundary().await;
+    put_single_copies(&cluster, "results/1", 1).await;
+    let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
+    for name in blobs.list("results/2").await.unwrap() {
+        blobs.delete(&name).await.unwrap();
+    }
+    wait_for_deletion(&cluster, "results/2").await;
+    assert_eq!(list_lost_rounds(&cluster).await, [2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -294,6 +294,11 @@ impl StoreSet {
             .collect()
     }
 
+    /// Returns whether [`Self::assign_id`] has named the path or URL `name`.
+    pub fn has_assigned_id(&self, name: &str) -> bool {
+        self.0.assigned_ids.lock().contains_key(name)
+    }
+
     /// Returns whether [`Self::assign_id`] has named a configured store.
     pub fn has_assigned_store(&self) -> bool {
         let assigned_ids = self.0.assigned_ids.lock();

@@ -159,6 +159,15 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
     }
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
+    service.kill_nodes(&["store-0"]);
+    service.expect_operator_failure("restore", "may be one that `onesum remove-store` removed");
+    service.cluster.start("store-0").unwrap();
+    let mut nodes = service.cluster.get_nodes().iter();
+    let address = nodes.find(|node| node.name == "store-0").unwrap().listen[0];
+    onesum_testing::wait_until_async("store-0 listens", async || {
+        tokio::net::TcpStream::connect(address).await.is_ok()
+    })
+    .await;
     service.run_operator_command("restore");
     service.start_nodes().await;
     assert_store_names(&service, ["store-0", "store-2", "store-3"]).await;
@@ -262,8 +271,8 @@ async fn a_missing_mount_is_refused_until_it_is_taken_over() {
     abort_empty_round(&service, 2).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_snapshot_does_not_return_the_task_to_a_removed_store() {
+/// Replaces store-0 with store-3, writes the backup `saved`, and restores an earlier etcd snapshot.
+async fn lose_store_replacement() -> Service {
     let mut service = Service::start(build_options(Backend::Cluster)).await;
     save_etcd_ledger(&service);
     service.workspace.expect_success("add-store task");
@@ -274,10 +283,37 @@ async fn a_snapshot_does_not_return_the_task_to_a_removed_store() {
 
     service.kill_nodes(&AGGREGATORS);
     replace_etcd_ledger(&mut service);
-    service.cluster.start_all().unwrap();
-    wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
+    service
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_does_not_return_the_task_to_a_removed_store() {
+    let mut service = lose_store_replacement().await;
+    let reason = "lost an `add-store` or `remove-store`";
+    wait_until_unready(&service, 0, reason).await;
+    service.expect_operator_failure("restore", "`onesum remove-store` removed it");
+    // Two new changes would give the ledger the count of the replicas' marks.
+    (service.workspace).expect_failure("add-store task", 1, reason);
+    service.expect_operator_failure("remove-store store-0", reason);
+    service.kill_nodes(&["store-0"]);
     service.expect_operator_failure("restore", "`onesum remove-store` removed it");
     service.run_operator_command("restore saved");
     service.start_nodes().await;
     assert_store_names(&service, ["store-1", "store-2", "store-3"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_updated_backup_drops_the_store_changes_that_a_restore_has_undone() {
+    let mut service = lose_store_replacement().await;
+    wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
+    for command in [
+        "restore --take-over-stores",
+        "backup saved",
+        "restore saved",
+    ] {
+        service.run_operator_command(command);
+    }
+    service.kill_nodes(&AGGREGATORS);
+    service.start_nodes().await;
+    assert_store_names(&service, ["store-0", "store-1", "store-2"]).await;
 }
