@@ -8,7 +8,7 @@ use onesum_protocol::{
     AnnouncementError, DecodeError, Digest, EpochChain, EpochError, MigrationRequired, PublicKey,
     RoundNumber, VerificationError,
 };
-use onesum_quorum::QuorumError;
+use onesum_quorum::{QuorumError, ReplicaError};
 use onesum_storage::{BlobError, LedgerError, StoreId};
 use onesum_transport::TransportError;
 
@@ -60,9 +60,7 @@ pub enum AggregatorError {
         "the task is halted: the enclave replicas lack or contradict a certificate from a backup, a store, the ledger or a device; run `onesum recover`, and then repeat this command"
     )]
     Halted,
-    #[error(
-        "the ledger is restored but not adopted; start three enclave replicas or, if they have lost their state, run `onesum recover`; then repeat this command ({0})"
-    )]
+    #[error("the ledger is restored but not adopted; {remedy}; then repeat this command ({0})", remedy = select_quorum_remedy(.0))]
     RestoreUnfinished(QuorumError),
     #[error("the ledger record {key} is unusable: {reason}")]
     CorruptRecord { key: String, reason: String },
@@ -178,6 +176,10 @@ pub enum LedgerMismatch {
     )]
     LostEpoch,
     #[error(
+        "the task has used none of the ledger's `endpoints`, and no running aggregator shares this ledger, so it may be a copy; correct them or, if etcd has moved, run `onesum restore` to adopt this ledger"
+    )]
+    OtherEndpoints,
+    #[error(
         "the ledger was restored, and has lost {0} revoke command(s); run `onesum restore` with the latest backup"
     )]
     LostRevocations(u64),
@@ -248,5 +250,15 @@ impl AggregatorError {
                 | Self::CorruptRecord { .. }
                 | Self::Task(_)
         )
+    }
+}
+
+fn select_quorum_remedy(error: &QuorumError) -> &'static str {
+    let awaits_generation = |(_, error): &(u8, _)| *error == ReplicaError::AwaitsGeneration;
+    match error {
+        QuorumError::NoQuorum { failures } if failures.iter().any(awaits_generation) => {
+            "if `onesum recover` has just run, start the enclave replicas and an aggregator, which has them generate their keys; otherwise run `onesum recover`"
+        }
+        _ => "start three enclave replicas or, if they have lost their state, run `onesum recover`",
     }
 }

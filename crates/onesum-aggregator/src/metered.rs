@@ -206,6 +206,10 @@ impl Ledger for Metered<dyn Ledger> {
         self.inner.get_path()
     }
 
+    fn list_endpoints(&self) -> Vec<String> {
+        self.inner.list_endpoints()
+    }
+
     fn count_received_bytes(&self) -> u64 {
         self.inner.count_received_bytes()
     }

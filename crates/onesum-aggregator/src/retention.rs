@@ -48,7 +48,16 @@ impl RetentionWriter<'_> {
         self.failures.retry_step("retention", attempt).await
     }
 
-    async fn renew_setting(&self) -> Result<()> {
+    /// Makes one attempt to write this node's setting, since a full disk must not prevent the start.
+    /// Returns whether it wrote. The ledger must have been reconciled, or the write could hide a loss.
+    pub async fn try_renew_setting(&self) -> Result<bool> {
+        match self.renew_setting().await {
+            Err(error) => (self.failures.back_off("retention", error).await).map(|()| false),
+            is_written => is_written,
+        }
+    }
+
+    async fn renew_setting(&self) -> Result<bool> {
         let (settings, mut head) = (self.settings, self.view.wait_for(|_| true).await);
         loop {
             let mut retention = head.get_recorded_retention();
@@ -59,13 +68,14 @@ impl RetentionWriter<'_> {
                 task,
                 pending_round,
             ) {
-                return Ok(());
+                return Ok(false);
             }
             let transaction = head.put_retention(Transaction::new(), &retention);
-            if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
-                return Ok(());
-            }
+            let status = self.ledger.commit(transaction).await?;
             head = self.view.refresh().await?;
+            if status != CommitStatus::Conflict {
+                return Ok(true);
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use onesum_protocol::testing::fingerprint_layout;
 
 use super::decision_records::DecisionClock;
 use super::decisions::DecisionVersion;
+use super::endpoints::EndpointRecord;
 use super::records::*;
 use super::replica_records::{ConfirmationBatch, UnconfirmedStart};
 use super::retention::Retention;
@@ -32,6 +33,7 @@ fn no_format_changes_without_its_version() {
         fingerprint_layout::<StoreCount>(),
         fingerprint_layout::<DirectoryToken>(),
         fingerprint_layout::<DiskChange>(),
+        fingerprint_layout::<EndpointRecord>(),
     ];
     assert_eq!(
         actual,
@@ -55,6 +57,7 @@ fn no_format_changes_without_its_version() {
             "store count record 1: 40a2f3a8",
             "directory token 1: 62a00545",
             "disk change record 1: 40a2f3a8",
+            "endpoint record 1: 97dcb27a",
         ]
     );
 }

@@ -40,17 +40,19 @@ pub(crate) struct LargestSetting {
     node_name: String,
     retained_rounds: u64,
     /// The latest `renewed_round` of any setting. It rises with each change of `retained_rounds`.
-    last_round: u64,
+    pub last_round: u64,
     /// Whether a node has finished starting with the record.
     is_established: bool,
 }
 
 impl LargestSetting {
-    /// Whether `marked` is a larger setting that this record has lost, and not lowered.
+    /// Whether `marked` has another value, which this record did not follow. A setting lapses without a
+    /// later round, so within one round the smaller value is the later.
     pub fn has_lost(&self, marked: &Self) -> bool {
         let is_earlier = self.last_round < marked.last_round
-            || (self.last_round == marked.last_round && !self.is_established);
-        is_earlier && self.retained_rounds < marked.retained_rounds
+            || (self.last_round == marked.last_round
+                && (!self.is_established || self.retained_rounds > marked.retained_rounds));
+        is_earlier && self.retained_rounds != marked.retained_rounds
     }
 }
 
@@ -137,10 +139,15 @@ impl Retention {
         is_due
     }
 
-    /// Writes back a setting that the record [has lost](LargestSetting::has_lost).
+    /// Makes the record follow a setting that it [has lost](LargestSetting::has_lost), with the larger
+    /// of the two values.
     pub fn restore_setting(&mut self, marked: &LargestSetting) {
-        let round = RoundNumber(marked.last_round).next();
-        self.insert_setting(&marked.node_name, marked.retained_rounds, round);
+        let (own, round) = (
+            self.find_largest_setting(),
+            RoundNumber(marked.last_round).next(),
+        );
+        let larger = std::cmp::max_by_key(&own, marked, |one| one.retained_rounds);
+        self.insert_setting(&larger.node_name, larger.retained_rounds, round);
     }
 
     fn insert_setting(&mut self, node_name: &str, retained_rounds: u64, round: RoundNumber) {

@@ -7,6 +7,7 @@ use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
 use onesum_storage::{CommitStatus, StoreId};
 use tokio::time::{Instant, sleep};
 
+use super::endpoints::NewEndpoints;
 use super::marks::{LedgerMarks, describe_replica_error};
 use super::summary::LedgerSummary;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
@@ -37,11 +38,12 @@ impl LedgerMarks {
         let (mut is_adopted, mut is_other_ledger_idle) = (false, false);
         loop {
             let mut marks = self.fetch_marks().await?;
-            let result = match self.reconcile_ledger(&marks).await {
-                Ok(head) => self.persist_head(&head).await,
-                Err(error) => Err(error),
+            let attempt = async {
+                is_adopted |= self.admit_endpoints(NewEndpoints::AcceptIfIdle).await?;
+                self.persist_head(&self.reconcile_ledger(&marks).await?)
+                    .await
             };
-            if !needs_adoption(result)? {
+            if !needs_adoption(attempt.await)? {
                 return Ok(is_adopted);
             }
             // The mismatch may be with the one replica that `marks` lacks.
@@ -87,8 +89,9 @@ impl LedgerMarks {
 
     /// Returns no store if fewer than a quorum answer. The adoption then fails.
     pub async fn fetch_removed_stores(&self) -> Result<BTreeSet<StoreId>> {
-        let mut summaries = Vec::new();
-        for held in self.fetch_marks().await.unwrap_or_default().values() {
+        let marks = self.fetch_marks().await.unwrap_or_default();
+        let mut summaries = Vec::from_iter(self.find_summary_before_recovery(&marks));
+        for held in marks.values() {
             summaries.extend(self.open_mark(held)?);
         }
         let latest = (summaries.into_iter())
@@ -98,24 +101,32 @@ impl LedgerMarks {
             .unwrap_or_default())
     }
 
-    /// Contests the marks that name another ledger than that of `head`. Fails with
+    /// Contests the marks that may name another ledger than that of `head`. Fails with
     /// [`AggregatorError::OtherLedgerInUse`] if an aggregator clears one within [`CONTEST_DURATION`].
-    async fn require_idle_other_ledger(&self, head: &Head) -> Result<()> {
+    pub(super) async fn require_idle_other_ledger(&self, head: &Head) -> Result<()> {
         let ledger_id = self.summarize(head).await?.ledger_id;
-        let (mut contested, mut deadline) = (BTreeSet::new(), Instant::now() + CONTEST_DURATION);
+        let may_be_other = |marked: &LedgerSummary| {
+            marked.ledger_id != ledger_id
+                || marked.lineage.generation > head.get_lineage().generation
+                || !self.has_admitted_endpoints()
+        };
+        let (mut contested, mut deadline) = (BTreeMap::new(), Instant::now() + CONTEST_DURATION);
         loop {
             let (is_last_pass, mut last_error) = (Instant::now() >= deadline, None);
             let marks = self.fetch_marks().await?;
             for (index, held) in marks.clone() {
-                let marked =
-                    (self.open_mark(&held)?).filter(|marked| marked.ledger_id != ledger_id);
+                let marked = (self.open_mark(&held)?).filter(may_be_other);
                 let Some((mut marked, held)) = marked.zip(held) else {
                     continue;
                 };
+                // Another process may have contested a cleared mark again, which keeps its sequence.
+                let sequence = held.statement.sequence;
+                if (contested.get(&index))
+                    .is_some_and(|&first| !marked.is_contested || first != sequence)
+                {
+                    return Err(AggregatorError::OtherLedgerInUse);
+                }
                 if !std::mem::replace(&mut marked.is_contested, true) {
-                    if contested.contains(&index) {
-                        return Err(AggregatorError::OtherLedgerInUse);
-                    }
                     let new = self.sign_mark(
                         marked,
                         self.list_used_keys(&marks),
@@ -135,7 +146,7 @@ impl LedgerMarks {
                     }
                 }
                 // Two replicas include one of every quorum that an aggregator can reach.
-                if contested.insert(index) && contested.len() < QUORUM_SIZE {
+                if contested.insert(index, sequence).is_none() && contested.len() < QUORUM_SIZE {
                     deadline = Instant::now() + CONTEST_DURATION;
                 }
             }
@@ -157,6 +168,7 @@ fn needs_adoption(result: Result<()>) -> Result<bool> {
     match result {
         Err(AggregatorError::LedgerMismatch(
             LedgerMismatch::OtherLedger
+            | LedgerMismatch::OtherEndpoints
             | LedgerMismatch::LostRevocations(_)
             | LedgerMismatch::LostStoreChanges
             | LedgerMismatch::OtherModel(_),

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,7 +17,9 @@ use onesum_protocol::{
 use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
 use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, Transaction};
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
+use super::endpoints::NewEndpoints;
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
@@ -25,6 +28,9 @@ use crate::ledger::{Head, Lineage, build_halt};
 /// Swaps in a row that may lose to other writers before an attempt fails.
 const MAX_SWAP_COUNT: usize = 8;
 
+/// Bounds how long the answer to a contest delays the clearing of the mark.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// A model takes a condition and a put, and their transaction has one more condition.
 const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 
@@ -32,11 +38,13 @@ const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 pub(crate) type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
 
 pub(crate) struct LedgerMarks {
-    trust: Trust,
+    pub(super) trust: Trust,
     receipt_key: SigningKey,
     pub(super) quorum: Quorum,
     pub(super) ledger: Arc<dyn Ledger>,
     ledger_id: OnceCell<LedgerId>,
+    /// The result of [`Self::admit_endpoints`].
+    pub(super) endpoint_admission: OnceCell<bool>,
     watermark_signers: WatermarkSigners,
 }
 
@@ -53,6 +61,7 @@ impl LedgerMarks {
             quorum,
             ledger,
             ledger_id: OnceCell::new(),
+            endpoint_admission: OnceCell::new(),
             watermark_signers: WatermarkSigners::default(),
         }
     }
@@ -74,6 +83,7 @@ impl LedgerMarks {
     /// Returns a head that includes `marks`, after writing the halt, retention and models that the ledger has
     /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
+        self.admit_endpoints(NewEndpoints::AcceptIfShared).await?;
         loop {
             let head = self.read_head().await?;
             let lost = self.find_lost_records(&self.summarize(&head).await?, &head, marks)?;
@@ -210,6 +220,10 @@ impl LedgerMarks {
                     .summarize(&self.reconcile_ledger(&marks).await?)
                     .await?;
             }
+            if marked.as_ref().is_some_and(|marked| marked.is_contested) {
+                // A ledger that takes no write is still in use.
+                let _optional = timeout(ANSWER_TIMEOUT, self.answer_contest()).await;
+            }
             // A mark of an earlier receipt key is replaced, since the trust file may drop that key.
             let is_own = (held.iter()).any(|held| held.signer == self.receipt_key.public_key());
             let is_included = marked.is_some_and(|marked| marked.includes(target));
@@ -305,8 +319,19 @@ impl LedgerMarks {
             if let Some(marked) = self.open_mark(held)? {
                 let lost = summary.find_lost_records(&marked, head.open_round())?;
                 all_lost.models.extend(lost.models);
-                all_lost.retention = all_lost.retention.or(lost.retention);
+                all_lost.retention = (all_lost.retention.into_iter().chain(lost.retention))
+                    .max_by_key(|setting| setting.last_round);
                 all_lost.halt = all_lost.halt.or(lost.halt);
+            }
+        }
+        if let Some(marked) = self.find_summary_before_recovery(marks) {
+            all_lost.retention =
+                Some(marked.retention).filter(|one| summary.retention.has_lost(one));
+            // Only an adoption in this epoch raises the generation.
+            if marked.store_change_count > summary.store_change_count
+                && summary.lineage.generation == 0
+            {
+                return Err(LedgerMismatch::LostStoreChanges);
             }
         }
         let earlier_lineages = self.list_earlier_lineages(marks);
@@ -320,8 +345,17 @@ impl LedgerMarks {
         }
     }
 
-    /// Returns the lineage of each authentic mark of an earlier epoch. Nothing else in such a
-    /// mark outlasts its epoch.
+    /// Returns the latest authentic summary, unless this epoch has one.
+    pub(super) fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
+        let is_current = |mark: &LedgerMark| mark.task_digest == self.trust.task.digest();
+        let latest = (marks.values().flatten())
+            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .max_by_key(|mark| (is_current(mark), mark.sequence))
+            .filter(|mark| !is_current(mark))?;
+        LedgerSummary::decode(&latest.content).ok()
+    }
+
+    /// Returns the lineage of each authentic mark of an earlier epoch.
     pub(super) fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
         (marks.values().flatten())
             .filter(|held| held.statement.task_digest != self.trust.task.digest())

@@ -6,6 +6,7 @@
 
 mod adoption;
 mod device_confirmations;
+mod endpoints;
 mod epoch;
 mod history;
 mod lost_receipts;

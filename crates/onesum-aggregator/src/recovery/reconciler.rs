@@ -8,6 +8,7 @@ use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::endpoints::NewEndpoints;
 use super::marks::{HeldMarks, LedgerMarks};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
@@ -98,6 +99,7 @@ impl Reconciler {
                 states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
             );
             if self.marks.has_contested_mark(&marks)
+                && self.marks.has_admitted_endpoints()
                 && let Some(head) = self.view.head()
                 && let Err(error) = self.marks.repair_marks(&marks, &head).await
             {
@@ -178,6 +180,9 @@ impl Reconciler {
 
     /// Returns a head of the view that holds all of `evidence`.
     async fn reconcile_ledger(&self, evidence: &Evidence) -> Result<Arc<Head>> {
+        if !self.marks.has_admitted_endpoints() {
+            self.admit_endpoints().await?;
+        }
         // The view may be older than the evidence, so it can show that nothing is lost, but only a
         // new read can show a loss.
         if let Some(head) = self.view.head()
@@ -197,6 +202,21 @@ impl Reconciler {
                 return Ok(head);
             }
         }
+    }
+
+    /// A ledger at new endpoints that is behind the replicas is more likely a copy than a restore.
+    async fn admit_endpoints(&self) -> Result<()> {
+        let refusal = self.marks.admit_endpoints(NewEndpoints::Refuse).await;
+        let Err(AggregatorError::LedgerMismatch(LedgerMismatch::OtherEndpoints)) = refusal else {
+            return refusal.map(drop);
+        };
+        let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let evidence = self.collect_evidence(states.iter().map(|(index, state)| (*index, state)));
+        let head = self.view.refresh().await?;
+        if (self.find_plan(&head, &evidence)).is_some_and(|plan| shows_restore(&head, &plan)) {
+            return refusal.map(drop);
+        }
+        (self.marks.admit_endpoints(NewEndpoints::AcceptIfIdle).await).map(drop)
     }
 
     /// Returns the progress that the ledger must reach, unless `head` has it.
@@ -254,10 +274,7 @@ impl Reconciler {
             }
             _ => head.require_same_outcome(transaction),
         };
-        // An intact ledger can lack the pending round's outcome, which the replicas get first.
-        let was_restored = plan.open_round > head.open_round()
-            || plan.lost_rounds != head.lost_rounds
-            || plan.pending_round > head.pending_round().next();
+        let was_restored = shows_restore(head, plan);
         if self.ledger.commit(transaction).await? != CommitStatus::Conflict && was_restored {
             tracing::error!(
                 ledger_open_round = %head.open_round(),
@@ -268,4 +285,11 @@ impl Reconciler {
         }
         Ok(())
     }
+}
+
+/// An intact ledger can lack the pending round's outcome, which the replicas get first.
+fn shows_restore(head: &Head, plan: &Progress) -> bool {
+    plan.open_round > head.open_round()
+        || plan.lost_rounds != head.lost_rounds
+        || plan.pending_round > head.pending_round().next()
 }

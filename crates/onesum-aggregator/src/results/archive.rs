@@ -127,16 +127,22 @@ impl Archive {
         round: RoundNumber,
         names: Vec<BlobName>,
     ) -> Result<Option<Certificate<Outcome>>> {
+        let mut result = Ok(None);
         for name in names {
             let certificate = match self.blobs.get(&name).await {
-                Err(BlobError::NotFound(_)) => return Err(AggregatorError::OutcomeLost(round)),
-                content => Certificate::<Outcome>::from_bytes(&content?)?,
+                Err(BlobError::NotFound(_)) => Err(AggregatorError::OutcomeLost(round)),
+                Err(error) => Err(error.into()),
+                Ok(content) => Certificate::<Outcome>::from_bytes(&content).map_err(Into::into),
             };
-            if certificate.statement.belongs_to(&self.task) {
-                return Ok(Some(certificate));
+            match certificate {
+                Ok(one) if one.statement.belongs_to(&self.task) => return Ok(Some(one)),
+                Ok(_) => {}
+                // A loss is final, so it must not replace the error of a store that may return.
+                Err(error @ AggregatorError::OutcomeLost(_)) => result = result.and(Err(error)),
+                Err(error) => result = Err(error),
             }
         }
-        Ok(None)
+        result
     }
 
     /// Like [`Self::find_certificate`], but explains the lack of one.

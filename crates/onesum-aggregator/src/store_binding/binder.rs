@@ -41,6 +41,8 @@ pub(super) struct Inspection {
     location: String,
     identity: StoredIdentity,
     is_bucket: bool,
+    /// Whether the ledger has recorded stores, but none at `location`.
+    is_new_location: bool,
     /// Whether the store has no binding, although the ledger has recorded one.
     has_lost_binding: bool,
     /// See [`StoreBinder::find_missing_token`].
@@ -56,10 +58,10 @@ impl Inspection {
         let is_etcd = matches!(self.expected.owner.ledger_id, LedgerId::Etcd { .. });
         let is_other_epoch =
             |one: &StoreBinding| one.owner.epoch_digest != self.expected.owner.epoch_digest;
-        if self.is_bucket
-            && (is_etcd || self.identity.value().is_none())
-            && self.stored.iter().any(is_other_epoch)
-        {
+        // Conversely, a node of the live task can name the stores of such a drill.
+        let may_be_of_a_copy = (self.is_bucket && (is_etcd || self.identity.value().is_none()))
+            || self.is_new_location;
+        if may_be_of_a_copy && self.stored.iter().any(is_other_epoch) {
             return Err(StoreMismatch::OtherLedger);
         }
         // The first token must not go to a missing mount either.
@@ -71,11 +73,14 @@ impl Inspection {
         Ok(())
     }
 
-    /// A store of another ledger still holds this task's certificates, so it can be read.
+    /// A store of another ledger still holds this task's certificates, so it can be read. At a new
+    /// location they may be a drill's, which would halt the task.
     pub fn select_access(&self) -> StoreAccess {
         match self.check_match() {
             Ok(()) => StoreAccess::Full,
-            Err(reason @ StoreMismatch::OtherLedger) => StoreAccess::ReadOnly(reason.to_string()),
+            Err(reason @ StoreMismatch::OtherLedger) if !self.is_new_location => {
+                StoreAccess::ReadOnly(reason.to_string())
+            }
             Err(reason) => StoreAccess::Denied(reason.to_string()),
         }
     }
@@ -148,7 +153,15 @@ impl StoreBinder {
             directory_ids: directory_ids.flatten(),
         };
         let has_lost_binding = names.is_empty() && identity.value().is_some();
+        let is_new_location = match identity.value() {
+            Some(known) if known.locations.contains(&location) => false,
+            _ => {
+                let locations = read_store_locations(&*self.ledger).await?;
+                !locations.is_empty() && !locations.contains_key(&location)
+            }
+        };
         Ok(Inspection {
+            is_new_location,
             has_lost_binding,
             missing_token: self.find_missing_token(store).await?,
             disk: self.inspect_disk(store, has_lost_binding).await?,

@@ -1,14 +1,19 @@
 //! What the replicas hold about the ledger: under unknown keys, about a ledger in use, and in bulk.
 
-use onesum_protocol::{AbortReason, DeviceId, ModelDigest, RoundNumber, SigningKey};
-use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
-use onesum_storage::{Ledger, Transaction};
+use std::sync::Arc;
+
+use onesum_protocol::{AbortReason, DeviceId, Document, ModelDigest, RoundNumber, SigningKey};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
+use onesum_storage::{Ledger, StoreId, Transaction};
 use onesum_testing::wait_until_async;
 
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, crash};
+use super::witnesses::witness_outcome;
+use crate::blobs::build_outcome_directory;
 use crate::ledger::Head;
 use crate::models::MAX_LEAD_ROUND_COUNT;
+use crate::store_binding::{ForeignStores, StoreBinder};
 use crate::{AggregatorError, LostRevocations, Settings};
 
 /// Activates a new receipt key, and returns the settings of a host that has missed that.
@@ -167,4 +172,120 @@ async fn another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_ma
     let error = adopt_ledger(&cluster).await.unwrap_err();
     assert!(error.to_string().contains("another ledger"), "{error}");
     wait_for_reason(&node, "starting").await;
+}
+
+/// Starts and stops the node `name` with `retained_rounds`, after `round_count` rounds.
+async fn run_with_retention(
+    cluster: &mut Cluster,
+    name: &str,
+    retained_rounds: u64,
+    round_count: u64,
+) {
+    (cluster.settings.name, cluster.settings.retained_rounds) = (name.into(), retained_rounds);
+    let node = cluster.start_node().await;
+    for _ in 0..round_count {
+        let round = cluster.fetch_open_round(&node).await.number();
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+    }
+    crash(node).await;
+    // This records the mark, as a running node does within seconds.
+    assert!(!adopt_ledger(cluster).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retention_that_was_lowered_and_then_raised_outlasts_a_snapshot_from_in_between() {
+    let mut cluster = Cluster::new(1);
+    run_with_retention(&mut cluster, "first", 480, 0).await;
+    run_with_retention(&mut cluster, "first", 2, 3).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    // The second value is set on a ledger that is behind the mark.
+    for (retained_rounds, round_count) in [(100, 3), (200, 0)] {
+        cluster.ledger.restore_snapshot(&snapshot);
+        run_with_retention(&mut cluster, "second", retained_rounds, round_count).await;
+        cluster.ledger.restore_snapshot(&snapshot);
+        run_with_retention(&mut cluster, "first", 2, 0).await;
+        assert!((cluster.read_head().await.retention).has_setting("second", retained_rounds));
+    }
+}
+
+/// Begins the next epoch after the replicas' last outcome. They keep their marks.
+async fn recover_task(cluster: &mut Cluster) {
+    let enclave = &mut cluster.enclave;
+    let last = enclave.connect().fetch_last_outcome().await.unwrap();
+    let last = last.as_ref().map(|last| &last.statement);
+    enclave.fixture = enclave.fixture.recover(last, RoundNumber(1_000_001));
+    enclave.connect().generate_ratchet().await.unwrap();
+    cluster.settings.trust.task = enclave.fixture.trust.task.clone();
+    let (chain, duration) = (
+        cluster.trust().task.to_chain(),
+        cluster.settings.round_duration,
+    );
+    (cluster.connect_admin().begin_epoch(&chain, duration).await).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_on_a_snapshot_keeps_a_later_retention() {
+    let mut cluster = Cluster::new(1);
+    run_with_retention(&mut cluster, "first", 1, 0).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    run_with_retention(&mut cluster, "second", 100, 3).await;
+    cluster.ledger.restore_snapshot(&snapshot);
+    recover_task(&mut cluster).await;
+    run_with_retention(&mut cluster, "first", 1, 1).await;
+    assert!(!(cluster.read_head().await.retention).is_expired(RoundNumber::FIRST));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_on_a_snapshot_hides_no_lost_change_of_the_stores() {
+    let mut cluster = Cluster::new(1);
+    crash(cluster.start_node().await).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    let url = "https://store-3.invalid".parse().unwrap();
+    (cluster.connect_admin().add_store(StoreId(3), &url).await).unwrap();
+    assert!(!adopt_ledger(&cluster).await.unwrap());
+    cluster.ledger.restore_snapshot(&snapshot);
+    recover_task(&mut cluster).await;
+    wait_for_reason(&cluster.spawn_node().await, "lost an `add-store`").await;
+    assert!(adopt_ledger(&cluster).await.unwrap());
+    cluster.start_node().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them() {
+    let mut cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    let live_stores = cluster.stores.clone();
+    // A copy of etcd's files has the id of the original.
+    for ledger in [MemoryLedger::new().create_snapshot(), MemoryLedger::new()] {
+        let round = RoundNumber(1_000_001);
+        let drill = cluster.enclave.fixture.recover(None, round);
+        cluster.stores = ["d", "e", "f"].map(MemoryBackend::new);
+        for (copy, original) in cluster.stores.iter().zip(&live_stores) {
+            copy.restore_snapshot(original);
+        }
+        let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
+        let binder = StoreBinder {
+            task: drill.trust.task.clone(),
+            ledger: Arc::new(ledger),
+            stores: blobs.stores().clone(),
+        };
+        binder.bind_stores(ForeignStores::TakeOver).await.unwrap();
+        let statement = witness_outcome(&drill, round.0).outcome.unwrap().statement;
+        let content = cluster.enclave.fixture.certify(statement).to_bytes();
+        (blobs
+            .put(&build_outcome_directory(round), content.into())
+            .await)
+            .unwrap();
+
+        let other = cluster.spawn_node().await;
+        wait_for_reason(&other, "bound to another ledger").await;
+        let blobs = other.state.upgrade().unwrap().blobs.clone();
+        let history = cluster.connect_ledger_admin().build_history(&blobs);
+        history.record_stored_certificate().await.unwrap_err();
+        crash(other).await;
+    }
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
 }

@@ -7,10 +7,12 @@ use onesum_protocol::{
     Verdict,
 };
 use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::{Backend, BlobName};
 use onesum_testing::{apply_timeout, wait_for_value};
 use reqwest::{StatusCode, header};
 
 use super::harness::{Cluster, TestNode, get_code, send};
+use crate::blobs::build_outcome_directory;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {
@@ -279,4 +281,23 @@ async fn a_download_waits_only_the_storage_timeout_and_its_read_goes_on() {
     (node.faults).inject_always(Fault::FailBefore, |call| call.kind == CallKind::GetBlob);
     reads.release().await;
     node.get(&paths[0]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unreadable_file_hides_no_other_certificate_of_its_round() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    for round in (1..=2).map(RoundNumber) {
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+    }
+    let name = BlobName {
+        directory: build_outcome_directory(RoundNumber::FIRST),
+        digest: [0; 32],
+    };
+    for store in &cluster.stores {
+        store.put(&name, "corrupt".into()).await.unwrap();
+    }
+    let node = cluster.start_node().await;
+    (node.get(&api::build_outcome_path(RoundNumber::FIRST)).await).unwrap();
 }

@@ -2,17 +2,20 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::RoundNumber;
 use onesum_storage::LedgerConfig;
-use onesum_testing::{wait_until, wait_until_async};
+use onesum_testing::{find_program, wait_until, wait_until_async};
+use url::Url;
 
+use crate::copies::{copy_contents, wait_for_epoch};
 use crate::harness::{
     AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
     restore_etcd_snapshot, run_etcdctl,
 };
-use crate::support::build_http_client;
+use crate::support::{ChildGuard, Workspace, build_http_client};
 
 const LEDGER_PATH: &str = "task/storage/ledger/ledger.sqlite";
 const DEVICE_ID: &str = "00112233445566778899aabbccddeeff";
@@ -131,6 +134,78 @@ async fn model_assignment_survives_the_loss_of_the_ledger_and_all_stores() {
         service.run_operator_command("restore");
     };
     check_model_survives(Backend::Local, |_| {}, restore).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_after_a_recovery_asks_for_an_aggregator() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS);
+    service.workspace.expect_success("recover task --force");
+    service.expect_operator_failure("restore", "start the enclave replicas and an aggregator");
+    wait_for_epoch(&mut service, 1).await;
+    service.run_operator_command("restore");
+}
+
+fn set_endpoints(service: &Service, name: &str, urls: Vec<Url>) -> Vec<Url> {
+    let mut previous = urls;
+    service.edit_aggregator_config(name, |config| {
+        if let LedgerConfig::Etcd { endpoints, .. } = &mut config.ledger {
+            std::mem::swap(endpoints, &mut previous);
+        }
+    });
+    previous
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_not() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.kill_nodes(&["etcd-2", AGGREGATORS[0]]);
+    copy_contents(&service, "task/etcd-2/data", "etcd-copy");
+    service.cluster.start("etcd-2").unwrap();
+    let ports = Workspace::new();
+    let [client_url, peer_url] =
+        [0, 1].map(|offset| format!("http://127.0.0.1:{}", ports.get_base_port() + offset));
+    let copy = Command::new(find_program("etcd"))
+        .current_dir(service.workspace.resolve("etcd-copy"))
+        .args([
+            "--data-dir",
+            ".",
+            "--force-new-cluster",
+            "--listen-peer-urls",
+            &peer_url,
+        ])
+        .args([
+            "--listen-client-urls",
+            &client_url,
+            "--advertise-client-urls",
+            &client_url,
+        ])
+        .stderr(Stdio::null())
+        .spawn();
+    let _copy = ChildGuard(copy.unwrap());
+    let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![client_url.parse().unwrap()]);
+    // The copy lacks nothing at first, and later the receipts.
+    service.cluster.start(AGGREGATORS[0]).unwrap();
+    wait_until_unready(&service, 0, "it may be a copy").await;
+    service.kill_nodes(&AGGREGATORS[..1]);
+    service.expect_operator_failure("restore", "on which aggregators are running");
+
+    // A path makes another URL of the same server.
+    let build_aliases = |path| Vec::from_iter(live_urls.iter().map(|url| url.join(path).unwrap()));
+    let copy_urls = set_endpoints(&service, AGGREGATORS[0], build_aliases("first"));
+    service.start_nodes().await;
+    let cohort = service.fill_round(1, FLOOR).await;
+    service.kill_nodes(&AGGREGATORS);
+    set_endpoints(&service, AGGREGATORS[0], copy_urls);
+    service.cluster.start(AGGREGATORS[0]).unwrap();
+    wait_until_unready(&service, 0, "it may be a copy").await;
+
+    service.kill_nodes(&AGGREGATORS[..1]);
+    for name in AGGREGATORS {
+        set_endpoints(&service, name, build_aliases("second"));
+    }
+    service.start_nodes().await;
+    service.publish_round(&cohort).await;
 }
 
 async fn check_model_survives(
