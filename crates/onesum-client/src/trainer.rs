@@ -57,7 +57,10 @@ impl Client {
         let mut result =
             (self.send_assignment(&trust, round, model_digest, file, trainer_key)).await;
         // An assignment signs the epoch, so that is how an aggregator refuses one of an earlier epoch.
-        if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::InvalidSignature)) {
+        if let Err(ClientError::RequestsFailed(failures)) = &result
+            && (failures.iter())
+                .any(|failure| failure.error.code() == Some(ErrorCode::InvalidSignature))
+        {
             let latest = self.fetch_epochs().await?;
             if latest.task.digest() != trust.task.digest() {
                 result =

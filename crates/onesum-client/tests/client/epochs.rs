@@ -108,6 +108,17 @@ async fn a_trainer_learns_the_next_round_and_assigns_its_model() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_url_s_error_hides_no_epoch_from_a_trainer() {
+    for code in [ErrorCode::NotFound, ErrorCode::Unavailable] {
+        let recovered = Mock::new(1).recover(0, FIRST_ROUND);
+        recovered.inject_always("node0", Fault::Reject(code, None));
+        let (client, key) = (recovered.build_client(2), &recovered.fixture.trainer_key);
+        let assignment = client.assign_model(RoundNumber(FIRST_ROUND), ModelDigest([1; 32]), key);
+        assignment.await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_trainer_that_cannot_fetch_the_epochs_reports_an_outage() {
     let recovered = Mock::new(1).recover(0, FIRST_ROUND);
     let (client, key) = (recovered.build_client(1), &recovered.fixture.trainer_key);
