@@ -178,7 +178,10 @@ impl Client {
                         Some(receipt) if !is_own && checked.has_noise && is_named => {
                             Err(ClientError::ConflictingUpdate(Box::new(receipt)))
                         }
-                        _ if !first.get_hashes().overlaps(checked.hashes) && checked.has_noise => {
+                        _ if first.is_void()
+                            || (!first.get_hashes().overlaps(checked.hashes)
+                                && checked.has_noise) =>
+                        {
                             Err(ClientError::RoundPassed {
                                 requested: first.round,
                                 open: open.round.number(),

@@ -78,7 +78,7 @@ pub enum SizeRefusal {
 }
 
 impl Attempt {
-    fn is_void(&self) -> bool {
+    pub(crate) fn is_void(&self) -> bool {
         self.size_refusal == Some(SizeRefusal::Void)
     }
 
@@ -288,7 +288,10 @@ impl History {
             _ if update.identity.source_hash == Digest::default() => {
                 in_named_round.find(|attempt| attempt.get_source_hash() == Digest::default())
             }
-            _ => self.list_attempts_of(update.hashes).next(),
+            // A void attempt may have a receipt, which only a caller that names its round asks for.
+            _ => in_named_round
+                .find(|attempt| attempt.is_void() && attempt.get_hashes().overlaps(update.hashes))
+                .or_else(|| self.list_attempts_of(update.hashes).next()),
         }
     }
 

@@ -440,3 +440,24 @@ async fn a_proxy_s_refusal_without_an_outcome_holds_only_its_own_update() {
     ));
     submit_value(0.2).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_for_the_round_of_a_void_attempt_learns_whether_it_was_saved() {
+    for (noise_multiplier, is_saved) in [(0.0, true), (0.0, false), (2.0, true), (2.0, false)] {
+        let phone = Phone::new(noise_multiplier);
+        let submit_update = || phone.submit_update(Some(1), phone.encode_update(0.1, 1));
+        (phone.mock).inject_once("PUT", Fault::Answer(413, Vec::new()));
+        submit_update().await.unwrap_err();
+        if is_saved {
+            submit_update().await.unwrap();
+        }
+        phone.mock.abort_round();
+        for _ in 0..2 {
+            match submit_update().await {
+                Ok(report) if is_saved => assert_eq!(report.receipt.statement.round.0, 1),
+                Err(ClientError::RoundPassed { .. }) if !is_saved => {}
+                result => panic!("is_saved is {is_saved}, but the rerun gave {result:?}"),
+            }
+        }
+    }
+}
