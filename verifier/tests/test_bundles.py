@@ -228,7 +228,9 @@ def test_big_endian_sum_in_npy_version_2(published: Inputs) -> None:
     ("data_type", "shape"),
     [("<i8", "(7,), 'extra': 1"), ("<i8", "[7]"), ("<i8", "(3+4,)"), ("<i08", "(7,)")],
 )
-def test_sum_header_outside_the_specification(published, data_type, shape):
+def test_sum_header_outside_the_specification(
+    published: Inputs, data_type: str, shape: str
+) -> None:
     published.write_files({"bundle/sum.npy": encode_npy(data_type, shape)})
     published.assert_audit(1, "sum.npy")
 

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
-use onesum_storage::{Backend, BlobName, BlobStore, StoreSet};
+use onesum_storage::{Backend, BlobName, BlobStore, Ledger, StoreSet, Transaction};
 use onesum_testing::wait_for_value;
 use tokio::time::Instant;
 
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, TestNode, crash, get_code};
+use crate::ledger::keys;
 use crate::{Admin, AggregatorError};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -314,6 +315,28 @@ async fn a_node_with_fewer_or_more_stores_or_a_smaller_archive_stays_unready() {
         wait_for_reason(&node, "the number of stores").await;
     }
     assert_eq!(stores[3].list("").await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_without_a_count_needs_only_a_majority_of_bound_stores() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let key = format!("{}2", keys::STORE_IDENTITY_PREFIX);
+    wait_for_value(async || cluster.ledger.get(&key).await.unwrap()).await;
+    crash(node).await;
+    let deletion = Transaction::new().delete(keys::STORE_COUNT).delete(key);
+    let _unconditional = cluster.ledger.commit(deletion).await.unwrap();
+    cluster.start_node().await;
+    assert_eq!(
+        cluster
+            .read_head()
+            .await
+            .store_count
+            .unwrap()
+            .value
+            .initial_count,
+        3
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
