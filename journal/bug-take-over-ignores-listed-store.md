@@ -7,7 +7,7 @@
 **Cause.** A store without a recorded location got its index as its id, and id 0 was removed. And no edit of `stores` could drop an added store.
 
 **Fix.** An unknown store takes a removed id only if nothing shows that it is another store. It is another if that id has a recorded location, or if the ledger knows none of the listed stores.
-A take-over that lists only new stores, all of which answer, removes the added ones before it copies a blob.
+A take-over that lists only new stores, all of which answer, removes the added ones [as its last step](bug-failed-take-over-removes-live-store.md) before the bindings.
 
 Two plans were dropped. Never taking a removed id would break the configs of earlier releases, which recorded no location. Giving the new stores new ids would leave a node with the old list ready.
 

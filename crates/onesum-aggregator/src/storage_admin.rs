@@ -185,7 +185,7 @@ impl StorageAdmin {
     }
 
     /// Requires every store of the archive other than `removed` to take a write.
-    async fn check_archive_without(&self, removed: StoreId) -> Result<()> {
+    pub(crate) async fn check_archive_without(&self, removed: StoreId) -> Result<()> {
         let stores = self.blobs.stores();
         let (ids, archive_length) = stores.list_ids();
         let is_needed = |id| id != removed && ids[..archive_length].contains(&id);

@@ -1,9 +1,10 @@
 //! Returns a backup's content to the stores and the ledger.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use onesum_protocol::Witness;
-use onesum_storage::{BlobError, CommitStatus, StoreChanges, open_ledger};
+use onesum_storage::{BlobError, BlobStore, CommitStatus, StoreChanges, open_ledger};
 
 use super::contents::{BackupReport, Contents, copy_blobs};
 use super::directory::BackupDirectory;
@@ -78,29 +79,39 @@ impl StorageAdmin {
         let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
         let mut has_unused_store_changes = false;
         let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
-        let remove_obsolete_stores = || {
-            self.binder
-                .remove_obsolete_stores(&removed_ids, foreign_stores)
-        };
-        if let Some(directory) = directory {
-            let backup = BackupDirectory::open(directory)?;
+        let backup = directory.map(BackupDirectory::open).transpose()?;
+        let mut retention = Retention::default();
+        if let Some(backup) = &backup {
             manifest = backup.read_manifest(&self.task)?;
             manifest.drop_forked_retention(&self.task);
             has_unused_store_changes = self.select_store_changes(&mut manifest);
-            let retention = self.restore_settings(&manifest).await?;
-            remove_obsolete_stores().await?;
-            self.record_witnesses(&backup, &manifest).await?;
+            retention = self.restore_settings(&manifest).await?;
+        }
+        self.binder.remove_unlisted_stores(&removed_ids).await?;
+        let replaced_ids = match foreign_stores {
+            ForeignStores::Refuse => BTreeSet::new(),
+            ForeignStores::TakeOver => self.binder.list_replaced_stores().await?,
+        };
+        // A failed take-over must leave those stores to the ledger, which `self.blobs` follows.
+        let select_blobs = || {
+            self.binder.exclude_stores(&replaced_ids);
+            match replaced_ids.is_empty() {
+                true => self.blobs.clone(),
+                false => BlobStore::new(self.blobs.stores().clone()),
+            }
+        };
+        if let Some(backup) = &backup {
+            let blobs = select_blobs();
+            self.record_witnesses(backup, &manifest, &blobs).await?;
             self.apply_configured_retention(&mut manifest);
             manifest.retention.merge(&retention);
-            let contents = self.restore_blobs(&backup, &manifest).await?;
+            let contents = Self::restore_blobs(backup, &manifest, &blobs).await?;
             let trust = self.admin.read_trust().await?;
             let task = match trust.with_epochs(&manifest.epochs)?.task {
                 earlier if trust.task.descends_from(earlier.digest()) => trust.task,
                 later_or_forked => later_or_forked,
             };
             report = Some(contents.build_report(&task, &manifest));
-        } else {
-            remove_obsolete_stores().await?;
         }
         // The replicas may have returned during the copy.
         let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
@@ -115,7 +126,11 @@ impl StorageAdmin {
             AggregatorError::Quorum(cause) => AggregatorError::RestoreUnfinished(cause),
             error => error,
         })?;
-        self.ledger_admin.require_no_halt(&self.blobs).await?;
+        self.ledger_admin.require_no_halt(&select_blobs()).await?;
+        if let Some(&id) = replaced_ids.first() {
+            self.check_archive_without(id).await?;
+        }
+        self.binder.remove_unlisted_stores(&replaced_ids).await?;
         self.binder.bind_stores(foreign_stores).await?;
         Ok(RestoreReport {
             backup: report,
@@ -130,6 +145,7 @@ impl StorageAdmin {
         &self,
         backup: &BackupDirectory,
         manifest: &BackupManifest,
+        blobs: &BlobStore,
     ) -> Result<()> {
         self.admin
             .read_trust()
@@ -144,7 +160,7 @@ impl StorageAdmin {
         let names = Vec::from_iter(backup.list_blobs().await?);
         let latest = read_latest_certificate(&backup.blobs, &self.task, names).await?;
         let witness = witness.merge(&latest.map(build_witness).unwrap_or_default());
-        let history = self.ledger_admin.build_history(&self.blobs);
+        let history = self.ledger_admin.build_history(blobs);
         history.record_witness(&witness).await?;
         history.record_stored_certificate().await
     }
@@ -185,13 +201,13 @@ impl StorageAdmin {
     }
 
     async fn restore_blobs(
-        &self,
         backup: &BackupDirectory,
         manifest: &BackupManifest,
+        blobs: &BlobStore,
     ) -> Result<Contents> {
         let mut names = backup.list_blobs().await?;
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
-        copy_blobs(&backup.blobs, &self.blobs, names).await
+        copy_blobs(&backup.blobs, blobs, names).await
     }
 }

@@ -143,38 +143,55 @@ impl StoreBinder {
         Ok(())
     }
 
-    /// Removes the added stores that `stores` does not list and that are no longer the task's: those of
-    /// `removed_ids`, or all if a take-over lists only new stores. No edit of `stores` can drop one.
-    pub async fn remove_obsolete_stores(
-        &self,
-        removed_ids: &BTreeSet<StoreId>,
-        foreign_stores: ForeignStores,
-    ) -> Result<()> {
+    /// Lists the added stores that are in use, and that `stores` does not list.
+    fn list_unlisted_ids(&self) -> BTreeSet<StoreId> {
         let names = self.stores.list_configured_names();
+        (self.stores.list_handles().iter())
+            .filter(|store| !names.iter().any(|name| name == store.name()))
+            .map(StoreHandle::id)
+            .collect()
+    }
+
+    /// Lists the added stores that a take-over replaces: all of them, if `stores` lists only new ones.
+    pub async fn list_replaced_stores(&self) -> Result<BTreeSet<StoreId>> {
+        let inspections = self.inspect_stores().await?;
+        let (ids, added) = (self.list_unlisted_ids(), self.stores.get_changes().added);
+        let is_move = !self.stores.has_assigned_store()
+            && (inspections
+                .iter()
+                .filter(|(store, _)| !ids.contains(&store.id())))
+            .all(|(store, inspection)| inspection.is_ok() && !added.contains_key(&store.id()));
+        Ok(if is_move { ids } else { BTreeSet::new() })
+    }
+
+    /// Stops this process from using the unlisted stores among `ids`, until it next applies the ledger's
+    /// changes. Returns its changes, unless there is no such store or the archive needs one.
+    pub fn exclude_stores(&self, ids: &BTreeSet<StoreId>) -> Option<StoreChanges> {
+        let (mut changes, removed) = (self.stores.get_changes(), &self.list_unlisted_ids() & ids);
+        removed.first()?;
+        changes.merge(&StoreChanges {
+            removed,
+            ..StoreChanges::default()
+        });
+        self.stores
+            .apply_changes(&changes)
+            .is_ok()
+            .then_some(changes)
+    }
+
+    /// Records [`Self::exclude_stores`] in the ledger, since no edit of `stores` drops an added store. That
+    /// cannot be undone.
+    pub async fn remove_unlisted_stores(&self, ids: &BTreeSet<StoreId>) -> Result<()> {
         while let Some(head) = Head::read(&*self.ledger, &self.task).await? {
-            let mut changes = head.get_store_changes();
-            let (listed, unlisted): (Vec<_>, Vec<_>) = (self.inspect_stores().await?.into_iter())
-                .partition(|(store, _)| names.iter().any(|name| name == store.name()));
-            let is_move = foreign_stores == ForeignStores::TakeOver
-                && !self.stores.has_assigned_store()
-                && (listed.iter()).all(|(store, inspection)| {
-                    inspection.is_ok() && !changes.added.contains_key(&store.id())
-                });
-            let ids = unlisted.iter().map(|(store, _)| store.id());
-            changes.merge(&StoreChanges {
-                removed: ids
-                    .filter(|id| is_move || removed_ids.contains(id))
-                    .collect(),
-                ..StoreChanges::default()
-            });
-            // An archive that would be too small keeps its stores.
-            if changes == head.get_store_changes()
-                || self.stores.apply_changes(&changes).is_err()
-                || self
-                    .ledger
-                    .commit(head.build_store_changes(changes))
-                    .await?
-                    != CommitStatus::Conflict
+            self.stores.apply_changes(&head.get_store_changes())?;
+            let Some(changes) = self.exclude_stores(ids) else {
+                break;
+            };
+            if self
+                .ledger
+                .commit(head.build_store_changes(changes))
+                .await?
+                != CommitStatus::Conflict
             {
                 break;
             }
