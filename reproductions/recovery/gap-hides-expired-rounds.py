@@ -34,6 +34,8 @@ def test():
         deployment.start_nodes()
         deployment.wait_until_ready()
         actual = {"audit": deployment.run_client("audit").returncode}
+        report = deployment.run_admin("backup", deployment.backup, check=True).stdout
+        actual["reports_loss"] = "lost" in report
 
         # Round 4 is the first that had not expired.
         deployment.stop_nodes("aggregator")
@@ -42,7 +44,8 @@ def test():
         deployment.start_nodes()
         deployment.wait_until_ready()
         actual |= {number: deployment.fetch_code(f"rounds/{number}/members") for number in (3, 4)}
-        return {"audit": 0, 3: "410 result_expired", 4: "410 outcome_lost"}, actual
+        expected_codes = {3: "410 result_expired", 4: "410 outcome_lost"}
+        return {"audit": 0, "reports_loss": False} | expected_codes, actual
 
 
 run_test(test)

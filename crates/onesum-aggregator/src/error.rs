@@ -124,6 +124,10 @@ pub enum AggregatorError {
         failed: StoreId,
         reason: String,
     },
+    #[error(
+        "{0} has had another disk, and no store of the archive has all files of round {1}; mount the disk that has them or restore a backup, or pass --accept-lost-results"
+    )]
+    DiskMissing(StoreId, RoundNumber),
     #[error("the ledger is empty; start an aggregator first")]
     EmptyLedger,
     #[error("cannot use the backup at {path}: {reason}")]

@@ -85,5 +85,5 @@ pub use metered::CallMetrics;
 pub use migration::{LedgerSnapshot, StoredProgress};
 pub use recovery::LostRevocations;
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
-pub use storage_admin::{RepairMode, StorageAdmin};
+pub use storage_admin::{LostResults, RepairMode, StorageAdmin};
 pub use store_binding::ForeignStores;

@@ -1,5 +1,6 @@
 //! An operator's work on the blob stores: repair and removal. `backup` adds backup and restore.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber, SigningKey, Task, Trust};
@@ -40,6 +41,15 @@ pub enum RepairMode {
     List,
     /// Reads every copy, which also finds corrupt ones.
     Scrub,
+}
+
+/// What [`StorageAdmin::remove_store`] does if the archive lacks files that an earlier disk of the store may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LostResults {
+    /// It fails with [`AggregatorError::DiskMissing`].
+    Refuse,
+    /// It removes the store.
+    Accept,
 }
 
 impl StorageAdmin {
@@ -140,7 +150,11 @@ impl StorageAdmin {
 
     /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
     /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
-    pub async fn remove_store(&self, id: StoreId) -> Result<RepairReport> {
+    pub async fn remove_store(
+        &self,
+        id: StoreId,
+        lost_results: LostResults,
+    ) -> Result<RepairReport> {
         // A change of a ledger that has lost one would hide that loss.
         self.ledger_admin.check_ledger().await?;
         self.binder.restrict_stores().await?;
@@ -168,10 +182,13 @@ impl StorageAdmin {
         self.check_archive_without(id).await?;
         // The only store of an archive must answer, since nothing else has its blobs.
         self.blobs.list(RESULTS).await?;
+        self.check_disk(id, lost_results).await?;
         self.admin.change_stores(start_draining).await?;
         tokio::time::sleep(DRAIN_DURATION).await;
         let report = self.repair_stores(RepairMode::List).await?;
         if report.is_complete() {
+            // The store may have restarted during the copy.
+            self.check_disk(id, lost_results).await?;
             let remove = |changes: &mut StoreChanges| {
                 changes
                     .removed
@@ -182,6 +199,40 @@ impl StorageAdmin {
             self.ledger_admin.try_persist_head().await;
         }
         Ok(report)
+    }
+
+    /// Fails if store `id` is in the archive, and that lacks the certificate or the retained result of a
+    /// round from before a change of the store's disk. An empty disk may be a missing mount.
+    async fn check_disk(&self, id: StoreId, lost_results: LostResults) -> Result<()> {
+        let (ids, archive_length) = self.blobs.stores().list_ids();
+        if lost_results == LostResults::Accept || !ids[..archive_length].contains(&id) {
+            return Ok(());
+        }
+        let pending_round = self.read_head().await?.pending_round();
+        // The ledger has the latest certificate.
+        let mut certified = BTreeSet::from_iter(self.task.count_back(pending_round, 1));
+        let mut stored = BTreeSet::new();
+        for directory in list_archive_directories(pending_round) {
+            let names = self.blobs.read_listing(&directory).await?.names;
+            let rounds = names.iter().filter_map(parse_round);
+            match directory == RESULTS {
+                true => stored.extend(rounds),
+                false => certified.extend(rounds),
+            }
+        }
+        // Results may have expired during the listing.
+        let head = self.read_head().await?;
+        let finished = (1..).map_while(|age| self.task.count_back(pending_round, age));
+        let is_incomplete = |round: &RoundNumber| {
+            !(certified.contains(round)
+                && (stored.contains(round) || head.retention.is_expired(*round)))
+        };
+        match finished.filter(is_incomplete).min() {
+            Some(round) if self.binder.has_changed_disk(&head, id, round).await? => {
+                Err(AggregatorError::DiskMissing(id, round))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Requires every store of the archive other than `removed` to take a write.

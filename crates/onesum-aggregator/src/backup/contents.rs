@@ -1,6 +1,6 @@
 //! Copies blobs between a backup and the stores, and finds the rounds that the destination lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt};
@@ -108,10 +108,26 @@ impl Contents {
         incomplete
     }
 
+    /// Lists the certified rounds that expired with an outcome in a gap, which `retention` does not count.
+    fn find_rounds_expired_in_gap(
+        &self,
+        task: &Task,
+        retention: &Retention,
+    ) -> BTreeSet<RoundNumber> {
+        let outcomes = self.list_outcomes(task);
+        let epochs = BTreeMap::from_iter(outcomes.map(|one| (one.round(), one.task_digest())));
+        let has_expired = |round: &RoundNumber| {
+            (retention.find_expiry_in_gap(task, *round))
+                .is_some_and(|expiry_round| epochs.get(&expiry_round) == epochs.get(round))
+        };
+        epochs.keys().copied().filter(has_expired).collect()
+    }
+
     pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
         // After a loss of the ledger, the recorded boundary lags the one by which results were deleted.
         let retention = (manifest.retention.clone()).advance_to(task, manifest.pending_round);
-        let rounds = self.find_incomplete_rounds(task, manifest, &retention);
+        let rounds = &self.find_incomplete_rounds(task, manifest, &retention)
+            - &self.find_rounds_expired_in_gap(task, &retention);
         let (lost_rounds, incomplete_rounds) =
             (rounds.into_iter()).partition(|&round| manifest.is_lost(round));
         let mut unreadable = self.unreadable.clone();

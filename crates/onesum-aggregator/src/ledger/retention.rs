@@ -84,8 +84,14 @@ impl Retention {
     }
 
     /// Returns the largest `retained_rounds` of any node.
-    pub fn get_retained_rounds(&self) -> Option<u64> {
+    fn get_retained_rounds(&self) -> Option<u64> {
         self.settings.values().map(|one| one.retained_rounds).max()
+    }
+
+    /// Returns the round with whose outcome `round` expires, if that is in a gap.
+    pub fn find_expiry_in_gap(&self, task: &Task, round: RoundNumber) -> Option<RoundNumber> {
+        let expiry_round = round.advance_by(self.get_retained_rounds()?);
+        task.find_gap(expiry_round).map(|_| expiry_round)
     }
 
     pub fn is_expired(&self, round: RoundNumber) -> bool {

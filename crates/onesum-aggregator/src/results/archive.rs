@@ -251,9 +251,7 @@ impl Archive {
     /// Whether the outcome with which `round` expired is in a gap. A recovery on an old ledger has lost
     /// that boundary, and `retention` counts no round in a gap.
     async fn has_expired_in_gap(&self, retention: &Retention, round: RoundNumber) -> Result<bool> {
-        let expiry_round = (retention.get_retained_rounds()).map(|count| round.advance_by(count));
-        let Some(expiry_round) = expiry_round.filter(|&one| self.task.find_gap(one).is_some())
-        else {
+        let Some(expiry_round) = retention.find_expiry_in_gap(&self.task, round) else {
             return Ok(false);
         };
         let task_digest = self.task.for_round(round).digest();

@@ -5,7 +5,7 @@
 //! record, by which the return of any earlier disk is noticed too.
 
 use onesum_protocol::{Document, RoundNumber};
-use onesum_storage::{BlobName, StoreHandle};
+use onesum_storage::{BlobName, StoreHandle, StoreId};
 
 use super::binder::StoreBinder;
 use crate::error::{AggregatorError, Result};
@@ -60,6 +60,24 @@ impl StoreBinder {
         (store.put(DISK_CHANGE_DIRECTORY, change.to_bytes().into())).await?;
         let _read_back = (self.ledger.commit(disk.last_change.build_change(&change))).await?;
         Ok(())
+    }
+
+    /// Whether store `id` is known to have changed its disk since `round` opened.
+    pub async fn has_changed_disk(
+        &self,
+        head: &Head,
+        id: StoreId,
+        round: RoundNumber,
+    ) -> Result<bool> {
+        for store in (self.stores.list_handles().iter()).filter(|store| store.id() == id) {
+            match (self.inspect_store(store, head.get_lineage().generation)).await {
+                Ok(inspection) if inspection.disk.is_changed => return Ok(true),
+                Ok(_) | Err(AggregatorError::Blob(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let last_change = StoredDiskChange::read(&*self.ledger, id).await?;
+        Ok((last_change.value()).is_some_and(|change| change.round >= round))
     }
 
     /// Whether every store is the ledger's, and has the disk that it had before `round` opened.

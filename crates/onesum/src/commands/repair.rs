@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::bail;
-use onesum_aggregator::{RepairMode, StorageAdmin};
+use onesum_aggregator::{LostResults, RepairMode, StorageAdmin};
 use onesum_storage::{RepairReport, StoreId};
 
 use crate::output::print_line;
@@ -24,6 +24,9 @@ pub struct RemovalArguments {
     /// The store's name in `onesum status`, such as store-3
     #[arg(value_name = "STORE")]
     id: StoreId,
+    /// Remove it even if it has had another disk, and the archive lacks earlier rounds
+    #[arg(long)]
+    accept_lost_results: bool,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
@@ -57,14 +60,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 pub fn run_removal(
-    RemovalArguments { id, aggregator }: RemovalArguments,
+    RemovalArguments {
+        id,
+        accept_lost_results,
+        aggregator,
+    }: RemovalArguments,
 ) -> anyhow::Result<ExitCode> {
+    let lost_results = match accept_lost_results {
+        true => LostResults::Accept,
+        false => LostResults::Refuse,
+    };
     let config = aggregator.load_config()?;
     let display = ProgressDisplay::start();
     display.show_step(format!("moving the blobs of {id}"));
     let (name, report) = runtime::block_on(async {
         let admin = StorageAdmin::connect(&config).await?;
-        Ok((admin.find_store_name(id), admin.remove_store(id).await?))
+        Ok((
+            admin.find_store_name(id),
+            admin.remove_store(id, lost_results).await?,
+        ))
     })?;
     display.finish();
 

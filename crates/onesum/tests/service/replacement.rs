@@ -12,11 +12,48 @@ use onesum_testing::{wait_until, wait_until_async};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::backup::abort_empty_round;
 use crate::harness::{
     AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory, read_etcd_setting,
     run_etcdctl,
 };
 use crate::support::list_files;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_store_is_not_removed_while_its_mount_is_missing() {
+    let mut options = build_options(Backend::Cluster);
+    options.store_count = 1;
+    let mut service = Service::start(options).await;
+    abort_empty_round(&service, 1).await;
+    service.workspace.expect_success("add-store task");
+    service.cluster.load_added_nodes().unwrap();
+    service.kill_nodes(&AGGREGATORS);
+    service.kill_nodes(&["store-0"]);
+    empty_directory(&service.cluster.get_data_directory("store-0"));
+    for name in ["store-0", "store-1"] {
+        start_store(&mut service, name).await;
+    }
+
+    // The first refusal precedes the aggregators' record of the disk change.
+    let (command, reason) = ("remove-store store-0", "has had another disk");
+    service.expect_operator_failure(command, reason);
+    service.start_nodes().await;
+    service.expect_operator_failure(command, reason);
+    service.run_operator_command("remove-store store-0 --accept-lost-results");
+    service.kill_nodes(&["store-0"]);
+    abort_empty_round(&service, 2).await;
+}
+
+/// Starts the store `name`, and waits until it listens.
+pub async fn start_store(service: &mut Service, name: &str) {
+    service.cluster.start(name).unwrap();
+    let mut nodes = service.cluster.get_nodes().iter();
+    let address = nodes.find(|node| node.name == name).unwrap().listen[0];
+    wait_until_async("the store listens", async || {
+        tokio::net::TcpStream::connect(address).await.is_ok()
+    })
+    .await;
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_store_is_replaced_in_turn_during_a_round() {

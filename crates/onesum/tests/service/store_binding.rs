@@ -13,6 +13,7 @@ use crate::harness::{
     AGGREGATORS, ENCLAVES, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
 };
 use crate::ledger_copies::{replace_etcd_ledger, save_etcd_ledger, wait_until_unready};
+use crate::replacement::start_store;
 use crate::s3::start_minio;
 use crate::support::{Workspace, get_program};
 
@@ -161,13 +162,7 @@ async fn stores_keep_their_ids_when_the_list_is_edited() {
     wait_until_unready(&service, 0, "lost an `add-store` or `remove-store`").await;
     service.kill_nodes(&["store-0"]);
     service.expect_operator_failure("restore", "may be one that `onesum remove-store` removed");
-    service.cluster.start("store-0").unwrap();
-    let mut nodes = service.cluster.get_nodes().iter();
-    let address = nodes.find(|node| node.name == "store-0").unwrap().listen[0];
-    onesum_testing::wait_until_async("store-0 listens", async || {
-        tokio::net::TcpStream::connect(address).await.is_ok()
-    })
-    .await;
+    start_store(&mut service, "store-0").await;
     service.run_operator_command("restore");
     service.start_nodes().await;
     assert_store_names(&service, ["store-0", "store-2", "store-3"]).await;
