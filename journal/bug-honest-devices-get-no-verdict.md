@@ -29,5 +29,6 @@ Each row is one run of `onesum simulate` on four shared cores.
 
 So a phone lacked a verdict only where it gave up before the close. That probably explains [run 4](tenfold-phones.md), whose phones retried for the generator's 120 s in rounds of 180 s.
 A real client retries for 300 s by default, and then reports the refusals. Counting `overloaded` as progress was rejected: a server could then hold a call without end.
+No server can give a final refusal before the close either, since another node may still commit the upload. So this case is **open**, with the expected failure `an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes`.
 
 **Not tried.** Run 7's link, which dropped packets without queueing them. Admission still does not see that, so slow phones can lose their slots and send again.

@@ -19,7 +19,7 @@ A replica that contradicts the verdict is counted as faulty, which now also show
 **The first version failed 4 of the simulation's 29 `overload` seeds.** Each query waited for its own turn, so in a burst all first queries preceded all second ones. Both now share a turn.
 The window also took a late verdict after a close for base latency, since it did not count the uploads that the close discarded. Three seeds still failed. That profile slows the replicas
 to 30 uploads a second, and computed the factor for one query each, so they took 15. I put two queries in that formula, and all 52 seeds below 2,400 pass.
-**That halves the injected slowdown, so the profile is weaker than before**, as a model's review found. At the old slowdown this fix is a [regression, which is open](bug-slow-replicas-delay-receipts.md).
+**That halved the injected slowdown, and so weakened the profile**, as a model's review found. The old slowdown is restored, and [the regression is fixed](bug-slow-replicas-delay-receipts.md).
 
 **Cost.** Two queries for each upload instead of one, and three for an invalid one. Validating 2,000,000 values takes 6.5 ms instead of 3.7 (medians of 30 alternating runs, in the test profile
 on a loaded host). A staging slot takes 56 KiB more. The runs with 40,000 and 400,000 phones were not repeated; at 400,000 the replicas may now be the limit.

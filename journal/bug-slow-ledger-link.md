@@ -27,5 +27,6 @@ A long round trip [first looked like saturation too](bug-high-latency-shrinks-ba
 
 **Tests.** `reproductions/service/slow-ledger-link.py`, `a_commit_on_a_slow_link_is_not_abandoned` with a commit of 10 s instead of 4 s, `a_batch_whose_reply_was_lost_is_not_sent_again`,
 `a_call_counts_only_the_traffic_that_is_ahead_of_it_on_its_own_connection` and
-`the_batch_limit_follows_the_delay_of_the_last_batch`.
+`the_batch_limit_follows_the_delay_of_the_last_batch`. A model's review found that the script passed without the third or the fourth fix. Those now have `a_silent_watch_is_not_opened_again_while_bytes_arrive`
+and `a_batch_that_delays_the_reads_of_the_ledger_makes_the_next_one_smaller`, and the script has the original's sustained load and audit again.
 Each of the Rust tests fails without the code that it covers.

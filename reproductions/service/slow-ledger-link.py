@@ -2,6 +2,7 @@
 
 The stores are paused while each aggregator receives its uploads, so those form one batch. The link
 then carries 20 kB/s in each direction, at which the batches need 5 s to etcd and 15 s back.
+Many more devices then keep the slow link saturated. Last, the round is filled on a fast link, and audited.
 With --control, the link stays fast.
 """
 
@@ -9,7 +10,8 @@ import http.client
 import os
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import pairwise
 
 import numpy as np
 import onesum
@@ -24,18 +26,46 @@ from harness import (
     require,
     run_test,
     wait_until,
+    write_npy,
 )
 
 BYTES_PER_SECOND = 20_000
 UPLOADS_PER_NODE = 120
 TIMEOUT_SECONDS = 120
+LOAD_DEVICE_COUNT = 720
+LOAD_SECONDS = 25
+MAX_GAP_SECONDS = 20
+
+
+def run_sustained_load(client, link, device_paths):
+    """Submits for each device. Returns the longest time without a receipt, until the link is made fast."""
+
+    def submit_update(path):
+        deadline = time.monotonic() + LOAD_SECONDS + TIMEOUT_SECONDS
+        while True:
+            try:
+                client.submit(onesum.Device(path), np.ones(8, np.int32), round_number=1, timeout=15)
+                return time.monotonic()
+            except onesum.OnesumError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.5)
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(len(device_paths)) as pool:
+        submissions = [pool.submit(submit_update, path) for path in device_paths]
+        wait(submissions, LOAD_SECONDS)
+        end = time.monotonic()
+        link.set_conditions(bytes_per_second=0)
+        receipt_times = [min(submission.result(), end) for submission in submissions]
+    return max(later - earlier for earlier, later in pairwise(sorted([start, *receipt_times])))
 
 
 def test(workspace):
     deployment = Deployment(workspace, BINARY)
     deployment.initialize("--backend", "cluster")
     link = Link(deployment, range(3), [BASE_PORT + port for port in (10, 12, 14)], BASE_PORT + 20)
-    deployment.enroll(3 * UPLOADS_PER_NODE + 1)
+    deployment.enroll(1 + 3 * UPLOADS_PER_NODE + LOAD_DEVICE_COUNT)
     deployment.start(120)
     client = onesum.Client(deployment.trust, deployment.urls)
     open_round = client.fetch_open_round()
@@ -45,7 +75,7 @@ def test(workspace):
                 lambda path: client.prepare_upload(
                     onesum.Device(path), np.ones(8, np.int32), open_round
                 ),
-                deployment.devices[1:],
+                deployment.devices[1:-LOAD_DEVICE_COUNT],
             )
         )
 
@@ -94,11 +124,21 @@ def test(workspace):
             lambda upload: fetch_url(deployment.urls[0] + upload.path, 15)[0], uploads
         )
         receipt_count = list(statuses).count(200)
-    is_taking_uploads = deployment.submit(0, "--retry-seconds", 20).returncode == 0
-    return (
-        (receipt_count < admitted_count or not is_taking_uploads)
-        and f"expected {admitted_count:.0f} receipts, and one for a later device; actual: {receipt_count} and {is_taking_uploads}"
-    )
+    if receipt_count < admitted_count:
+        return f"expected {admitted_count:.0f} receipts; actual: {receipt_count}"
+    write_npy(workspace.root / "update-0-0.npy", [1] * 8)
+    if deployment.submit(0, "--retry-seconds", 20).returncode != 0:
+        return "expected a receipt for a later device; actual: none"
+
+    gap_seconds = run_sustained_load(client, link, deployment.devices[-LOAD_DEVICE_COUNT:])
+    print(f"under load, the longest time without a receipt was {gap_seconds:.1f} s")
+    if gap_seconds > MAX_GAP_SECONDS:
+        return f"expected receipts at the link's rate; actual: none for {gap_seconds:.0f} s"
+    receipt_count += 1 + LOAD_DEVICE_COUNT
+    deployment.close_round(1)
+    result = client.audit_round(1, timeout=TIMEOUT_SECONDS)
+    if result.member_count < receipt_count or not np.all(result.sum == result.member_count):
+        return f"expected the sum of at least {receipt_count} members; actual: {result.sum} of {result.member_count}"
 
 
 run_test(test)

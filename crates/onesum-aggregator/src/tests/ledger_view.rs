@@ -101,6 +101,24 @@ async fn requests_cause_at_most_twenty_reads_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_silent_watch_is_not_opened_again_while_bytes_arrive() {
+    let cluster = Cluster::new(2);
+    let node = TestView::start(&cluster).await;
+    let delivery = block_watch(&node.faults);
+    let tick_count = tick_clock(&cluster).await;
+    let receive_commit = async {
+        for _ in 0..60 {
+            sleep(Duration::from_millis(500)).await;
+            node.faults.add_received_bytes(10_000);
+        }
+        assert_eq!(delivery.get_trigger_count(), 1);
+        delivery.release().await;
+    };
+    let (head, ()) = tokio::join!(node.view.refresh(), receive_commit);
+    assert_eq!(head.unwrap().clock.value.tick_count, tick_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_watch_that_fails_or_falls_silent_continues_without_a_snapshot() {
     for fault in [Fault::FailBefore, Fault::BlockBefore] {
         let cluster = Cluster::new(2);

@@ -1,6 +1,7 @@
 //! Committers and their watermarks, in virtual time and without HTTP.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream;
@@ -204,4 +205,34 @@ async fn a_coverage_record_of_another_history_covers_nothing() {
     committer.node.view.refresh().await.unwrap();
     let log = committer.node.view.get_log(RoundNumber::FIRST).unwrap();
     assert_eq!(log.get_covered_extent(), Extent::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_delays_the_reads_of_the_ledger_makes_the_next_one_smaller() {
+    let cluster = Cluster::new(2);
+    let committer = TestCommitter::start(&cluster).await;
+    let phones = cluster.prepare_phones(&committer.round, 41);
+    committer.faults.add_received_bytes(1);
+    let append = committer.faults.inject_once(Fault::BlockBefore, is_append);
+    let first_batch = committer.queue_uploads(&phones[..1]).await;
+    append.wait_until_triggered().await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    append.release().await;
+    assert_eq!(first_batch.await, [Ok(())]);
+
+    committer.faults.take_calls();
+    assert_eq!(
+        committer.queue_uploads(&phones[1..]).await.await,
+        [Ok(()); 40]
+    );
+    // The first of them has 16 uploads and no delay, which lifts the limit.
+    assert_eq!(
+        committer
+            .faults
+            .take_calls()
+            .into_iter()
+            .filter(is_append)
+            .count(),
+        2
+    );
 }

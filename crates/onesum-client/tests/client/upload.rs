@@ -276,6 +276,20 @@ async fn an_overloaded_service_gets_one_upload_per_pause_whatever_its_url_count(
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: neither a receipt nor a final refusal")]
+async fn an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes() {
+    let scenario = Scenario::new();
+    let refusal = Fault::Reject(ErrorCode::Overloaded, Some(30));
+    scenario.mock.inject_times("PUT", 11, refusal);
+    if let Err(error) = scenario.try_upload(1).await {
+        assert!(
+            error.code() == Some(ErrorCode::RoundClosed),
+            "known issue: neither a receipt nor a final refusal, but {error}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overloaded_service_gets_no_lookups() {
     let scenario = Scenario::new();
     let problem = Problem::new(ErrorCode::Overloaded, "");

@@ -72,6 +72,7 @@ pub struct FaultHandle {
 struct InjectorState {
     rules: Vec<Rule>,
     calls: Vec<Call>,
+    received_bytes: u64,
 }
 
 struct Rule {
@@ -109,6 +110,15 @@ impl FaultInjector {
     /// Returns the calls, with or without a fault, since the last use of this method.
     pub fn take_calls(&self) -> Vec<Call> {
         std::mem::take(&mut self.0.lock().calls)
+    }
+
+    /// Raises the count of [`Ledger::count_received_bytes`](crate::Ledger::count_received_bytes).
+    pub fn add_received_bytes(&self, byte_count: u64) {
+        self.0.lock().received_bytes += byte_count;
+    }
+
+    pub(super) fn count_received_bytes(&self) -> u64 {
+        self.0.lock().received_bytes
     }
 
     /// Runs `effect` under the fault that the rules select for `call`.

@@ -103,6 +103,10 @@ impl Ledger for Faulty<dyn Ledger> {
         commits.boxed()
     }
 
+    fn count_received_bytes(&self) -> u64 {
+        self.faults.count_received_bytes()
+    }
+
     async fn commit(&self, transaction: Transaction) -> Result<CommitStatus, LedgerError> {
         let call = Call {
             kind: CallKind::Commit,

@@ -457,3 +457,12 @@ async fn round_trips_to_distant_replicas_do_not_limit_the_window() {
     }
     assert!(admission.compute_window_size() >= 300);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_queue_stays_short_when_another_node_takes_half_of_saturated_replicas() {
+    let mut node = Node::new(5.0);
+    node.run(20).await;
+    node.validation_rate /= 2.0;
+    let totals = node.run(5).await;
+    assert_busy_with_short_queue(&node, &totals);
+}

@@ -180,10 +180,11 @@ impl Window {
         {
             capacity = capacity.min(self.measure_capacity_since(late_upload));
         }
-        capacity = capacity.max(match queue_time > latency / 4 {
-            true => MIN_QUEUED_WINDOW_SIZE,
-            false => MIN_WINDOW_SIZE,
-        });
+        capacity = match queue_time > latency / 4 {
+            // The replicas are saturated, so a burst at another node can halve this one's share of them.
+            true => (capacity / 2).max(MIN_QUEUED_WINDOW_SIZE),
+            false => capacity.max(MIN_WINDOW_SIZE),
+        };
         if is_late || capacity > self.capacity {
             self.capacity = capacity;
         }
