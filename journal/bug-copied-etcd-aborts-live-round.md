@@ -15,6 +15,6 @@ A contest now also ends when a mark's sequence changes. Two contesting processes
 **Cost.** One new ledger record, which earlier builds ignore. A first start on entirely new endpoints takes about 2 s more, or 8 s if no aggregator runs. In that last case a copy that lacks nothing becomes the task's ledger,
 since it cannot be told from an etcd that has moved.
 
-**Test.** `ledger_copies::a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_not`.
+**Test.** `ledger_copies::a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_not`. It fails without the fix.
 
 **Rejected.** A contest before every plan that loses a round. It delays each real restore by 8 s, and misses a fresh copy, which needs no plan until the live task gives its next receipt.

@@ -15,6 +15,6 @@
 A contest of the old marks, as in `restore`, was rejected: it passes when every node has the wrong setting. Two replicas in the new epoch do not suffice either, since a drill that lists one live replica has three.
 The enclave's calls did not change. A file copy of etcd has the original's id, and is not told apart here.
 
-**Test.** `aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica`.
+**Test.** `aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica`. It fails without the fix.
 
 **Cost.** The ledger key `recovery-scope`. A single replica that is reverted across both a recovery and a change of the ledger stays out until its data directory is emptied.

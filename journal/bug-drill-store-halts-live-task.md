@@ -11,4 +11,4 @@ counts as another ledger's even with the same ledger id, since a drill on a file
 
 **Cost.** A store that moves to a new address during a recovery needs `restore --take-over-stores`.
 
-**Test.** `the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them` in the aggregator's `tests/ledger_marks.rs`.
+**Test.** `the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them` in the aggregator's `tests/ledger_marks.rs`. It fails without the fix.

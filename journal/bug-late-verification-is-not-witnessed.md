@@ -14,4 +14,4 @@ A phone's `verifyResult` had the same mistake. It believed a stored `ROUND.gap` 
 **Cost.** One write of the device file for such an outcome. No format changes.
 
 **Test.** `a_round_that_was_verified_after_its_epoch_is_never_reported_as_a_gap`, which was the expected failure. The mobile binding has `a_round_that_was_verified_after_its_epoch_is_never_a_gap`
-and `a_later_certificate_of_the_epoch_disproves_a_stored_gap`.
+and `a_later_certificate_of_the_epoch_disproves_a_stored_gap`. Each fails without the fix.

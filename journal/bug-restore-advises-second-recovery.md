@@ -8,4 +8,4 @@
 
 **Fix.** If a replica awaits the generation, the message says to start an aggregator. That costs nothing.
 
-**Test.** `ledger_copies::a_restore_after_a_recovery_asks_for_an_aggregator`.
+**Test.** `ledger_copies::a_restore_after_a_recovery_asks_for_an_aggregator`. It fails without the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** The record, or a pending witness, ends the attempts. Each attempt first needs fresh replies of two confirmed replicas.
 
-**Test.** `a_finalizer_that_retries_during_the_reboot_waits_too`.
+**Test.** `a_finalizer_that_retries_during_the_reboot_waits_too`. It fails without the fix.
 
 **Cost.** One more round trip to the replicas for each finalization.
