@@ -36,3 +36,14 @@ def configure_current_stores(deployment):
         for node in deployment.list_nodes("store"):
             text += f'\n[[stores]]\ntype = "store"\nurl = "{node["url"]}"\n'
         path.write_text(text)
+
+
+def configure_directories(deployment, directories, urls=()):
+    for path in deployment.list_configs():
+        text = re.sub(r"\[\[stores\]\]\n(?:\w.*\n)+", "", path.read_text())
+        for directory in directories:
+            directory.mkdir(exist_ok=True)
+            text += f'\n[[stores]]\ntype = "directory"\npath = "{directory}"\n'
+        for url in urls:
+            text += f'\n[[stores]]\ntype = "store"\nurl = "{url}"\n'
+        path.write_text(text)

@@ -19,7 +19,7 @@ use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, LedgerMismatch};
 use crate::ledger::{
     Clock, Head, RecoveryScope, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
-    write_permit,
+    read_store_locations, write_permit,
 };
 use crate::ledger_admin::LedgerAdmin;
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
@@ -80,6 +80,24 @@ impl Admin {
             let _read_back = self.ledger.commit(close).await?;
         }
         Ok(())
+    }
+
+    /// Returns the id for a new store at `url`: `first_id`, or the next one if a take-over gave that to a
+    /// store of the aggregators' `stores`.
+    pub async fn select_store_id(
+        &self,
+        first_id: StoreId,
+        url: &Url,
+    ) -> Result<StoreId, AggregatorError> {
+        let added = self.read_store_changes().await?.added;
+        let ids = read_store_locations(&*self.ledger).await?;
+        let is_free = |id: &StoreId| {
+            added.contains_key(id)
+                || ids.get(url.as_str().trim_end_matches('/')) == Some(id)
+                || !ids.values().any(|other| other == id)
+        };
+        ((first_id.0..=u16::MAX).map(StoreId).find(is_free))
+            .ok_or(AggregatorError::StoreIdUsed(first_id))
     }
 
     /// Has every aggregator use the store server at `url`. Until that answers, they use the others.

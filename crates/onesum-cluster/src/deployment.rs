@@ -89,7 +89,7 @@ impl Deployment {
         let location = self.locate_host(host)?;
         self.check_new_store(&location)?;
         let mut spec = self.spec.clone();
-        let placement = spec.topology.add_node(Role::Store, location)?;
+        let mut placement = spec.topology.add_node(Role::Store, location)?;
         (spec.topology.archive_store_count).get_or_insert(placement.index);
         // The ledger comes first, so that a repetition after a failure replaces this entry.
         let (id, url) = (
@@ -97,6 +97,10 @@ impl Deployment {
             spec.describe_node(&placement)?.url,
         );
         let connection = self.connect_ledger(program).await?;
+        let id = (connection.admin.select_store_id(id, &url).await).map_err(Box::new)?;
+        placement.index = id.0.into();
+        spec.topology.nodes.pop();
+        spec.topology.nodes.push(placement.clone());
         let changes = (connection.admin.read_store_changes().await).map_err(Box::new)?;
         let is_removed = |other: &Placement| changes.removed.contains(&StoreId(other.index as u16));
         spec.topology.check_copy_isolation(&placement, is_removed)?;

@@ -246,8 +246,8 @@ impl StoreSet {
             // A directory's path differs between nodes, and a release before 0.4 removed a store without
             // recording its location.
             let is_other_store = known_ids.iter().any(|(name, id)| {
-                (backend.get_path().is_none() || name.contains("://"))
-                    && (id.0 == index || (is_new_list && !added.contains_key(id)))
+                (id.0 == index && (backend.get_path().is_none() || name.contains("://")))
+                    || (is_new_list && !added.contains_key(id))
             });
             let index_id =
                 Some(StoreId(index)).filter(|id| !(removed.contains(id) && is_other_store));

@@ -1,0 +1,9 @@
+# After a take-over, every `add-store` failed
+
+**Found by.** A model-run test of [the fix for the ignored bucket](bug-take-over-ignores-listed-store.md), which caused it.
+
+**Cause.** A new store at a removed index got the lowest unused id, which is also the next one in the deployment file.
+
+**Fix.** `add-store` skips the ids that the ledger has recorded for other listed stores. Ids from a high range would have let the next added store displace one of the archive.
+
+**Test.** `reproductions/recovery/take-over-blocks-add-store.py`, which failed before.
