@@ -466,3 +466,16 @@ async fn the_queue_stays_short_when_another_node_takes_half_of_saturated_replica
     let totals = node.run(5).await;
     assert_busy_with_short_queue(&node, &totals);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: admitted uploads wait over 3 s")]
+async fn the_queue_stays_short_when_other_nodes_take_most_of_saturated_replicas() {
+    let mut node = Node::new(5.0);
+    node.run(20).await;
+    node.validation_rate /= 8.0;
+    let totals = node.run(10).await;
+    assert!(
+        totals.p99_seconds <= 3.0,
+        "known issue: admitted uploads wait over 3 s: {totals:?}"
+    );
+}
