@@ -7,7 +7,7 @@
 **Cause.** A store of another ledger was still read. Its certificate of the drill's epoch became a witness that the live replicas lacked.
 
 **Fix.** Such a store is read only at a location that the ledger has recorded, or if the ledger has recorded none. A reverted deployment finds its own later stores there, and still halts. At a new location, a store of another epoch
-counts as another ledger's even with the same ledger id, since a drill on a file copy of etcd has that id.
+counts as another ledger's even with the same ledger id, since a drill on a file copy of etcd has that id. `restore` read such a store too, and now refuses it first.
 
 **Cost.** A store that moves to a new address during a recovery needs `restore --take-over-stores`.
 

@@ -76,6 +76,9 @@ impl StorageAdmin {
         foreign_stores: ForeignStores,
     ) -> Result<RestoreReport> {
         self.binder.check_store_tasks().await?;
+        if foreign_stores == ForeignStores::Refuse {
+            self.binder.check_store_epochs().await?;
+        }
         let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
         let mut has_unused_store_changes = false;
         let removed_ids = self.ledger_admin.fetch_removed_stores().await?;

@@ -56,12 +56,8 @@ impl Inspection {
         // An etcd cluster on an isolated network can have the live one's id and records, and reach its
         // bucket. Only the epoch tells such a drill from the live task.
         let is_etcd = matches!(self.expected.owner.ledger_id, LedgerId::Etcd { .. });
-        let is_other_epoch =
-            |one: &StoreBinding| one.owner.epoch_digest != self.expected.owner.epoch_digest;
-        // Conversely, a node of the live task can name the stores of such a drill.
-        let may_be_of_a_copy = (self.is_bucket && (is_etcd || self.identity.value().is_none()))
-            || self.is_new_location;
-        if may_be_of_a_copy && self.stored.iter().any(is_other_epoch) {
+        let is_shared = self.is_bucket && (is_etcd || self.identity.value().is_none());
+        if (is_shared && self.has_other_epoch()) || self.may_belong_to_drill() {
             return Err(StoreMismatch::OtherLedger);
         }
         // The first token must not go to a missing mount either.
@@ -71,6 +67,15 @@ impl Inspection {
             return Err(StoreMismatch::OtherDirectory);
         }
         Ok(())
+    }
+
+    /// Whether the store is at a new location and in another epoch, whichever ledger id it names.
+    pub fn may_belong_to_drill(&self) -> bool {
+        self.is_new_location && self.has_other_epoch()
+    }
+
+    fn has_other_epoch(&self) -> bool {
+        (self.stored.iter()).any(|one| one.owner.epoch_digest != self.expected.owner.epoch_digest)
     }
 
     /// A store of another ledger still holds this task's certificates, so it can be read. At a new

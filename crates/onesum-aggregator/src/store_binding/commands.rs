@@ -211,6 +211,16 @@ impl StoreBinder {
         Ok(())
     }
 
+    /// Fails if a store may be a drill's, whose certificates would halt the task.
+    pub async fn check_store_epochs(&self) -> Result<()> {
+        for (store, inspection) in self.inspect_stores().await? {
+            if inspection.is_ok_and(|one| one.may_belong_to_drill()) {
+                return Err(describe_mismatch(&store, StoreMismatch::OtherLedger));
+            }
+        }
+        Ok(())
+    }
+
     /// Binds the stores to a ledger that the replicas have adopted. The aggregators later bind a store
     /// that is down, unless it must be taken over.
     pub async fn bind_stores(&self, foreign_stores: ForeignStores) -> Result<()> {

@@ -14,7 +14,7 @@ use crate::blobs::build_outcome_directory;
 use crate::ledger::Head;
 use crate::models::MAX_LEAD_ROUND_COUNT;
 use crate::store_binding::{ForeignStores, StoreBinder};
-use crate::{AggregatorError, LostRevocations, Settings};
+use crate::{AggregatorError, LostRevocations, ResultRetention, Settings, StorageAdmin};
 
 /// Activates a new receipt key, and returns the settings of a host that has missed that.
 fn rotate_receipt_key(cluster: &mut Cluster) -> Settings {
@@ -23,6 +23,15 @@ fn rotate_receipt_key(cluster: &mut Cluster) -> Settings {
     settings.receipt_key = SigningKey::generate();
     (settings.trust.receipt_keys).push(settings.receipt_key.public_key());
     old_settings
+}
+
+fn connect_storage_admin(cluster: &Cluster) -> StorageAdmin {
+    let (dependencies, settings) = (
+        cluster.open_dependencies(&FaultInjector::new()),
+        cluster.settings.clone(),
+    );
+    let (trust, key) = (settings.trust, settings.receipt_key);
+    StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100)
 }
 
 async fn adopt_ledger(cluster: &Cluster) -> Result<bool, AggregatorError> {
@@ -256,6 +265,11 @@ async fn the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them()
     let mut cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
+    let backup = tempfile::tempdir().unwrap();
+    (connect_storage_admin(&cluster)
+        .write_backup(backup.path(), ResultRetention::All)
+        .await)
+        .unwrap();
     let live_stores = cluster.stores.clone();
     // A copy of etcd's files has the id of the original.
     for ledger in [MemoryLedger::new().create_snapshot(), MemoryLedger::new()] {
@@ -285,7 +299,35 @@ async fn the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them()
         let history = cluster.connect_ledger_admin().build_history(&blobs);
         history.record_stored_certificate().await.unwrap_err();
         crash(other).await;
+        let admin = connect_storage_admin(&cluster);
+        let restore = admin.restore_storage(
+            Some(backup.path()),
+            LostRevocations::Refuse,
+            ForeignStores::Refuse,
+        );
+        let error = restore.await.unwrap_err();
+        assert!(
+            error.to_string().contains("bound to another ledger"),
+            "{error}"
+        );
     }
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_adoption_by_a_drill_is_undone_without_loss_if_no_aggregator_has_run_on_it() {
+    let mut cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    let live_ledger = std::mem::replace(&mut cluster.ledger, MemoryLedger::new().create_snapshot());
+    for ledger in [cluster.ledger.clone(), live_ledger] {
+        cluster.ledger = ledger;
+        let admin = connect_storage_admin(&cluster);
+        let restore = admin.restore_storage(None, LostRevocations::Refuse, ForeignStores::Refuse);
+        assert!(restore.await.unwrap().is_ledger_adopted);
+    }
+    cluster.close_round().await;
+    (cluster.assert_published(&cluster.start_node().await, &phones)).await;
 }

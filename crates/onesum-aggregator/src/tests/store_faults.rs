@@ -9,7 +9,7 @@ use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
-use onesum_storage::{Backend, BlobName, BlobStore, Ledger, StoreSet, Transaction};
+use onesum_storage::{Backend, BlobName, BlobStore, Ledger, StoreId, StoreSet, Transaction};
 use onesum_testing::wait_for_value;
 use tokio::time::Instant;
 
@@ -347,15 +347,63 @@ async fn a_store_that_takes_only_the_test_write_counts_as_failing() {
     });
     let node = spawn_on_stores(&cluster, &cluster.stores, 3, &faults).await;
     wait_for_value(async || node.get("/readyz").await.ok()).await;
-    cluster.close_round().await;
-    wait_for_value(async || {
-        let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
-        let mut counts = text
-            .lines()
-            .filter_map(|line| line.split_once("step=\"store\"} "));
-        counts.next().filter(|(_, count)| *count != "0").map(drop)
-    })
-    .await;
+    let mut failure_count = 0;
+    // An alert needs a count that keeps rising.
+    for _ in 0..2 {
+        cluster.close_round().await;
+        failure_count = wait_for_value(async || {
+            let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
+            let (_, count) = text
+                .lines()
+                .find_map(|line| line.split_once("step=\"store\"} "))?;
+            count
+                .parse::<u64>()
+                .ok()
+                .filter(|&count| count > failure_count)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_store_that_is_down_stops_no_receipt_of_a_task_with_one() {
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    faults.inject_always(Fault::FailBefore, |_| true);
+    let added = faults.wrap_backend(Arc::new(cluster.stores[1].clone()));
+    let first = Arc::new(cluster.stores[0].clone());
+    let stores = StoreSet::from_backends(vec![first], 1, move |_, _| Ok(added.clone())).unwrap();
+    let blobs = BlobStore::new(stores.clone());
+    let node = (cluster.spawn_node_with(|dependencies| dependencies.blobs = blobs)).await;
+    cluster.wait_for_announcement(RoundNumber::FIRST).await;
+    cluster.fill_round(&node, 30).await;
+    let url = "https://store-1.invalid".parse().unwrap();
+    (cluster.connect_admin().add_store(StoreId(1), &url).await).unwrap();
+    wait_for_value(async || (stores.list_ids().0.len() == 2).then_some(())).await;
+    cluster.fill_round(&node, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn maintenance_deletes_finished_checkpoints_from_a_slow_store() {
+    let (cluster, faults) = (finish_first_round().await, FaultInjector::new());
+    let name = BlobName {
+        directory: "checkpoints/1/obsolete".into(),
+        digest: [0; 32],
+    };
+    cluster.stores[2].put(&name, "sum".into()).await.unwrap();
+    let block_listings = || {
+        faults.inject_always(Fault::BlockBefore, |call| {
+            call.matches(CallKind::ListBlobs, "checkpoints")
+        })
+    };
+    let mut listings = block_listings();
+    let _node = spawn_on_stores(&cluster, &cluster.stores, 3, &faults).await;
+    listings.wait_until_triggered().await;
+    // This exceeds the longest hedge delay, and no later listing returns.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    std::mem::replace(&mut listings, block_listings())
+        .release()
+        .await;
+    wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -365,12 +413,17 @@ async fn another_node_repairs_a_store_that_the_leader_cannot_reach() {
     wait_for_value(async || leader.get("/readyz").await.ok()).await;
     wait_for_value(async || cluster.read_head().await.clock.value.leader).await;
     cluster.settings.name = "follower".into();
-    let _follower = cluster.start_node().await;
+    // The store misses the results on both links, so only a repair can write them.
+    let follower_faults = FaultInjector::new();
+    let follower = spawn_on_stores(&cluster, &cluster.stores, 3, &follower_faults).await;
+    wait_for_value(async || follower.get("/readyz").await.ok()).await;
+    let outage = follower_faults.inject_always(Fault::FailBefore, |_| true);
     faults.inject_always(Fault::FailBefore, |_| true);
     for round in 1..=2 {
         // An operator's close would clear the leader, so the other node could hold the duty at once.
         cluster.pass_deadline().await;
         cluster.fetch_outcome(&leader, RoundNumber(round)).await;
     }
+    outage.release().await;
     wait_for_value(async || (cluster.count_blobs("results").await == 6).then_some(())).await;
 }
