@@ -7,8 +7,7 @@ use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
 use onesum_storage::{CommitStatus, StoreId};
 use tokio::time::{Instant, sleep};
 
-use super::endpoints::NewEndpoints;
-use super::marks::{LedgerMarks, describe_replica_error};
+use super::marks::{LedgerMarks, NewEndpoints, describe_replica_error};
 use super::summary::LedgerSummary;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{CommandHistory, Head, Lineage, hash_revoked_devices, read_revoked_devices};

@@ -6,20 +6,9 @@
 
 use onesum_storage::{CommitStatus, Transaction};
 
-use super::marks::LedgerMarks;
+use super::marks::{LedgerMarks, NewEndpoints};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{Head, StoredEndpoints};
-
-/// When a process may use a ledger that has recorded none of its endpoints.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum NewEndpoints {
-    /// Only if no mark names that ledger.
-    Refuse,
-    /// Also if a running aggregator shares it.
-    AcceptIfShared,
-    /// Also if no aggregator runs. The ledger is then adopted, which excludes any other with its id.
-    AcceptIfIdle,
-}
 
 impl LedgerMarks {
     /// Whether [`Self::admit_endpoints`] has nothing to check.

@@ -19,7 +19,6 @@ use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS,
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::endpoints::NewEndpoints;
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
@@ -36,6 +35,17 @@ const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 
 /// What the replicas that answered hold, by replica index.
 pub(crate) type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
+
+/// When a process may use a ledger that has recorded none of its endpoints.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NewEndpoints {
+    /// Only if no mark names that ledger.
+    Refuse,
+    /// Also if a running aggregator shares it.
+    AcceptIfShared,
+    /// Also if no aggregator runs. The ledger is then adopted, which excludes any other with its id.
+    AcceptIfIdle,
+}
 
 pub(crate) struct LedgerMarks {
     pub(super) trust: Trust,

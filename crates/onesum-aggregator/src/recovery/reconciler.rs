@@ -8,8 +8,7 @@ use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::endpoints::NewEndpoints;
-use super::marks::{HeldMarks, LedgerMarks};
+use super::marks::{HeldMarks, LedgerMarks, NewEndpoints};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
 use crate::error::{AggregatorError, LedgerMismatch, Result};

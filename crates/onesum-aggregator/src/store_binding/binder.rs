@@ -13,9 +13,10 @@ use onesum_storage::{
 use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
-use super::disks::DiskInspection;
 use crate::error::{Result, StoreMismatch};
-use crate::ledger::{StoreIdentity, StoredIdentity, StoredToken, read_store_locations};
+use crate::ledger::{
+    StoreIdentity, StoredDiskChange, StoredIdentity, StoredToken, read_store_locations,
+};
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
@@ -48,6 +49,15 @@ pub(super) struct Inspection {
     /// See [`StoreBinder::find_missing_token`].
     pub missing_token: Option<StoredToken>,
     pub disk: DiskInspection,
+}
+
+/// What one store and the ledger say about the store's disk.
+pub(super) struct DiskInspection {
+    /// The store's copies of records, if the ledger has one.
+    pub names: Option<Vec<BlobName>>,
+    /// Whether the disk has changed since the ledger's record, or else since the store was bound.
+    pub is_changed: bool,
+    pub last_change: StoredDiskChange,
 }
 
 impl Inspection {

@@ -5,22 +5,13 @@
 //! record, by which the return of any earlier disk is noticed too.
 
 use onesum_protocol::{Document, RoundNumber};
-use onesum_storage::{BlobName, StoreHandle, StoreId};
+use onesum_storage::{StoreHandle, StoreId};
 
-use super::binder::StoreBinder;
+use super::binder::{DiskInspection, StoreBinder};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{DiskChange, Head, StoredDiskChange};
 
 pub(super) const DISK_CHANGE_DIRECTORY: &str = "disk-changes";
-
-/// What one store and the ledger say about the store's disk.
-pub(super) struct DiskInspection {
-    /// The store's copies of records, if the ledger has one.
-    pub names: Option<Vec<BlobName>>,
-    /// Whether the disk has changed since the ledger's record, or else since the store was bound.
-    pub is_changed: bool,
-    last_change: StoredDiskChange,
-}
 
 impl StoreBinder {
     pub(super) async fn inspect_disk(
