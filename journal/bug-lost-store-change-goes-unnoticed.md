@@ -14,6 +14,8 @@ The task became ready without the store that held a published round, which answe
 
 **Not covered.** Both commands still work while no replica answers. If both are repeated then, the loss goes unnoticed. Closing that takes the added ids in the mark, which is a new format.
 
+**A new bug.** A model-run test found that the probe of `add-store` in a recovered drill moved the live replicas into its epoch. It now moves no replica whose mark names another ledger. That change has no test of its own.
+
 **Rejected.** Refusing only a silent store whose index is a removed id. After an edit of `stores`, a removed store has another index.
 
 **Test.** `store_binding::a_snapshot_does_not_return_the_task_to_a_removed_store`, `store_binding::stores_keep_their_ids_when_the_list_is_edited`, and `other_store_changes_do_not_hide_a_lost_removal` in `recovery/summary.rs`.

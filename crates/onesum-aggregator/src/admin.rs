@@ -21,7 +21,6 @@ use crate::ledger::{
     Clock, Head, RecoveryScope, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
     read_store_locations, write_permit,
 };
-use crate::ledger_admin::LedgerAdmin;
 use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 use crate::retry::RETRY_INTERVAL;
 
@@ -206,19 +205,6 @@ impl Admin {
         marks.find_mismatch(&held_marks).await
     }
 
-    /// Makes the check of [`LedgerAdmin::check_ledger`] with the replicas at `enclave_urls`.
-    pub async fn check_ledger(
-        &self,
-        enclave_urls: &[Url; REPLICA_COUNT],
-        tls: &ClientTls,
-    ) -> Result<(), AggregatorError> {
-        let quorum = self.connect_replicas(enclave_urls, tls).await?;
-        let (ledger, trust) = (self.ledger.clone(), self.read_trust().await?);
-        let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
-        let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
-        admin.check_ledger().await
-    }
-
     /// Returns the open round's duration without extensions, unless the ledger is empty, or the wait after
     /// a reboot may have raised it.
     pub async fn read_round_duration(&self) -> Result<Option<Duration>, AggregatorError> {
@@ -349,7 +335,7 @@ impl Admin {
         }
     }
 
-    async fn connect_replicas(
+    pub(crate) async fn connect_replicas(
         &self,
         enclave_urls: &[Url; REPLICA_COUNT],
         tls: &ClientTls,

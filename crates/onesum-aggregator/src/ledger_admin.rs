@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, SigningKey, Trust};
+use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, REPLICA_COUNT, SigningKey, Trust};
 use onesum_quorum::{Quorum, ReplicaError};
 use onesum_storage::{BlobStore, CommitStatus, Ledger, StoreId};
+use onesum_transport::ClientTls;
+use url::Url;
 
-use crate::admin::fetch_later_epoch;
+use crate::admin::{Admin, fetch_later_epoch};
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
@@ -26,6 +28,24 @@ pub struct LedgerAdmin {
     quorum: Quorum,
     marks: LedgerMarks,
     wall_clock: WallClock,
+}
+
+impl Admin {
+    /// Makes the check of [`LedgerAdmin::check_ledger`] with the replicas at `enclave_urls`.
+    pub async fn check_ledger(
+        &self,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<(), AggregatorError> {
+        let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        // The probe must not move another ledger's replicas into this ledger's epoch.
+        let predicate = LedgerMarks::build_foreign_mark_predicate(self.ledger.read_id().await?);
+        quorum.set_foreign_mark_predicate(Some(predicate));
+        let (ledger, trust) = (self.ledger.clone(), self.read_trust().await?);
+        let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
+        let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
+        admin.check_ledger().await
+    }
 }
 
 impl LedgerAdmin {
