@@ -91,7 +91,9 @@ impl Admin {
         let added = self.read_store_changes().await?.added;
         let ids = read_store_locations(&*self.ledger).await?;
         let is_free = |id: &StoreId| {
-            added.contains_key(id)
+            // A ledger that has lost its additions cannot show that `first_id` comes from a current file.
+            added.is_empty()
+                || added.contains_key(id)
                 || ids.get(url.as_str().trim_end_matches('/')) == Some(id)
                 || !ids.values().any(|other| other == id)
         };

@@ -13,7 +13,7 @@ use crate::harness::{
     AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
 };
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
-use crate::support::build_http_client;
+use crate::support::{build_http_client, list_files};
 
 /// Stops the nodes, and replaces the deployment by a file copy of `source`.
 fn replace_deployment(service: &mut Service, source: &str) {
@@ -93,6 +93,29 @@ async fn second_recovery_from_one_copy_continues_after_the_backup() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
+    let service = recover_on_an_earlier_ledger(true).await;
+    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the recovery erased the only certificate")]
+async fn forced_recovery_keeps_a_certificate_that_only_the_replicas_hold() {
+    let service = recover_on_an_earlier_ledger(false).await;
+    let trust = service.cluster.get_trust();
+    let path = format!(
+        "{}/rounds/{FIRST_RECOVERED_ROUND}/outcome",
+        trust.build_base_path().unwrap()
+    );
+    let request = build_http_client(trust).get(service.get_url().join(&path).unwrap());
+    let status = request.send().await.unwrap().status();
+    assert_eq!(
+        status, 200,
+        "known issue: the recovery erased the only certificate"
+    );
+}
+
+/// The first round of epoch 1 has an outcome, which has reached the stores if `is_archived`.
+async fn recover_on_an_earlier_ledger(is_archived: bool) -> Service {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
     copy_contents(&service, "task/storage/ledger", "ledger");
@@ -100,8 +123,23 @@ async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
     wait_for_epoch(&mut service, 1).await;
     service.run_operator_command(&format!("close {FIRST_RECOVERED_ROUND}"));
     service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
+    let directories = [0, 1, 2].map(|index| {
+        service
+            .workspace
+            .resolve(&format!("task/storage/blobs-{index}/outcomes"))
+    });
+    wait_until_async("the certificate is archived", async || {
+        (directories.iter())
+            .all(|directory| directory.exists() && !list_files(directory).is_empty())
+    })
+    .await;
 
     service.kill_nodes(&AGGREGATORS);
+    if !is_archived {
+        directories
+            .iter()
+            .for_each(|directory| empty_directory(directory));
+    }
     empty_directory(&service.workspace.resolve("task/storage/ledger"));
     copy_contents(&service, "ledger", "task/storage/ledger");
     fs::remove_file(service.workspace.resolve("task/authority/epochs.bin")).unwrap();
@@ -111,7 +149,7 @@ async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
         "{output}"
     );
     wait_for_epoch(&mut service, 2).await;
-    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
+    service
 }
 
 #[tokio::test(flavor = "multi_thread")]
