@@ -9,7 +9,7 @@ After `recover` on an old copy of the ledger, such rounds answered `outcome_lost
 
 **Fix.** The reports of `backup` and `restore` use the boundary that follows from the settings, as the aggregators do; pruning keeps the recorded one.
 A missing result counts as expired if the round `retained_rounds` after it is in a gap of the same epoch and has a certificate. Nothing more is deleted.
-My first fix applied that rule only to requests, and the tester's script still failed at `backup`.
+My first fix applied that rule only to requests, and the finder's script still failed at `backup`.
 
 **Cost.** One more read of the stores for a missing result before or in a gap.
 

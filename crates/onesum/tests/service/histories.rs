@@ -1,6 +1,7 @@
 //! Restores and recoveries that must not give a round a second history, or end a healthy one.
 
 use std::fs;
+use std::path::PathBuf;
 
 use onesum_cluster::Backend;
 use onesum_protocol::AbortReason;
@@ -128,9 +129,10 @@ async fn recover_on_an_earlier_ledger(is_archived: bool) -> Service {
             .workspace
             .resolve(&format!("task/storage/blobs-{index}/outcomes"))
     });
+    let is_complete = |path: &PathBuf| !path.to_string_lossy().contains("/.staging-");
     wait_until_async("the certificate is archived", async || {
         (directories.iter())
-            .all(|directory| directory.exists() && !list_files(directory).is_empty())
+            .all(|directory| directory.exists() && list_files(directory).iter().any(is_complete))
     })
     .await;
 
