@@ -30,11 +30,13 @@ def mount_new_disk(image_path, directory):
 def check_promise(is_control):
     options = ["--aggregators", 1, "--dimension", DIMENSION, "--round-seconds", 3600]
     cluster = Cluster(*options, "--staging-memory-mib", 16, "--staging-spill-mib", 200)
-    # The confinement permits any mount here, so that does not end the node, as it would elsewhere.
-    spill_directory = cluster.directory / "storage/ledger/spill"
-    spill_directory.mkdir(parents=True)
-    config = cluster.get_config(NODE)
-    config.write_text(config.read_text().replace('"data"', f'"{spill_directory}"'))
+    spill_directory = cluster.directory / NODE / "data"
+    if "--default-path" not in sys.argv:
+        # The confinement permits any mount here, so that does not end the node, as it would elsewhere.
+        spill_directory = cluster.directory / "storage/ledger/spill"
+        spill_directory.mkdir(parents=True)
+        config = cluster.get_config(NODE)
+        config.write_text(config.read_text().replace('"data"', f'"{spill_directory}"'))
     mount_new_disk(cluster.root / "first.img", spill_directory)
     with cluster:
         client = cluster.create_client()
