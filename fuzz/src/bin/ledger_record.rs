@@ -28,7 +28,7 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 19] = [
+const FORMATS: [Format; 20] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
@@ -48,6 +48,7 @@ const FORMATS: [Format; 19] = [
     describe_format::<ScheduleV1, Schedule>(),
     describe_format::<EarlierSchedule<2>, Schedule>(),
     describe_format::<EarlierSchedule<3>, Schedule>(),
+    describe_format::<EarlierSchedule<4>, Schedule>(),
 ];
 
 onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);

@@ -38,7 +38,7 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "schedule record 4: 93bf53ff",
+            "schedule record 5: 93bf53ff",
             "clock record 3: e83ca165",
             "node record 2: f38a8f71",
             "range record 1: 4865b822",

@@ -31,7 +31,7 @@ impl From<ScheduleV1> for Schedule {
     }
 }
 
-/// The current fields. Releases 0.2 and 0.3 wrote version 2, and the first build of 0.4.0 version 3.
+/// The current fields. Releases 0.2 and 0.3 wrote version 2, and earlier builds of 0.4.0 versions 3 and 4.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct EarlierSchedule<const VERSION: u8>(Schedule);
 

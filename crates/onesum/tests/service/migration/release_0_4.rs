@@ -29,7 +29,7 @@ async fn open_round_goes_on_and_an_old_backup_undoes_no_reinstatement() {
 async fn deployment_of_the_second_build_migrates_alike() {
     let workspace = extract_deployment(&["v5/650c5a4-local"], "task");
     stage_enclave_binary(&workspace, "task");
-    workspace.expect_failure("up task", 1, "onesum migrate");
+    assert_commands_are_refused(&workspace, &[]);
     check_migration(workspace).await;
 }
 
