@@ -18,3 +18,10 @@ The enclave's calls did not change. A file copy of etcd has the original's id, a
 **Test.** `aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica`. It fails without the fix.
 
 **Cost.** The ledger key `recovery-scope`. A single replica that is reverted across both a recovery and a change of the ledger stays out until its data directory is emptied.
+
+## What the first fix missed
+
+A model-run test of it found three more ways. The check of the ledger in `backup`, `revoke --list` and `add-store` moved the replicas, and now moves none. An unforced `recover` moved them before its comparison, and now refuses.
+A one-host drill on the live ports stayed within its recovery's scope, which now covers only aggregators, until the epoch has a ratchet.
+
+The file copy of etcd is open: `reproductions/recovery/recovered-etcd-copy-erases-ratchet.py`. No fix was tried. The predicate would have to compare the mark's generation too, which a new epoch resets in the ledger.

@@ -182,7 +182,13 @@ impl Admin {
         tls: &ClientTls,
     ) -> Result<Option<LedgerMismatch>, AggregatorError> {
         let quorum = self.connect_replicas(enclave_urls, tls).await?;
+        let predicate = LedgerMarks::build_foreign_mark_predicate(self.ledger.read_id().await?);
+        quorum.set_foreign_mark_predicate(Some(predicate));
         let states = quorum.probe_replicas().await;
+        let foreign = (states.iter()).filter(|state| **state == Err(ReplicaError::OtherLedger));
+        if foreign.count() >= QUORUM_SIZE {
+            return Ok(Some(LedgerMismatch::OtherLedger));
+        }
         let (trust, head) = self.read_epoch_and_head().await?;
         if let Some((head, last)) = head.zip(quorum.get_last_outcome())
             && last.statement.round() >= head.pending_round()

@@ -38,9 +38,6 @@ impl Admin {
         tls: &ClientTls,
     ) -> Result<(), AggregatorError> {
         let quorum = self.connect_replicas(enclave_urls, tls).await?;
-        // The probe must not move another ledger's replicas into this ledger's epoch.
-        let predicate = LedgerMarks::build_foreign_mark_predicate(self.ledger.read_id().await?);
-        quorum.set_foreign_mark_predicate(Some(predicate));
         let (ledger, trust) = (self.ledger.clone(), self.read_trust().await?);
         let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
         let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
@@ -103,7 +100,7 @@ impl LedgerAdmin {
 
     /// Fails if a replica that answers shows that the ledger is not the task's, or has lost records.
     pub async fn check_ledger(&self) -> Result<()> {
-        let states = self.quorum.probe_replicas().await;
+        let states = self.quorum.to_observer().probe_replicas().await;
         if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
             return Err(LedgerMismatch::LostEpoch.into());
         }

@@ -24,6 +24,16 @@ impl Quorum {
         *self.0.foreign_mark_predicate.lock() = predicate;
     }
 
+    /// Returns a client for which every replica of an earlier epoch stays there, and fails with
+    /// [`ReplicaError::OtherLedger`].
+    #[must_use]
+    pub fn to_observer(&self) -> Self {
+        let observer = self.with_trust(self.0.trust.clone());
+        *observer.0.ratchet_id.lock() = *self.0.ratchet_id.lock();
+        *observer.0.is_observer.lock() = true;
+        observer
+    }
+
     /// Checks that the replica may leave the last epoch of `chain`. No reply is verified, since a false one
     /// only decides what the owners have already signed.
     pub(crate) async fn check_epoch_entry(
@@ -31,6 +41,9 @@ impl Quorum {
         replica_index: u8,
         chain: EpochChain,
     ) -> Result<(), ReplicaError> {
+        if *self.0.is_observer.lock() {
+            return Err(ReplicaError::OtherLedger);
+        }
         let Some(is_foreign) = self.0.foreign_mark_predicate.lock().clone() else {
             return Ok(());
         };

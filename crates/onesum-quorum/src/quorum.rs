@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub connections: [Connection; REPLICA_COUNT],
     /// The ratchet that every call names.
     pub ratchet_id: Mutex<Option<Digest>>,
+    /// Whether this client brings no replica into its epoch.
+    pub is_observer: Mutex<bool>,
     pub foreign_mark_predicate: Mutex<Option<ForeignMarkPredicate>>,
     /// The latest incarnation of each replica that this client has seen registered.
     pub incarnations: Mutex<IncarnationVector>,
@@ -92,6 +94,7 @@ impl Quorum {
             trust,
             connections,
             ratchet_id: Mutex::default(),
+            is_observer: Mutex::default(),
             foreign_mark_predicate: Mutex::default(),
             incarnations: Mutex::default(),
             last_outcome: Mutex::default(),

@@ -16,6 +16,7 @@ use onesum_storage::{
 use super::decisions::{Baseline, Decision, DecisionVersion, Decisions};
 use super::head::{Head, require_unchanged};
 use super::keys;
+use super::migration::EarlierSchedule;
 use super::records::Lineage;
 use super::revocations::{map_shards, read_shard_versions, write_fence};
 use super::versioned::Versioned;
@@ -168,6 +169,11 @@ pub(crate) async fn merge_decisions(ledger: &dyn Ledger, saved: &Decisions) -> R
 /// has run since `head`.
 pub(crate) async fn migrate_decisions(ledger: &dyn Ledger, head: &Head) -> Result<Option<Lineage>> {
     let mut lineage = head.get_lineage();
+    // Every decision of a version 4 ledger has its version already.
+    let schedule = ledger.get(keys::SCHEDULE).await?;
+    if schedule.is_some_and(|record| EarlierSchedule::<4>::from_bytes(&record.value).is_ok()) {
+        return Ok(Some(lineage));
+    }
     let current_version =
         DecisionVersion::from_command_count(head.pending_round(), lineage.commands.migrated_count);
     let epoch_version = ledger.get(keys::EPOCHS).await?.map(|record| record.version);
