@@ -127,7 +127,7 @@ async fn recover_on_an_earlier_ledger(is_archived: bool) -> Service {
     let directories = [0, 1, 2].map(|index| {
         service
             .workspace
-            .resolve(&format!("task/storage/blobs-{index}/outcomes"))
+            .resolve(format!("task/storage/blobs-{index}/outcomes"))
     });
     let is_complete = |path: &PathBuf| !path.to_string_lossy().contains("/.staging-");
     wait_until_async("the certificate is archived", async || {
