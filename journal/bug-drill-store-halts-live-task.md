@@ -9,6 +9,7 @@
 **Fix.** Such a store is read only at a location that the ledger has recorded, or if the ledger has recorded none. A reverted deployment finds its own later stores there, and still halts. At a new location, a store of another epoch
 counts as another ledger's even with the same ledger id, since a drill on a file copy of etcd has that id. `restore` read such a store too, and now refuses it first.
 
-**Cost.** A store that moves to a new address during a recovery needs `restore --take-over-stores`.
+**A wrong first version** also applied this to the task's own earlier epochs. A model-run test showed that a recovery then refused an added or late store. Now only an epoch that the ledger's chain lacks counts,
+which `a_store_of_an_earlier_epoch_is_used_at_an_unrecorded_location` tests.
 
 **Test.** `the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them` in the aggregator's `tests/ledger_marks.rs`. It fails without the fix.

@@ -63,7 +63,11 @@ impl LedgerMarks {
             };
             let transaction = match (&suspect_head, is_idle, policy) {
                 (None, ..) => Transaction::new(),
-                (Some(head), Some(true), NewEndpoints::AcceptIfIdle) => {
+                (Some(_), Some(true), NewEndpoints::AcceptIfIdle) => {
+                    // The marks' models come first, since they do not count for a later generation.
+                    let head = self
+                        .restore_lost_records(&self.fetch_marks().await?)
+                        .await?;
                     let mut lineage = head.get_lineage();
                     lineage.generation = lineage.generation.saturating_add(1);
                     head.build_lineage_change(lineage)

@@ -94,6 +94,11 @@ impl LedgerMarks {
     /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
         self.admit_endpoints(NewEndpoints::AcceptIfShared).await?;
+        self.restore_lost_records(marks).await
+    }
+
+    /// Like [`Self::reconcile_ledger`], without the check of the endpoints.
+    pub(super) async fn restore_lost_records(&self, marks: &HeldMarks) -> Result<Head> {
         loop {
             let head = self.read_head().await?;
             let lost = self.find_lost_records(&self.summarize(&head).await?, &head, marks)?;

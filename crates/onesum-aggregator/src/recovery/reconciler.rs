@@ -181,6 +181,8 @@ impl Reconciler {
     async fn reconcile_ledger(&self, evidence: &Evidence) -> Result<Arc<Head>> {
         if !self.marks.has_admitted_endpoints() {
             self.admit_endpoints().await?;
+            // This or another process may have raised the generation.
+            self.view.refresh().await?;
         }
         // The view may be older than the evidence, so it can show that nothing is lost, but only a
         // new read can show a loss.

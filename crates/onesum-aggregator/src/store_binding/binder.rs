@@ -42,8 +42,8 @@ pub(super) struct Inspection {
     location: String,
     identity: StoredIdentity,
     is_bucket: bool,
-    /// Whether the ledger has recorded stores, but none at `location`.
-    is_new_location: bool,
+    /// Whether the store is of an epoch that this chain lacks, and the ledger has recorded only others.
+    pub may_belong_to_drill: bool,
     /// Whether the store has no binding, although the ledger has recorded one.
     has_lost_binding: bool,
     /// See [`StoreBinder::find_missing_token`].
@@ -67,7 +67,7 @@ impl Inspection {
         // bucket. Only the epoch tells such a drill from the live task.
         let is_etcd = matches!(self.expected.owner.ledger_id, LedgerId::Etcd { .. });
         let is_shared = self.is_bucket && (is_etcd || self.identity.value().is_none());
-        if (is_shared && self.has_other_epoch()) || self.may_belong_to_drill() {
+        if (is_shared && self.has_other_epoch()) || self.may_belong_to_drill {
             return Err(StoreMismatch::OtherLedger);
         }
         // The first token must not go to a missing mount either.
@@ -79,11 +79,6 @@ impl Inspection {
         Ok(())
     }
 
-    /// Whether the store is at a new location and in another epoch, whichever ledger id it names.
-    pub fn may_belong_to_drill(&self) -> bool {
-        self.is_new_location && self.has_other_epoch()
-    }
-
     fn has_other_epoch(&self) -> bool {
         (self.stored.iter()).any(|one| one.owner.epoch_digest != self.expected.owner.epoch_digest)
     }
@@ -93,7 +88,7 @@ impl Inspection {
     pub fn select_access(&self) -> StoreAccess {
         match self.check_match() {
             Ok(()) => StoreAccess::Full,
-            Err(reason @ StoreMismatch::OtherLedger) if !self.is_new_location => {
+            Err(reason @ StoreMismatch::OtherLedger) if !self.may_belong_to_drill => {
                 StoreAccess::ReadOnly(reason.to_string())
             }
             Err(reason) => StoreAccess::Denied(reason.to_string()),
@@ -168,7 +163,12 @@ impl StoreBinder {
             directory_ids: directory_ids.flatten(),
         };
         let has_lost_binding = names.is_empty() && identity.value().is_some();
-        let is_new_location = match identity.value() {
+        let is_own_epoch = |one: &StoreBinding| {
+            let digest = one.owner.epoch_digest;
+            digest == self.task.digest() || self.task.descends_from(digest)
+        };
+        let may_belong_to_drill = match identity.value() {
+            _ if stored.iter().all(is_own_epoch) => false,
             Some(known) if known.locations.contains(&location) => false,
             _ => {
                 let locations = read_store_locations(&*self.ledger).await?;
@@ -176,7 +176,7 @@ impl StoreBinder {
             }
         };
         Ok(Inspection {
-            is_new_location,
+            may_belong_to_drill,
             has_lost_binding,
             missing_token: self.find_missing_token(store).await?,
             disk: self.inspect_disk(store, has_lost_binding).await?,

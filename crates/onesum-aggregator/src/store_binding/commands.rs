@@ -214,7 +214,7 @@ impl StoreBinder {
     /// Fails if a store may be a drill's, whose certificates would halt the task.
     pub async fn check_store_epochs(&self) -> Result<()> {
         for (store, inspection) in self.inspect_stores().await? {
-            if inspection.is_ok_and(|one| one.may_belong_to_drill()) {
+            if inspection.is_ok_and(|one| one.may_belong_to_drill) {
                 return Err(describe_mismatch(&store, StoreMismatch::OtherLedger));
             }
         }

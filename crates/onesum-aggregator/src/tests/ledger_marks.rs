@@ -331,3 +331,20 @@ async fn the_adoption_by_a_drill_is_undone_without_loss_if_no_aggregator_has_run
     cluster.close_round().await;
     (cluster.assert_published(&cluster.start_node().await, &phones)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_of_an_earlier_epoch_is_used_at_an_unrecorded_location() {
+    let mut cluster = Cluster::new(1);
+    crash(cluster.start_node().await).await;
+    recover_task(&mut cluster).await;
+    let originals = std::mem::replace(&mut cluster.stores, ["d", "e", "f"].map(MemoryBackend::new));
+    for (store, original) in cluster.stores.iter().zip(&originals) {
+        store.restore_snapshot(original);
+    }
+    let admin = connect_storage_admin(&cluster);
+    (admin
+        .restore_storage(None, LostRevocations::Refuse, ForeignStores::Refuse)
+        .await)
+        .unwrap();
+    cluster.start_node().await;
+}

@@ -146,6 +146,20 @@ async fn a_restore_after_a_recovery_asks_for_an_aggregator() {
     service.run_operator_command("restore");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn model_assignment_survives_a_restore_of_etcd_at_new_endpoints() {
+    let restore = |service: &mut Service| {
+        service.kill_nodes(&AGGREGATORS);
+        for name in AGGREGATORS {
+            let urls = set_endpoints(service, name, Vec::new());
+            let aliases = urls.iter().map(|url| url.join("moved").unwrap());
+            set_endpoints(service, name, aliases.collect());
+        }
+        replace_etcd_ledger(service);
+    };
+    check_model_survives(Backend::Cluster, save_etcd_ledger, restore).await;
+}
+
 fn set_endpoints(service: &Service, name: &str, urls: Vec<Url>) -> Vec<Url> {
     let mut previous = urls;
     service.edit_aggregator_config(name, |config| {
