@@ -165,11 +165,14 @@ async fn postponed_migration_computes_first_round_again() {
 /// The ledger's transaction is the last.
 #[test]
 fn migration_resumes_after_each_write_with_the_same_keys_and_is_then_a_no_op() {
-    std::thread::scope(|scope| {
-        for written_count in 0..=WRITTEN_FILES.len() {
-            scope.spawn(move || check_resumption(written_count));
-        }
-    });
+    // Each case reserves a block of the ports that all concurrent tests share.
+    for written_counts in Vec::from_iter(0..=WRITTEN_FILES.len()).chunks(2) {
+        std::thread::scope(|scope| {
+            for &written_count in written_counts {
+                scope.spawn(move || check_resumption(written_count));
+            }
+        });
+    }
 }
 
 fn check_resumption(written_count: usize) {
