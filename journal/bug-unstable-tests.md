@@ -1,6 +1,6 @@
 # Unstable tests
 
-A model found all three by running the suites, and many copies of single tests, on four busy cores.
+A model found the first three by running the suites, and many copies of single tests, on four busy cores.
 
 | Test | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -19,3 +19,9 @@ asserts that the single call which the launcher used to make fails with `EBUSY`,
 That the original failure came from this call is an inference, because eight steps shared one error message. Each now names itself.
 
 The fix costs nothing on a start that meets no reference.
+
+## Unseeded randomness
+
+A run of CI failed in `the_mean_of_bfloat16_tensors_is_float32`: the mean was 0.0078124995, not 0.0078125. It did so in 14 of 2,000 runs.
+The device key seeds the stochastic rounding, and the test generated its key. A value that is rounded down by one step, as the encoding
+allows, is the next `float32`. The test now has a fixed key, and compares as exactly as before.

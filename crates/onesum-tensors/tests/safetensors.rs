@@ -70,10 +70,11 @@ fn the_mean_of_bfloat16_tensors_is_float32() {
         tensors: vec![TensorSpec::new("bias", DataType::BFloat16, [3])],
     })
     .unwrap();
+    // The device key seeds the stochastic rounding, so an exact comparison needs a fixed key.
     let update = schema.encode(
         &build_tensors()[..1],
         1,
-        &SigningKey::generate(),
+        &SigningKey::from_seed(&[1; 32]),
         Model::None,
     );
     let sum: Vec<_> = update
