@@ -1,11 +1,13 @@
-# With the default spill directory, a node restarts at the unmount (open)
+# With the default spill directory, a node restarted at the unmount
 
 **Found by.** A model-run test of [the fix for a replaced spill disk](bug-replaced-spill-disk-stays-unready.md).
 
-**Symptom.** After its restart, the node spills onto the file system below the mount point.
+**Symptom.** After its restart, the node spilled onto the file system below the mount point.
 
-**Cause.** The confinement's check for replaced directories ends the node first, and does not tell an unmount from a new disk.
+**Cause.** The confinement's check for replaced directories ended the node first, and did not tell an unmount from a new disk.
 
-**Not tried.** That check could use the rule of `is_disk_replaced`.
+**Fix.** Both checks use `Mount::is_below`, so it covers the directories of stores too. A node forgets the identity of an unmounted directory: the unmount ends its Landlock rule, so the same disk also needs a restart when it returns.
 
-**Test.** `reproductions/history/unmounted-spill-disk-restarts-node.py`, an expected failure.
+**Cost.** To go on without a disk of its own, a node needs a restart by the operator.
+
+**Test.** `reproductions/history/unmounted-spill-disk-restarts-node.py`, which was an expected failure. Its `--control` forbade the restart that a confined node needs for any new disk, and now permits that.

@@ -1,7 +1,7 @@
 """A supervised node takes uploads again after its broken spill disk has been replaced, without a command for it.
 
 The trigger shuts the spill directory's file system down, so that every write fails. Then that is unmounted, and a new one is mounted.
-With --control, the first disk never fails, and the node must not exit. Needs root, for loop mounts in a private mount namespace.
+With --control, the first disk never fails, and only its confinement may end the node. Needs root, for loop mounts in a private mount namespace.
 """
 
 import fcntl
@@ -31,7 +31,8 @@ def check_promise(is_control):
     options = ["--aggregators", 1, "--dimension", DIMENSION, "--round-seconds", 3600]
     cluster = Cluster(*options, "--staging-memory-mib", 16, "--staging-spill-mib", 200)
     spill_directory = cluster.directory / NODE / "data"
-    if "--default-path" not in sys.argv:
+    is_confined = "--default-path" in sys.argv
+    if not is_confined:
         # The confinement permits any mount here, so that does not end the node, as it would elsewhere.
         spill_directory = cluster.directory / "storage/ledger/spill"
         spill_directory.mkdir(parents=True)
@@ -59,7 +60,7 @@ def check_promise(is_control):
         time.sleep(DETECTION_SECONDS)
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while (reply := cluster.send_upload(NODE, upload)).status != 200:
-            if cluster.processes[NODE].poll() is not None and not is_control:
+            if cluster.processes[NODE].poll() is not None and (is_confined or not is_control):
                 cluster.start_node(NODE)
             if time.monotonic() > deadline:
                 return f"expected a receipt within {TIMEOUT_SECONDS} s of the repair; actual: {reply.code}"

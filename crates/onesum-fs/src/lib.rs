@@ -5,6 +5,7 @@
 
 mod binding;
 mod identity;
+mod mount;
 mod temporary;
 
 use std::fs::{self, File};
@@ -13,6 +14,7 @@ use std::path::Path;
 
 pub use binding::{Binding, BoundFile, erase_file, read_bound_file, replace_bound_file};
 pub use identity::FileIdentity;
+pub use mount::{Mount, read_mount};
 pub use temporary::{TemporaryFile, remove_abandoned_files};
 
 /// Replaces the file at `path`, with mode 0600. A crash leaves the old contents or the new.

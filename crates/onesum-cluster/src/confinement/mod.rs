@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use onesum_fs::FileIdentity;
+use onesum_fs::{FileIdentity, Mount, read_mount};
 
 pub use policy::AccessPolicy;
 
@@ -30,28 +30,50 @@ pub enum Confinement {
 }
 
 /// The directories that a confined node may write, as they were when it was confined.
-#[derive(Clone, Debug)]
-pub struct WritableDirectories(Vec<(PathBuf, Option<FileIdentity>)>);
+#[derive(Debug)]
+pub struct WritableDirectories(Vec<WritableDirectory>);
+
+#[derive(Debug)]
+struct WritableDirectory {
+    path: PathBuf,
+    /// The directory that a rule permits, if any does.
+    identity: Option<FileIdentity>,
+    mount: Option<Mount>,
+}
 
 impl WritableDirectories {
     /// Identifies the directories of `policy`. Call it directly after [`confine_node`].
     pub fn identify(policy: &AccessPolicy) -> Self {
-        let identify = |path: &PathBuf| (path.clone(), FileIdentity::from_path(path).ok());
+        let identify = |path: &PathBuf| WritableDirectory {
+            path: path.clone(),
+            identity: FileIdentity::from_path(path).ok(),
+            mount: read_mount(path).ok(),
+        };
         Self(policy.writable_directories.iter().map(identify).collect())
     }
 
     /// Returns a path that now names a directory which the node may not open. A rule belongs to an
     /// inode and cannot be added later, so only a restart permits a replaced directory.
-    pub fn find_replaced_directory(&self) -> Option<PathBuf> {
-        let is_replaced = |(path, original): &&(PathBuf, Option<FileIdentity>)| {
-            FileIdentity::from_path(path)
-                .is_ok_and(|current| original.is_none_or(|one| !one.is_same_file(&current)))
-                && File::open(path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
-        };
-        self.0
-            .iter()
-            .find(is_replaced)
-            .map(|(path, _)| path.clone())
+    pub fn find_replaced_directory(&mut self) -> Option<PathBuf> {
+        (self.0.iter_mut()).find_map(|one| one.detect_replacement().then(|| one.path.clone()))
+    }
+}
+
+impl WritableDirectory {
+    /// The directory below an unmounted disk is no replacement: a restart would write there.
+    fn detect_replacement(&mut self) -> bool {
+        let is_denied = FileIdentity::from_path(&self.path)
+            .is_ok_and(|current| self.identity.is_none_or(|one| !one.is_same_file(&current)))
+            && File::open(&self.path)
+                .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied);
+        let is_unmounted =
+            |original| read_mount(&self.path).is_ok_and(|current| current.is_below(&original));
+        if is_denied && self.mount.is_some_and(is_unmounted) {
+            // An unmount ends the rule, so the same disk needs a restart too when it returns.
+            self.identity = None;
+            return false;
+        }
+        is_denied
     }
 }
 

@@ -132,15 +132,16 @@ impl ConfinedArguments {
 
 /// Runs `serving`, and fails once one of `directories` has been replaced.
 async fn watch_directories(
-    directories: WritableDirectories,
+    mut directories: WritableDirectories,
     serving: impl Future<Output = anyhow::Result<ExitCode>>,
 ) -> anyhow::Result<ExitCode> {
     let watching = async {
         loop {
             tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
-            let directories = directories.clone();
-            let check = tokio::task::spawn_blocking(move || directories.find_replaced_directory());
-            if let Some(path) = check.await? {
+            let check = move || (directories.find_replaced_directory(), directories);
+            let replaced_path;
+            (replaced_path, directories) = tokio::task::spawn_blocking(check).await?;
+            if let Some(path) = replaced_path {
                 anyhow::bail!(
                     "the directory {} was replaced; restart the process so that its confinement permits the new one",
                     path.display()

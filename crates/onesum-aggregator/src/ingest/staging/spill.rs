@@ -4,10 +4,11 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use onesum_fs::{Mount, read_mount};
 use parking_lot::Mutex;
 
 /// The unit of allocation, hashing and addition. A chunk of the sum and one of a body fit in L2.
@@ -24,12 +25,6 @@ pub(super) struct SpillFile {
     allocation: Mutex<Allocation>,
     /// The count of pending calls, and when the first began or the last returned.
     calls: Mutex<(usize, Instant)>,
-}
-
-/// The file system of a directory.
-struct Mount {
-    device_number: u64,
-    is_mount_point: bool,
 }
 
 /// The index of a chunk in the file.
@@ -115,8 +110,7 @@ impl SpillFile {
     /// count. This blocks.
     pub fn is_disk_replaced(&self) -> bool {
         read_mount(&self.directory).is_ok_and(|mount| {
-            mount.device_number != self.mount.device_number
-                && (mount.is_mount_point || !self.mount.is_mount_point)
+            mount.device_number != self.mount.device_number && !mount.is_below(&self.mount)
         })
     }
 
@@ -158,14 +152,6 @@ impl SpillFile {
             SpillIndex(allocation.chunk_count - 1)
         })
     }
-}
-
-fn read_mount(directory: &Path) -> io::Result<Mount> {
-    let device_number = directory.metadata()?.dev();
-    Ok(Mount {
-        device_number,
-        is_mount_point: directory.join("..").metadata()?.dev() != device_number,
-    })
 }
 
 impl SpillIndex {
