@@ -131,6 +131,36 @@ async fn every_permitted_model_assignment_returns_to_a_restored_or_new_ledger() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ledger_with_models_of_many_finished_rounds_catches_up() {
+    let cluster = Cluster::with_models(1);
+    let node = cluster.start_node().await;
+    cluster.fetch_open_round(&node).await;
+    // A snapshot and the replicas' marks can each hold half of these.
+    let round_count = 2 * MAX_LEAD_ROUND_COUNT;
+    for round in (1..=round_count + 2).map(RoundNumber) {
+        let put = Head::put_model(Transaction::new(), round, ModelDigest([1; 32]));
+        let _ = cluster.ledger.commit(put).await.unwrap();
+    }
+    let snapshot = cluster.ledger.create_snapshot();
+    for round in 1..=round_count {
+        cluster.close_round().await;
+        (cluster.assert_aborted(&node, round, AbortReason::TooFewMembers)).await;
+    }
+    crash(node).await;
+
+    cluster.ledger.restore_snapshot(&snapshot);
+    adopt_ledger(&cluster).await.unwrap();
+    let node = cluster.start_node().await;
+    for round in round_count + 1..=round_count + 2 {
+        let model = cluster.read_head().await.find_model(RoundNumber(round));
+        assert_eq!(model, Some(ModelDigest([1; 32])));
+        cluster.close_round().await;
+        (cluster.assert_aborted(&node, round, AbortReason::TooFewMembers)).await;
+    }
+    assert!(cluster.read_head().await.models.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_ledger_is_not_adopted_while_an_aggregator_uses_the_marked_one() {
     let mut cluster = Cluster::new(1);
     let node = cluster.start_node().await;
