@@ -8,7 +8,7 @@ use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Ta
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
 use super::manifest::BackupManifest;
-use crate::blobs::{OUTCOMES, build_result_name, parse_round};
+use crate::blobs::{OUTCOMES, RESULTS, build_result_name, parse_round};
 use crate::error::Result;
 use crate::ledger::Retention;
 
@@ -42,32 +42,41 @@ pub(super) struct Contents {
     copied_count: usize,
 }
 
-/// Copies each of `names` of which `destination` has no intact copy.
-pub(super) async fn copy_blobs(
+/// Copies each of `names` of which `destination` has no intact copy. It skips a result that it cannot
+/// read if `has_expired` reports that its round has expired meanwhile.
+pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
     source: &BlobStore,
     destination: &BlobStore,
     names: BTreeSet<BlobName>,
+    has_expired: impl Fn(RoundNumber) -> F,
 ) -> Result<Contents> {
     let copy_blob = async |name: BlobName| {
         // After any error, including that of a bad sector, the copy is written again.
         if let Ok(content) = destination.get(&name).await {
-            return Ok((name, Some((content, false))));
+            return Ok::<_, BlobError>((name, Ok((content, false))));
         }
-        match source.get(&name).await {
-            Ok(content) => {
-                destination.put(&name.directory, content.clone()).await?;
-                Ok((name, Some((content, true))))
-            }
-            Err(BlobError::NotFound(_)) => Ok((name, None)),
-            Err(error) => Err(error),
+        let content = source.get(&name).await;
+        if let Ok(content) = &content {
+            destination.put(&name.directory, content.clone()).await?;
         }
+        Ok((name, content.map(|content| (content, true))))
     };
     let mut copies = (futures::stream::iter(names).map(copy_blob)).buffered(CONCURRENT_COPY_COUNT);
     let mut contents = Contents::default();
     while let Some((name, copy)) = copies.try_next().await? {
-        let Some((content, is_copied)) = copy else {
-            contents.unreadable.push(name);
+        if copy.is_err()
+            && name.directory.starts_with(RESULTS)
+            && let Some(round) = parse_round(&name)
+            && has_expired(round).await?
+        {
             continue;
+        }
+        let (content, is_copied) = match copy {
+            Err(BlobError::NotFound(_)) => {
+                contents.unreadable.push(name);
+                continue;
+            }
+            copy => copy?,
         };
         if name.directory.starts_with(OUTCOMES) {
             (contents.certificates).push(Certificate::from_bytes(&content)?);

@@ -211,6 +211,6 @@ impl StorageAdmin {
         let mut names = backup.list_blobs().await?;
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
-        copy_blobs(&backup.blobs, blobs, names).await
+        copy_blobs(&backup.blobs, blobs, names, async |_| Ok(false)).await
     }
 }

@@ -55,7 +55,11 @@ impl StorageAdmin {
             }
             names.extend(listing.names);
         }
-        let contents = copy_blobs(&self.blobs, &backup.blobs, names).await?;
+        let has_expired = async |round| {
+            let head = self.read_head().await?;
+            Ok(self.select_retention(&head).is_expired(round))
+        };
+        let contents = copy_blobs(&self.blobs, &backup.blobs, names, has_expired).await?;
 
         // A running aggregator may have deleted the results that expired during the copy.
         let head = self.read_head().await?;

@@ -140,9 +140,9 @@ async fn lose_retention_boundary() -> Cluster {
     cluster
 }
 
-async fn list_lost_rounds(cluster: &Cluster) -> Vec<u64> {
+async fn list_lost_rounds(cluster: &Cluster, faults: &FaultInjector) -> Vec<u64> {
     let directory = tempfile::tempdir().unwrap();
-    let dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let dependencies = cluster.open_dependencies(faults);
     let settings = cluster.settings.clone();
     let (trust, key) = (settings.trust, settings.receipt_key);
     let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1);
@@ -154,7 +154,36 @@ async fn list_lost_rounds(cluster: &Cluster) -> Vec<u64> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_does_not_report_as_lost_what_an_earlier_release_has_expired() {
     let cluster = lose_retention_boundary().await;
-    assert!(list_lost_rounds(&cluster).await.is_empty());
+    assert!(
+        list_lost_rounds(&cluster, &FaultInjector::new())
+            .await
+            .is_empty()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_skips_a_result_that_expires_during_its_copy() {
+    for is_read_failing in [false, true] {
+        let (mut cluster, faults) = (Cluster::new(1), FaultInjector::new());
+        cluster.settings.retained_rounds = 1;
+        let node = cluster.start_node().await;
+        finish_rounds(&cluster, &node, 1).await;
+        // The results are listed first.
+        let listing = faults.inject_always(Fault::BlockBefore, |call| {
+            call.matches(CallKind::ListBlobs, "outcomes/")
+        });
+        let _read = faults.inject_always(Fault::FailBefore, move |call| {
+            is_read_failing && call.matches(CallKind::GetBlob, "results/1/")
+        });
+        let expiry = async {
+            listing.wait_until_triggered().await;
+            cluster.close_round().await;
+            wait_for_deletion(&cluster, "results/1").await;
+            listing.release().await;
+        };
+        let (lost_rounds, ()) = tokio::join!(list_lost_rounds(&cluster, &faults), expiry);
+        assert!(lost_rounds.is_empty(), "{lost_rounds:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,7 +195,7 @@ async fn a_restored_result_does_not_make_a_backup_report_expired_ones_as_lost() 
         blobs.delete(&name).await.unwrap();
     }
     wait_for_deletion(&cluster, "results/2").await;
-    assert_eq!(list_lost_rounds(&cluster).await, [2]);
+    assert_eq!(list_lost_rounds(&cluster, &FaultInjector::new()).await, [2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
