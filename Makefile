@@ -53,11 +53,10 @@ test-other-suites: build-tests
 test-doc: build-tests
 	$(CARGO_TEST) --doc
 
-# Runs SEEDS in the deterministic simulation, on every core. Seed 866 is a known issue, and must fail.
-SEEDS := 0..866 867..1200
+# Runs SEEDS in the deterministic simulation, on every core.
+SEEDS := 0..1200
 test-seeds: build-seeds
-	for seeds in $(SEEDS); do $(TARGET_DIRECTORY)/release/onesum-dst run $$seeds || exit; done
-	$(TARGET_DIRECTORY)/release/onesum-dst run 866..867 2>&1 | grep 'FAILED seed 866: .* failed to submit: .* lost with the stores'
+	$(TARGET_DIRECTORY)/release/onesum-dst run $(SEEDS)
 
 build-seeds:
 	cargo build --release --locked --package onesum-dst

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
 
 use onesum_client::{
     Client, ClientError, DeviceStore, MemoryDevice, PreparedUpload, SubmitOptions, Wait,
     prepare_upload,
 };
-use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::api::{ErrorCode, RefusedUpload};
 use onesum_protocol::testing::prepare_faulty_submission;
 use onesum_protocol::{DeviceId, ModelDigest, Receipt, Round, RoundNumber};
 use onesum_sim::discrepancy::{Discrepancy, check_refusal};
@@ -25,7 +24,6 @@ use crate::trace;
 /// The trainer assigns this to no round.
 const WRONG_MODEL: ModelDigest = ModelDigest([0xff; 32]);
 const RECENT_PHONE_COUNT: usize = 8;
-const LOST_RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Phones {
     cluster: Arc<Cluster>,
@@ -77,9 +75,9 @@ impl Phones {
         let submission = self.submit_update(plan, &recorder, &device, &round, update);
         let result = tokio::select! {
             result = submission => Some(result),
-            () = self.wait_for_dropout(plan, number) => None,
+            () = sleep(plan.upload_duration), if plan.behavior == Behavior::DropsOutDuringUpload => None,
         };
-        let attempt_result = self.classify_attempt(result.as_ref());
+        let attempt_result = self.classify_attempt(number, result.as_ref());
         let receipt = result.and_then(Result::ok);
         let mut download = None;
         if let Some(receipt) = &receipt {
@@ -204,26 +202,22 @@ impl Phones {
         }
     }
 
-    /// Returns when the phone abandons its upload. No node can give a verdict in a round whose
-    /// member list is lost, so there every phone does.
-    async fn wait_for_dropout(&self, plan: PhonePlan, round: RoundNumber) {
-        if plan.behavior == Behavior::DropsOutDuringUpload {
-            return sleep(plan.upload_duration).await;
-        }
-        self.cluster.wait_for_close(round).await;
-        loop {
-            sleep(LOST_RESULT_TIMEOUT).await;
-            if self.cluster.rollbacks.may_have_lost_result(round) {
-                return;
-            }
-        }
-    }
-
-    fn classify_attempt(&self, result: Option<&Result<Receipt, ClientError>>) -> AttemptResult {
+    fn classify_attempt(
+        &self,
+        round: RoundNumber,
+        result: Option<&Result<Receipt, ClientError>>,
+    ) -> AttemptResult {
         match result {
             None => AttemptResult::DroppedOut,
             Some(Ok(_)) => AttemptResult::Receipted(self.cluster.clock.read()),
             Some(Err(ClientError::RoundPassed { .. })) => AttemptResult::MissedRound,
+            // No node can give a verdict in a round whose member list a rollback has removed.
+            Some(Err(error))
+                if error.code() == Some(ErrorCode::OutcomeLost)
+                    && self.cluster.rollbacks.may_have_lost_result(round) =>
+            {
+                AttemptResult::DroppedOut
+            }
             Some(Err(error)) => error.into(),
         }
     }
