@@ -25,3 +25,20 @@ The fix costs nothing on a start that meets no reference.
 A run of CI failed in `the_mean_of_bfloat16_tensors_is_float32`: the mean was 0.0078124995, not 0.0078125. It did so in 14 of 2,000 runs.
 The device key seeds the stochastic rounding, and the test generated its key. A value that is rounded down by one step, as the encoding
 allows, is the next `float32`. The test now has a fixed key, and compares as exactly as before.
+
+## Recovery tests that timed out under load
+
+At a load of 300 to 500, 14 tests waited 180 s in vain for an epoch or a halt. No node hung in the logs that a model read: the nodes
+*started* 15 to 90 s apart, the last ones around the timeout. One thread forks the nodes of all 32 concurrent tests in turn, and the wait
+started its test's 7 to 13 nodes itself. Even a plain run of CI showed 7 s for each. The wait now begins once the nodes have been started.
+
+Forking in parallel was not tried: that queue also limits the load on the suites that run beside this one, some against deadlines.
+
+## Other races
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `killed_phones_join_a_published_round` | `RoundClosed`, in a loaded run of CI | About 20 launches of a JVM had to fit into a round of 60 s | A round of an hour, which the test closes |
+| `repair_copies_the_certificates_that_a_restored_ledger_lacks` | By reading | A staging file counted as a copy, so the test could kill its writer | Only complete files count |
+| The Flower deployment, and the storage tests that restart etcd | By reading | Their ports came from binding port 0, so another test could get one while its server was down | Reserved ports. The storage tests no longer repeat a failed start. |
+| The `service` and `cli` suites together | By reading | Most tests reserved two of the 128 blocks of ports, and used one | A workspace reserves its block at the first use |

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -21,6 +22,7 @@ import onesum
 
 APP_DIRECTORY = Path(__file__).parent / "flower_app"
 HOST = "127.0.0.1"
+RESERVED_PORT_COUNT = 64
 ZEROS = {"0": np.zeros(4, np.float32)}
 
 # The noise is so small that one node's change shows in the mean. The app's model has a norm of 200.
@@ -83,10 +85,10 @@ class Federation:
             time.sleep(POLL_SECONDS)
 
 
-def find_free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server((HOST, 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+def list_spare_ports(cluster: onesum.LocalCluster, count: int) -> range:
+    """Returns the last ports of the cluster's reserved block, which no other test can take."""
+    end_port = (urlsplit(cluster.client.urls[0]).port or 0) + RESERVED_PORT_COUNT
+    return range(end_port - count, end_port)
 
 
 def is_listening(port: int) -> bool:
@@ -121,7 +123,7 @@ def federation(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Federation]
         federation = Federation(
             cluster, directory, cluster.enroll_devices(DEVICE_COUNT), exit_stack
         )
-        link_port, *node_ports = find_free_ports(4)
+        link_port, *node_ports = list_spare_ports(cluster, 4)
         link_address = f"{HOST}:{link_port}"
         shutil.copy(cluster.trust_path, directory / "trust.toml")
         (directory / "urls").write_text("\n".join(cluster.client.urls))

@@ -1,6 +1,7 @@
 //! Something is reported as absent for good only if nothing that could hold it is unreachable.
 
 use std::fs;
+use std::path::PathBuf;
 
 use onesum_aggregator::{AggregatorConfig, AggregatorError, StorageAdmin};
 use onesum_cluster::{Backend, read_toml};
@@ -123,9 +124,10 @@ async fn repair_copies_the_certificates_that_a_restored_ledger_lacks() {
     let directories = [0, 1, 2].map(|index| {
         (service.workspace).resolve(format!("task/storage/blobs-{index}/outcomes/1000"))
     });
+    let is_complete = |path: &PathBuf| !path.to_string_lossy().contains("/.staging-");
     let has_all_copies = || {
         (directories.iter())
-            .all(|directory| directory.exists() && !list_files(directory).is_empty())
+            .all(|directory| directory.exists() && list_files(directory).iter().any(is_complete))
     };
     wait_until("the certificate is archived", has_all_copies);
 

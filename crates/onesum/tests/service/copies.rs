@@ -272,6 +272,8 @@ async fn wait_for_statuses(
     is_expected: impl Fn(&Status) -> bool,
 ) {
     let client = build_http_client(service.cluster.get_trust());
+    // One thread forks the nodes of all tests in turn. That queue must not count toward the timeout.
+    service.cluster.start_all().unwrap();
     for url in service.cluster.get_aggregator_urls() {
         wait_until_async(description, async || {
             service.cluster.start_all().unwrap();

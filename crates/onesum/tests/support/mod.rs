@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use onesum_client::{Client, ClientOptions};
@@ -23,14 +24,15 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// The working directory of a test's commands. The deployment is its subdirectory `task`.
 pub struct Workspace {
     directory: TempDir,
-    ports: PortReservation,
+    /// Most deployments reserve their own ports, and concurrent suites share few blocks.
+    ports: LazyLock<PortReservation>,
 }
 
 impl Workspace {
     pub fn new() -> Self {
         Self {
             directory: TempDir::new().unwrap(),
-            ports: PortReservation::acquire().unwrap(),
+            ports: LazyLock::new(|| PortReservation::acquire().unwrap()),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Kotlin phones, killed at every step, join a round of a real cluster over TLS and verify its sum.
 
 use std::path::Path;
+use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fs, thread};
@@ -29,9 +30,6 @@ pub static MODEL: LazyLock<ModelFile> = LazyLock::new(|| {
 /// An upload of 256 KB, so that half of it is more than the JVM buffers.
 pub const ELEMENT_COUNT: usize = 40_000;
 
-/// Enough for the other members and about 20 launches on two busy cores.
-const ROUND_SECONDS: u32 = 60;
-
 pub const MEMBER_PHONE_COUNT: u32 = 4;
 const CONCURRENT_UPLOAD_COUNT: usize = 200;
 
@@ -40,12 +38,7 @@ const CONCURRENT_UPLOAD_COUNT: usize = 200;
 fn killed_phones_join_a_published_round() {
     let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
     let schema = build_schema(ELEMENT_COUNT);
-    let mut cluster = create_cluster(
-        &directory.path().join("cluster"),
-        &schema,
-        true,
-        ROUND_SECONDS,
-    );
+    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, true);
     let install = |stack_name, weight| install_phone(&cluster, &schema, stack_name, weight);
     let (mut killed, mut displaced, mut unaware, mut late) = (
         install("java-http", 1),
@@ -116,6 +109,7 @@ fn killed_phones_join_a_published_round() {
     displaced.run_until("saved");
     assert_ne!(displaced.list_requests("PUT", "")[1].0, upload_url);
 
+    close_first_round(&cluster);
     runtime
         .block_on(client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal))
         .unwrap();
@@ -206,16 +200,24 @@ fn kill_during_preparation(phone: &mut Phone) {
     phone.run_until("saved");
 }
 
-pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool, round_seconds: u32) -> Cluster {
+pub fn create_cluster(directory: &Path, schema: &Schema, tls: bool) -> Cluster {
     let options = InitOptions {
         dimension: schema.dimension() as u32,
         norm_bound: schema.select_norm_bound(None).ok(),
         schema_digest: Some(schema.digest()),
-        round_seconds,
+        round_seconds: 3_600,
         tls,
         ..InitOptions::default()
     };
     Cluster::create(directory, &build_target_path("debug/onesum"), options).unwrap()
+}
+
+pub fn close_first_round(cluster: &Cluster) {
+    let mut close = Command::new(build_target_path("debug/onesum"));
+    close
+        .args(["close", "1", "--config"])
+        .arg(cluster.get_config_path("aggregator-0"));
+    assert!(close.status().unwrap().success());
 }
 
 /// `weight` also identifies the phone.

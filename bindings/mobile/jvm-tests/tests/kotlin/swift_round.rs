@@ -11,8 +11,8 @@ use onesum_mobile::{Participant, UploadStatus};
 use onesum_protocol::RoundNumber;
 
 use crate::live_round::{
-    ELEMENT_COUNT, MEMBER_PHONE_COUNT, MODEL, add_update, create_cluster, encode_tensor,
-    install_phone, submit_other_members,
+    ELEMENT_COUNT, MEMBER_PHONE_COUNT, MODEL, add_update, close_first_round, create_cluster,
+    encode_tensor, install_phone, submit_other_members,
 };
 use crate::support::jvm::{Jvm, build_target_path};
 use crate::support::{build_config, build_schema, generate_tensor};
@@ -26,7 +26,7 @@ fn swift_phones_join_a_published_round() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let schema = build_schema(ELEMENT_COUNT);
     // Foundation for Linux cannot trust a private authority.
-    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, false, 3_600);
+    let mut cluster = create_cluster(&directory.path().join("cluster"), &schema, false);
     cluster.start_all().unwrap();
     (runtime.block_on(cluster.wait_until_ready(Duration::from_secs(120)))).unwrap();
     let urls = cluster.get_aggregator_urls();
@@ -83,11 +83,7 @@ fn swift_phones_join_a_published_round() {
     // One phone is killed while it awaits its result.
     let (phone, process) = phones.remove(0);
     drop(process);
-    let mut close = Command::new(build_target_path("debug/onesum"));
-    close
-        .args(["close", "1", "--config"])
-        .arg(cluster.get_config_path("aggregator-0"));
-    assert!(close.status().unwrap().success());
+    close_first_round(&cluster);
     let phone_urls = cluster.get_aggregator_urls()[..1].into();
     let client = Client::new(cluster.get_trust().clone(), phone_urls).unwrap();
     (runtime.block_on(client.fetch_outcome(RoundNumber::FIRST, Wait::UntilFinal))).unwrap();

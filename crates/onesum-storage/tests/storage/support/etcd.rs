@@ -4,13 +4,14 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_cluster::PortReservation;
 use onesum_storage::{Ledger, LedgerConfig, open_ledger};
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 use tempfile::TempDir;
 use url::Url;
 
-use super::process::{MAX_START_ATTEMPTS, Process, build_command, find_free_ports};
+use super::process::{Process, build_command};
 use super::proxy::{Isolation, PeerProxy};
 use super::tls::Certificates;
 
@@ -20,6 +21,8 @@ pub struct EtcdCluster {
     extra_arguments: &'static [&'static str],
     isolation: Isolation,
     directory: TempDir,
+    /// Keeps other tests off the ports of a stopped member.
+    _ports: PortReservation,
 }
 
 pub struct EtcdMember {
@@ -31,21 +34,15 @@ pub struct EtcdMember {
 
 impl EtcdCluster {
     pub async fn start(extra_arguments: &'static [&'static str]) -> Self {
-        let mut logs = String::new();
-        for _ in 0..MAX_START_ATTEMPTS {
-            let mut cluster = Self::create(extra_arguments).await;
-            (0..3).for_each(|index| cluster.start_member(index));
-            wait_until_async("etcd has started or exited", async || {
-                cluster.has_exited_member()
-                    || cluster.sum_metric("etcd_server_has_leader").await == 3.0
-            })
-            .await;
-            if !cluster.has_exited_member() {
-                return cluster;
-            }
-            logs = fs::read_to_string(cluster.directory.path().join("log")).unwrap();
-        }
-        panic!("etcd did not start:\n{logs}");
+        let mut cluster = Self::create(extra_arguments).await;
+        (0..3).for_each(|index| cluster.start_member(index));
+        wait_until_async("etcd has started or exited", async || {
+            cluster.has_exited_member() || cluster.sum_metric("etcd_server_has_leader").await == 3.0
+        })
+        .await;
+        let log = fs::read_to_string(cluster.directory.path().join("log")).unwrap();
+        assert!(!cluster.has_exited_member(), "etcd did not start:\n{log}");
+        cluster
     }
 
     pub fn start_member(&mut self, index: usize) {
@@ -161,7 +158,9 @@ impl EtcdCluster {
     async fn create(extra_arguments: &'static [&'static str]) -> Self {
         let isolation = Isolation::new(None);
         let mut members = Vec::new();
-        for &[client_port, peer_port] in find_free_ports::<6>().as_chunks().0 {
+        let ports = PortReservation::acquire().unwrap();
+        for client_port in (ports.get_base_port()..).step_by(2).take(3) {
+            let peer_port = client_port + 1;
             members.push(EtcdMember {
                 process: None,
                 url: format!("https://127.0.0.1:{client_port}").parse().unwrap(),
@@ -176,6 +175,7 @@ impl EtcdCluster {
             extra_arguments,
             isolation,
             directory,
+            _ports: ports,
         }
     }
 

@@ -3,13 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
+use onesum_cluster::PortReservation;
 use onesum_storage::S3Config;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 use tempfile::TempDir;
 use url::Url;
 
-use super::process::{MAX_START_ATTEMPTS, Process, build_command, find_free_ports};
+use super::process::{Process, build_command};
 use super::tls::Certificates;
 
 const ACCESS_KEY_ID: &str = "test-access-key";
@@ -20,32 +21,27 @@ pub struct MinioServer {
     process: Process,
     _certificates: Certificates,
     directory: TempDir,
+    _ports: PortReservation,
 }
 
 impl MinioServer {
     pub async fn start() -> Self {
-        let mut log = String::new();
-        for _ in 0..MAX_START_ATTEMPTS {
-            let certificates = Certificates::generate();
-            let client = build_client(Some(&certificates.client)).unwrap();
-            let mut server = Self::spawn(certificates);
-            let health_url = server.config.endpoint.join("minio/health/cluster").unwrap();
-            wait_until_async("MinIO has started or exited", async || {
-                let response = client
-                    .get(health_url.clone())
-                    .timeout(Duration::from_secs(5))
-                    .send()
-                    .await;
-                server.process.has_exited()
-                    || response.is_ok_and(|response| response.status() == 200)
-            })
-            .await;
-            if !server.process.has_exited() {
-                return server;
-            }
-            log = fs::read_to_string(server.directory.path().join("log")).unwrap();
-        }
-        panic!("MinIO did not start:\n{log}");
+        let certificates = Certificates::generate();
+        let client = build_client(Some(&certificates.client)).unwrap();
+        let mut server = Self::spawn(certificates);
+        let health_url = server.config.endpoint.join("minio/health/cluster").unwrap();
+        wait_until_async("MinIO has started or exited", async || {
+            let response = client
+                .get(health_url.clone())
+                .timeout(Duration::from_secs(5))
+                .send()
+                .await;
+            server.process.has_exited() || response.is_ok_and(|response| response.status() == 200)
+        })
+        .await;
+        let log = fs::read_to_string(server.directory.path().join("log")).unwrap();
+        assert!(!server.process.has_exited(), "MinIO did not start:\n{log}");
+        server
     }
 
     fn spawn(certificates: Certificates) -> Self {
@@ -60,7 +56,8 @@ impl MinioServer {
             format!("\u{feff}{SECRET_ACCESS_KEY}\r\n"),
         )
         .unwrap();
-        let [port] = find_free_ports();
+        let ports = PortReservation::acquire().unwrap();
+        let port = ports.get_base_port();
         let mut command = build_command("minio");
         command
             .current_dir(root)
@@ -95,6 +92,7 @@ impl MinioServer {
             process: Process::start(&mut command, &root.join("log")),
             _certificates: certificates,
             directory,
+            _ports: ports,
         }
     }
 }

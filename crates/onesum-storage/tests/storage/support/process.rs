@@ -1,15 +1,11 @@
 //! Child processes that end with their test.
 
 use std::fs::File;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command};
 
 use onesum_testing::find_program;
 use rustix::process::{Pid, Signal, kill_process};
-
-/// A server can lose its port to another process between [`find_free_ports`] and its own bind.
-pub const MAX_START_ATTEMPTS: usize = 5;
 
 /// A child that is killed on drop.
 pub struct Process(pub Child);
@@ -52,9 +48,4 @@ pub fn build_command(program: &str) -> Command {
     let mut command = Command::new(find_program(program));
     command.env_clear();
     command
-}
-
-pub fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
-    let listeners = [(); COUNT].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    listeners.map(|listener| listener.local_addr().unwrap().port())
 }
