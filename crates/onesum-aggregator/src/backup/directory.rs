@@ -5,7 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use onesum_fs::{create_durable_directory, ignore_not_found, replace_file};
-use onesum_protocol::Task;
+use onesum_protocol::{Task, v1};
 use onesum_storage::{BackendConfig, BlobName, BlobStore};
 
 use super::manifest::BackupManifest;
@@ -55,7 +55,10 @@ impl BackupDirectory {
         };
         let manifest = BackupManifest::decode_file(&bytes)
             .map_err(|error| self.describe_error(format!("{MANIFEST_FILE}: {error}")))?;
-        if !task.descends_from(manifest.task_digest) {
+        // A task that was migrated in round 1 has no predecessor.
+        let is_of_version_1 = v1::build_task(task.root().parameters())
+            .is_ok_and(|old_task| old_task.digest() == manifest.task_digest);
+        if !is_of_version_1 && !task.descends_from(manifest.task_digest) {
             return Err(self.describe_error(format!(
                 "it belongs to task {}, but the trust file describes task {}",
                 manifest.task_digest,
@@ -96,5 +99,23 @@ impl BackupDirectory {
             path: self.path.clone(),
             reason: reason.to_string(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onesum_protocol::testing::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_was_migrated_in_round_1_accepts_only_its_own_version_1_backup() {
+        let (task, other_task) = (Fixture::new(1).trust.task, Fixture::new(2).trust.task);
+        let directory = tempfile::tempdir().unwrap();
+        let backup = BackupDirectory::open(directory.path()).unwrap();
+        let old_digest = v1::build_task(task.parameters()).unwrap().digest();
+        (backup.write_manifest(&BackupManifest::new(old_digest))).unwrap();
+        backup.read_manifest(&task).unwrap();
+        assert!(backup.read_manifest(&other_task).is_err());
     }
 }
