@@ -46,13 +46,13 @@ pub(crate) struct LargestSetting {
 }
 
 impl LargestSetting {
-    /// Whether `marked` has another value, which this record did not follow. A setting lapses without a
-    /// later round, so within one round the smaller value is the later.
+    /// Whether `marked` has a renewal or another value, which this record did not follow. A setting lapses
+    /// without a later round, so within one round the smaller value is the later.
     pub fn has_lost(&self, marked: &Self) -> bool {
-        let is_earlier = self.last_round < marked.last_round
+        self.last_round < marked.last_round
             || (self.last_round == marked.last_round
-                && (!self.is_established || self.retained_rounds > marked.retained_rounds));
-        is_earlier && self.retained_rounds != marked.retained_rounds
+                && self.retained_rounds != marked.retained_rounds
+                && (!self.is_established || self.retained_rounds > marked.retained_rounds))
     }
 }
 
@@ -104,8 +104,11 @@ impl Retention {
         let largest = self.get_retained_rounds();
         let boundary = largest.and_then(|count| task.count_back(pending_round, count));
         self.first_retained_round = self.first_retained_round.max(boundary);
+        let last_round = self.find_largest_setting().last_round;
         self.settings.retain(|_, setting| {
-            setting.compute_age(task, pending_round) / 2 <= setting.retained_rounds
+            // Without its latest renewal, the record would look like a restored one.
+            (setting.renewed_round.0 == last_round && Some(setting.retained_rounds) < largest)
+                || setting.compute_age(task, pending_round) / 2 <= setting.retained_rounds
         });
         self
     }
@@ -212,5 +215,16 @@ mod tests {
             let expected = task.count_back(round, expected_count);
             assert_eq!(retention.first_retained_round, expected, "round {round}");
         }
+    }
+
+    #[test]
+    fn the_lapse_of_a_smaller_setting_is_no_loss() {
+        let task = Fixture::new(1).trust.task;
+        let mut retention = Retention::default();
+        retention.renew_setting("running", 100, &task, RoundNumber::FIRST);
+        retention.renew_setting("removed", 2, &task, RoundNumber(10));
+        let marked = retention.find_largest_setting();
+        let later = retention.advance_to(&task, RoundNumber(50));
+        assert!(!later.find_largest_setting().has_lost(&marked));
     }
 }

@@ -38,17 +38,21 @@ async fn a_node_keeps_the_results_that_a_stopped_node_retains() {
     (node.get(&api::build_members_path(RoundNumber(2))).await).unwrap();
 }
 
+async fn raise_retention_after_expiry(cluster: &mut Cluster) -> TestNode {
+    cluster.settings.retained_rounds = 1;
+    let node = cluster.start_node().await;
+    finish_rounds(cluster, &node, 2).await;
+    wait_for_deletion(cluster, "results/1").await;
+    crash(node).await;
+
+    cluster.settings.retained_rounds = 100;
+    cluster.start_node().await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deleted_result_stays_expired_after_retained_rounds_is_raised() {
     let mut cluster = Cluster::new(1);
-    cluster.settings.retained_rounds = 1;
-    let node = cluster.start_node().await;
-    finish_rounds(&cluster, &node, 2).await;
-    wait_for_deletion(&cluster, "results/1").await;
-    drop(node);
-
-    cluster.settings.retained_rounds = 100;
-    let node = cluster.start_node().await;
+    let node = raise_retention_after_expiry(&mut cluster).await;
     let reply = node.get(&api::build_members_path(RoundNumber(1))).await;
     assert_eq!(get_code(reply), Some(ErrorCode::ResultExpired));
 }
@@ -97,6 +101,46 @@ async fn the_largest_setting_outlasts_a_rollback_or_the_loss_of_the_ledger() {
         (node.get(&api::build_members_path(RoundNumber::FIRST)).await).unwrap();
         crash(node).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_setting_does_not_lapse_because_the_ledger_lost_its_renewals() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.retained_rounds = 1;
+    let small_settings = cluster.settings.clone();
+    cluster.settings.name = "added".into();
+    cluster.settings.retained_rounds = 3;
+    let node = cluster.start_node().await;
+    let snapshot = cluster.ledger.create_snapshot();
+    finish_rounds(&cluster, &node, 9).await;
+    crash(node).await;
+    // A start renews the setting if that is due, and writes the marks.
+    crash(cluster.start_node().await).await;
+
+    cluster.settings = small_settings;
+    for ledger in [snapshot, MemoryLedger::new()] {
+        cluster.ledger.restore_snapshot(&ledger);
+        let node = cluster.start_node().await;
+        assert!((cluster.read_head().await.retention).has_setting("added", 3));
+        (node.get(&api::build_members_path(RoundNumber(7))).await).unwrap();
+        crash(node).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an expired round is reported as lost")]
+async fn a_deleted_result_stays_expired_after_a_raise_and_the_loss_of_the_ledger() {
+    let mut cluster = Cluster::new(1);
+    crash(raise_retention_after_expiry(&mut cluster).await).await;
+    cluster.ledger.restore_snapshot(&MemoryLedger::new());
+    let node = cluster.start_node().await;
+    let code = get_code(node.get(&api::build_members_path(RoundNumber(1))).await);
+    assert_ne!(
+        code,
+        Some(ErrorCode::OutcomeLost),
+        "known issue: an expired round is reported as lost"
+    );
+    assert_eq!(code, Some(ErrorCode::ResultExpired));
 }
 
 #[tokio::test(flavor = "multi_thread")]
