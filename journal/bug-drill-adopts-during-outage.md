@@ -16,6 +16,7 @@ its own `restore`, and loses its open round if the drill's aggregators ran.
 | Let an adopted ledger skip the round instead of aborting it | Rounds finalize in order, so a real restore would publish nothing until the abort. |
 | Wait longer, before the adoption or the abort | It only moves the limit, and delays every real restore. |
 | Require an option for an adoption that loses receipts | Under load every real restore loses some, so the option would be in the drill's commands too. |
+| Go by the ledger's record of endpoints, or by a recovery's scope, as for [a recovered copy](bug-drill-still-erases-live-ratchet.md) | They tell a process that an operator ran from one that only has a wrong setting. Here the operator runs `restore` in both cases, and a real one may have new endpoints. |
 | Put the ledger's endpoints in the mark, and refuse while that ledger answers and covers the watermarks | This would work while the live etcd is up and the drill can reach it. It needs a new version of the mark, and does not cover a power loss or SQLite on another host. It is the one to try next. |
 
 **Test.** `a_drill_on_the_live_replicas_is_refused_while_every_aggregator_is_down` in the aggregator's `tests/known_issues.rs`, an expected failure.

@@ -24,4 +24,4 @@ The enclave's calls did not change. A file copy of etcd has the original's id, a
 A model-run test of it found three more ways. The check of the ledger in `backup`, `revoke --list` and `add-store` moved the replicas, and now moves none. An unforced `recover` moved them before its comparison, and now refuses.
 A one-host drill on the live ports stayed within its recovery's scope, which now covers only aggregators, until the epoch has a ratchet.
 
-The file copy of etcd is open: `reproductions/recovery/recovered-etcd-copy-erases-ratchet.py`. No fix was tried. The predicate would have to compare the mark's generation too, which a new epoch resets in the ledger.
+The file copy of etcd has [its own entry](bug-drill-still-erases-live-ratchet.md).

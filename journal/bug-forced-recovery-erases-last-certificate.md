@@ -1,10 +1,14 @@
-# A forced recovery can erase the only copy of the last certificate (open)
+# A recovery erased the only copy of the last certificate
 
-**Found by.** `forced_recovery_continues_the_epoch_that_only_the_replicas_know`, which failed on a loaded machine with `round_in_gap` for a round that had an outcome.
+**Found by.** A test of forced recoveries, which failed on a loaded machine with `round_in_gap` for a round that had an outcome.
 
-**Cause.** An outcome is served once the ledger and three replicas hold it, and reaches the stores a moment later. The test killed the aggregators in that moment, and reverted the ledger.
-`recover --force` takes only the epochs from the replicas, and the new epoch erases their certificate.
+**Cause.** An outcome is served once the ledger and three replicas hold it, and reaches the stores a moment later. The new epoch erases it at the replicas. `recover` made it the ledger's pending witness,
+but only if that ledger was not empty and was in the replicas' epoch, and only if they ran. By the code, an unready aggregator could also delete that witness before the epoch began.
 
-**Not tried.** `recover` could take that certificate as a witness, as `restore` does.
+**Fix.** `recover` reads each replica in that replica's own epoch, and writes the certificate in the transaction that begins the new one. An aggregator stores it before it takes uploads.
+On one host the command starts the stopped replicas for that read. It starts none whose state is a copy, since that would start empty and could change the host's memory of the original.
 
-**Tests.** That test now waits for the stores, and `forced_recovery_keeps_a_certificate_that_only_the_replicas_hold`, an expected failure, has the other order.
+**Cost.** A start of those replicas. Their marks still prevent no recovery.
+
+**Tests.** In `histories.rs`: `forced_recovery_keeps_the_epoch_and_the_certificate_that_only_the_replicas_hold`, `forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replicas`
+and `recovery_keeps_the_certificate_of_stopped_replicas`. `second_recovery_supersedes_an_epoch_that_only_the_replicas_know` needs a fork, and now hides the stopped replicas' disks to get one.

@@ -14,3 +14,8 @@ The first plan let the unmarked binary of 650c5a4 run on, since it has today's c
 **Cost.** A deployment of 650c5a4 needs a stop and `migrate`.
 
 **Test.** `enclave_binary_of_an_earlier_build_is_not_pinned_and_migrate_replaces_it`, which fails with the programs of 650c5a4.
+
+## Separate hosts
+
+A reading of that fix showed that `migrate` sees no binary on another host, and still said only "up to date". It cannot ask either: the launcher has exited, and every node must be stopped.
+It now names the two `upgrade-enclave` commands that write a replica's binary and trust file again, as `the_commands_that_migrate_names_write_the_files_of_a_restored_replica_again` checks.

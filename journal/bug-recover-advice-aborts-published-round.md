@@ -7,7 +7,7 @@
 
 **Fix.** It stores that chain in the authority's directory, so the new epoch extends it and its rounds keep their certificates.
 
-**Test.** `forced_recovery_continues_the_epoch_that_only_the_replicas_know`.
+**Test.** `forced_recovery_keeps_the_epoch_and_the_certificate_that_only_the_replicas_hold`.
 
 **Failed attempt.** The first version relied on one probe of 2 s, and its test failed once on a loaded machine. The command now also waits for a quorum's answers, as `restore` does.
 

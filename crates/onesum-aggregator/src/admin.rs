@@ -5,9 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use onesum_protocol::{
-    DeviceId, EpochChain, OWNER_THRESHOLD, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, SignedEpoch,
-    SigningKey, Task, Trust, generate_secret,
+    Certificate, DeviceId, EpochChain, OWNER_THRESHOLD, Outcome, QUORUM_SIZE, REPLICA_COUNT,
+    RoundNumber, SignedEpoch, SigningKey, Statement, Task, Trust, generate_secret,
 };
 use onesum_quorum::{Quorum, QuorumError, ReplicaError, SharedMembers};
 use onesum_storage::{CommitStatus, Ledger, StoreChanges, StoreId};
@@ -18,17 +19,15 @@ use url::Url;
 use crate::config::AggregatorConfig;
 use crate::error::{AggregatorError, LedgerMismatch};
 use crate::ledger::{
-    Clock, Head, RecoveryScope, RoundLog, StoredIdentity, build_epoch_start, read_revoked_devices,
-    read_store_locations, write_permit,
+    Clock, Head, RecoveryScope, RoundLog, StoredEndpoints, StoredIdentity,
+    build_witnessed_epoch_start, read_ratchet_id, read_revoked_devices, read_store_locations,
+    write_permit,
 };
-use crate::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
+use crate::recovery::{KnownState, LedgerMarks, ReplicaInspection, build_witness, plan_epoch};
 use crate::retry::RETRY_INTERVAL;
 
 /// A task that takes uploads writes its clock within this time, also while its leader changes.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(3);
-
-/// A replica that answers none of this many probes counts as unreachable.
-const MAX_PROBE_COUNT: usize = 5;
 
 /// Outlasts the restart of a replica.
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -173,44 +172,64 @@ impl Admin {
         Ok(true)
     }
 
-    /// Asks the replicas at `enclave_urls`, of which none need answer, before a recovery.
-    /// Returns why `onesum restore` is due, if it is. Their latest outcome becomes the pending witness if
-    /// the ledger lacks it, so that the gap begins after it.
-    pub async fn compare_with_replicas(
+    /// Reads the records of the replicas at `enclave_urls`, by replica index. It changes no replica.
+    pub async fn inspect_replicas(
         &self,
         enclave_urls: &[Url; REPLICA_COUNT],
         tls: &ClientTls,
-    ) -> Result<Option<LedgerMismatch>, AggregatorError> {
+    ) -> Result<ReplicaInspection, AggregatorError> {
         let quorum = self.connect_replicas(enclave_urls, tls).await?;
-        let predicate = LedgerMarks::build_foreign_mark_predicate(self.ledger.read_id().await?);
-        quorum.set_foreign_mark_predicate(Some(predicate));
-        let states = quorum.probe_replicas().await;
-        let foreign = (states.iter()).filter(|state| **state == Err(ReplicaError::OtherLedger));
-        if foreign.count() >= QUORUM_SIZE {
-            return Ok(Some(LedgerMismatch::OtherLedger));
-        }
-        let (trust, head) = self.read_epoch_and_head().await?;
-        if let Some((head, last)) = head.zip(quorum.get_last_outcome())
-            && last.statement.round() >= head.pending_round()
-        {
-            // A conflict comes from a running aggregator, which records that outcome itself.
-            let _ = (self
-                .ledger
-                .commit(head.build_pending_witness(&build_witness(last))))
-            .await?;
-        }
-        if fetch_later_epoch(&quorum).await.is_some() {
+        let calls = (0..REPLICA_COUNT as u8).map(|index| quorum.inspect_replica(index));
+        Ok(ReplicaInspection(join_all(calls).await))
+    }
+
+    /// Returns why `onesum restore` is due instead of a recovery, if it is. `inspection` is that of the
+    /// replicas at `enclave_urls`, none of which this brings into another epoch.
+    pub async fn compare_with_replicas(
+        &self,
+        inspection: &ReplicaInspection,
+        enclave_urls: &[Url; REPLICA_COUNT],
+        tls: &ClientTls,
+    ) -> Result<Option<LedgerMismatch>, AggregatorError> {
+        let trust = self.read_trust().await?;
+        if inspection.find_later_epoch(&trust).is_some() {
             return Ok(Some(LedgerMismatch::LostEpoch));
         }
-        let held_marks: BTreeMap<_, _> = ((0..).zip(states))
-            .filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark)))
-            .collect();
-        if held_marks.len() < QUORUM_SIZE {
+        let is_foreign = LedgerMarks::build_foreign_mark_predicate(self.ledger.read_id().await?);
+        // The replicas that generated the ledger's ratchet are in its epoch.
+        let has_ratchet = read_ratchet_id(&*self.ledger).await?.is_some();
+        let (mut held_marks, mut foreign_count) = (BTreeMap::new(), 0);
+        for (index, records) in inspection.list_records().filter(|(_, one)| one.has_state) {
+            if records.task.digest() == trust.task.digest() {
+                held_marks.insert(index, records.ledger_mark.clone());
+            } else if records.task.recovery_count() == trust.task.recovery_count() {
+                // Only a recovery ends a fork that these replicas cannot enter.
+                foreign_count += usize::from(has_ratchet);
+            } else if let Some(mark) = &records.ledger_mark {
+                foreign_count += usize::from(is_foreign(&mark.statement).unwrap_or(has_ratchet));
+            }
+        }
+        if foreign_count >= QUORUM_SIZE {
+            return Ok(Some(LedgerMismatch::OtherLedger));
+        }
+        let quorum = (self.connect_replicas(enclave_urls, tls).await?).to_observer();
+        // Two replicas with state catch up the others. Without a quorum, no restore is possible.
+        let has_quorum = held_marks.len() >= QUORUM_SIZE
+            || (held_marks.len() == QUORUM_SIZE - 1
+                && inspection.list_records().count() >= QUORUM_SIZE);
+        if !has_quorum {
             return Ok(None);
         }
         let unused_key = SigningKey::generate();
         let marks = LedgerMarks::new(trust, unused_key, quorum, self.ledger.clone());
         marks.find_mismatch(&held_marks).await
+    }
+
+    /// Whether the ledger has recorded endpoints, but none of this connection's. It may then be a file copy.
+    pub async fn has_new_endpoints(&self) -> Result<bool, AggregatorError> {
+        let stored = StoredEndpoints::read(&*self.ledger).await?;
+        let urls = self.ledger.list_endpoints();
+        Ok(stored.version().is_some() && !urls.iter().any(|url| stored.contains(url)))
     }
 
     /// Returns the open round's duration without extensions, unless the ledger is empty, or the wait after
@@ -233,10 +252,12 @@ impl Admin {
 
     /// Signs the epoch that supersedes the ledger's, that of `known_epochs`, and any that a witness
     /// has shown. Returns the trust at that epoch, for [`Self::begin_epoch`]. It writes nothing.
+    /// The gap begins after `replica_outcome` at the earliest, if that is of the continued history.
     pub async fn sign_recovery(
         &self,
         owner_keys: [&SigningKey; OWNER_THRESHOLD],
         known_epochs: &EpochChain,
+        replica_outcome: Option<&Certificate<Outcome>>,
         absent_replica: Option<u8>,
     ) -> Result<Trust, AggregatorError> {
         let (trust, head) = self.read_epoch_and_head().await?;
@@ -246,18 +267,18 @@ impl Admin {
             .chain([known_epochs])
             .map(|chain| Ok(trust.with_epochs(chain)?.task))
             .collect::<Result<Vec<_>, AggregatorError>>()?;
-        let outcomes: Vec<_> = (witness
-            .and_then(|witness| witness.outcome.as_ref())
-            .into_iter())
-        .chain(head.as_ref().and_then(Head::last_certificate))
-        .map(|certificate| certificate.statement)
-        .collect();
+        let outcomes: Vec<_> = (replica_outcome.into_iter())
+            .chain(witness.and_then(|witness| witness.outcome.as_ref()))
+            .chain(head.as_ref().and_then(Head::last_certificate))
+            .map(|certificate| certificate.statement)
+            .collect();
         let known = KnownState {
             task: &trust.task,
             other_tasks: &other_tasks,
             outcomes: &outcomes,
             last_round: (head.as_ref().map(Head::open_round))
                 .max(witness.and_then(|witness| witness.find_last_round()))
+                .max(replica_outcome.map(|last| last.statement.round()))
                 .unwrap_or(RoundNumber::FIRST),
         };
         let (previous, epoch) = plan_epoch(&known, absent_replica, *generate_secret());
@@ -284,15 +305,6 @@ impl Admin {
         scope.write_record(&*self.ledger).await
     }
 
-    /// Returns the latest epoch of the replicas at `enclave_urls`, if that follows the ledger's.
-    pub async fn find_later_epoch(
-        &self,
-        enclave_urls: &[Url; REPLICA_COUNT],
-        tls: &ClientTls,
-    ) -> Result<Option<EpochChain>, AggregatorError> {
-        Ok(fetch_later_epoch(&self.connect_replicas(enclave_urls, tls).await?).await)
-    }
-
     /// Brings those of the replicas at `enclave_urls` that answer into the ledger's epoch, whichever ledger
     /// they name.
     pub async fn relay_epoch(
@@ -303,26 +315,6 @@ impl Admin {
         let quorum = self.connect_replicas(enclave_urls, tls).await?;
         quorum.probe_replicas().await;
         Ok(())
-    }
-
-    /// Lists the indexes of the replicas at `enclave_urls` that answer none of several probes.
-    pub async fn list_unreachable_replicas(
-        &self,
-        enclave_urls: &[Url; REPLICA_COUNT],
-        tls: &ClientTls,
-    ) -> Result<Vec<u8>, AggregatorError> {
-        let quorum = self.connect_replicas(enclave_urls, tls).await?;
-        let mut indexes = Vec::from_iter(0..REPLICA_COUNT as u8);
-        for _ in 0..MAX_PROBE_COUNT {
-            let states = quorum.probe_replicas().await;
-            indexes
-                .retain(|&index| matches!(states[usize::from(index)], Err(ReplicaError::Link(_))));
-            if indexes.is_empty() {
-                break;
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-        Ok(indexes)
     }
 
     /// Has the replicas at `enclave_urls` generate the ratchet of the ledger's epoch. Unlike
@@ -363,13 +355,31 @@ impl Admin {
         chain: &EpochChain,
         round_duration: Duration,
     ) -> Result<(), AggregatorError> {
+        self.begin_epoch_after(None, chain, round_duration).await
+    }
+
+    /// Like [`Self::begin_epoch`]. The epoch erases `replica_outcome` at the replicas, so the same
+    /// transaction makes it the pending witness if the ledger lacks it. An aggregator then stores it.
+    pub async fn begin_epoch_after(
+        &self,
+        replica_outcome: Option<&Certificate<Outcome>>,
+        chain: &EpochChain,
+        round_duration: Duration,
+    ) -> Result<(), AggregatorError> {
         loop {
             let (trust, head) = self.read_epoch_and_head().await?;
             let task = trust.advance_to(chain)?.task;
             if task == trust.task {
                 return Ok(());
             }
-            let start = build_epoch_start(head.as_ref(), &task, Clock::start(round_duration));
+            let last_round =
+                (head.as_ref().and_then(Head::last_certificate)).map(|last| last.statement.round());
+            let witness = replica_outcome
+                .filter(|last| Some(last.statement.round()) > last_round)
+                .filter(|last| last.statement.belongs_to(&task))
+                .map(|last| build_witness(last.clone()));
+            let clock = Clock::start(round_duration);
+            let start = build_witnessed_epoch_start(head.as_ref(), witness, &task, clock);
             let _read_back = self.ledger.commit(start).await?;
         }
     }

@@ -180,7 +180,7 @@ pub enum LedgerMismatch {
     )]
     LostEpoch,
     #[error(
-        "the task has used none of the ledger's `endpoints`, and no running aggregator shares this ledger, so it may be a copy; correct them or, if etcd has moved, run `onesum restore` to adopt this ledger"
+        "the task has used none of the ledger's `endpoints`, and no running aggregator shares this ledger, so it may be a copy; correct them or, if etcd has moved or was restored, run `onesum restore` to adopt this ledger; after `onesum migrate`, start an aggregator first"
     )]
     OtherEndpoints,
     #[error(

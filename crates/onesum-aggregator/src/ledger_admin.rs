@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_protocol::{DeviceId, EpochChain, QUORUM_SIZE, REPLICA_COUNT, SigningKey, Trust};
-use onesum_quorum::{Quorum, ReplicaError};
+use onesum_quorum::{Quorum, ReplicaError, ReplicaState};
 use onesum_storage::{BlobStore, CommitStatus, Ledger, StoreId};
 use onesum_transport::ClientTls;
 use url::Url;
@@ -15,9 +15,9 @@ use crate::admin::{Admin, fetch_later_epoch};
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
-    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_epoch_start,
-    has_uncounted_merge, merge_decisions, read_decisions, read_latest_version, read_shards,
-    set_uncounted_merge, write_command,
+    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_ledger_start,
+    has_uncounted_merge, merge_decisions, read_decisions, read_latest_version, read_ratchet_id,
+    read_shards, set_uncounted_merge, write_command,
 };
 use crate::recovery::{History, LedgerMarks, LostRevocations};
 
@@ -31,7 +31,8 @@ pub struct LedgerAdmin {
 }
 
 impl Admin {
-    /// Makes the check of [`LedgerAdmin::check_ledger`] with the replicas at `enclave_urls`.
+    /// Makes the check of [`LedgerAdmin::check_ledger`] with the replicas at `enclave_urls`. It also fails
+    /// for a ledger whose epoch has run on other replicas.
     pub async fn check_ledger(
         &self,
         enclave_urls: &[Url; REPLICA_COUNT],
@@ -41,7 +42,13 @@ impl Admin {
         let (ledger, trust) = (self.ledger.clone(), self.read_trust().await?);
         let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
         let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
-        admin.check_ledger().await
+        let has_ratchet = read_ratchet_id(&*self.ledger).await?.is_some();
+        let states = admin.quorum.to_observer().probe_replicas().await;
+        let earlier = (states.iter()).filter(|state| **state == Err(ReplicaError::OtherLedger));
+        if has_ratchet && earlier.count() >= QUORUM_SIZE {
+            return Err(LedgerMismatch::OtherLedger.into());
+        }
+        admin.check_states(states).await
     }
 }
 
@@ -101,6 +108,10 @@ impl LedgerAdmin {
     /// Fails if a replica that answers shows that the ledger is not the task's, or has lost records.
     pub async fn check_ledger(&self) -> Result<()> {
         let states = self.quorum.to_observer().probe_replicas().await;
+        self.check_states(states).await
+    }
+
+    async fn check_states(&self, states: Vec<Result<ReplicaState, ReplicaError>>) -> Result<()> {
         if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
             return Err(LedgerMismatch::LostEpoch.into());
         }
@@ -203,7 +214,11 @@ impl LedgerAdmin {
     /// Opens the first round, for `round_duration`, if the ledger is empty.
     pub(crate) async fn initialize_ledger(&self, round_duration: Duration) -> Result<()> {
         if self.read_head().await?.is_none() {
-            let start = build_epoch_start(None, &self.trust.task, Clock::start(round_duration));
+            let start = build_ledger_start(
+                &*self.ledger,
+                &self.trust.task,
+                Clock::start(round_duration),
+            );
             let _read_back = self.ledger.commit(start).await?;
         }
         Ok(())

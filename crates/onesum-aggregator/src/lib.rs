@@ -83,7 +83,7 @@ pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
 pub use metered::CallMetrics;
 pub use migration::{LedgerSnapshot, StoredProgress};
-pub use recovery::LostRevocations;
+pub use recovery::{LostRevocations, ReplicaInspection};
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 pub use storage_admin::{LostResults, RepairMode, StorageAdmin};
 pub use store_binding::ForeignStores;

@@ -80,7 +80,7 @@ pub(crate) enum Unready {
     )]
     RolledBack,
     #[error(
-        "the enclave replicas are in an earlier epoch, and name another ledger, so this one may be a drill's; correct `ledger` and `enclave_urls`, or run `onesum recover --force` while the replicas run, which ends their epoch"
+        "the enclave replicas are in an earlier epoch, and cannot confirm the ledger, so it may be a drill's; correct `ledger` and `enclave_urls`, or run `onesum recover --force` while the replicas run, which ends their epoch"
     )]
     ForeignReplicas,
     #[error(

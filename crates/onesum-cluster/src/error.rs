@@ -40,7 +40,7 @@ pub enum ClusterError {
     )]
     EtcdUnavailable(onesum_storage::LedgerError),
     #[error(
-        "enclave replica {index} does not answer at {url}, and nothing was changed. On separate hosts this command has the replicas generate the new keys: start them and let this machine reach their ports, or pass --without-replica for one of them"
+        "enclave replica {index} does not answer at {url}, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: start or resume the replicas and let this machine reach their ports, or pass --without-replica for one of them"
     )]
     ReplicaUnreachable { index: u8, url: String },
     #[error(

@@ -18,11 +18,11 @@ use tokio::time::sleep;
 
 use crate::cluster::{build_node_command, build_startup_error};
 use crate::process::NodeProcess;
-use crate::{ClusterError, Deployment, Role, files, layout, manifest, ports};
+use crate::{ClusterError, Deployment, Node, Role, files, layout, manifest, ports};
 
 /// How long etcd may take to start and elect a leader.
 const ETCD_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const KEY_FILE_NAME: &str = "operator.pem";
 
 /// Dropping it kills the etcd members that were started for it, and deletes its certificate.
@@ -167,14 +167,21 @@ impl Deployment {
         let nodes = manifest::read_manifest(&self.directory)?.into_iter();
         nodes
             .filter(|node| node.role == role && ports::check_ports(node).is_ok())
-            .map(|node| {
-                let mut command = build_node_command(&self.directory, program, &node)?;
-                if let Some((user, group)) = find_node_owner(&self.directory.join(&node.name))? {
-                    command.uid(user).gid(group);
-                }
-                Ok((node.name, NodeProcess::spawn(command)?))
-            })
+            .map(|node| Ok((node.name.clone(), self.start_node(program, &node)?)))
             .collect()
+    }
+
+    /// Starts `node` as the owner of its directory.
+    pub(crate) fn start_node(
+        &self,
+        program: &Path,
+        node: &Node,
+    ) -> Result<NodeProcess, ClusterError> {
+        let mut command = build_node_command(&self.directory, program, node)?;
+        if let Some((user, group)) = find_node_owner(&self.directory.join(&node.name))? {
+            command.uid(user).gid(group);
+        }
+        NodeProcess::spawn(command)
     }
 }
 

@@ -42,6 +42,7 @@ mod ports;
 mod process;
 mod readiness;
 mod recovery;
+mod replica_inspection;
 mod rollout;
 mod secrets;
 mod shared_settings;

@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use onesum_aggregator::{Admin, AggregatorError, LedgerMismatch};
-use onesum_protocol::{Document, EpochChain, OWNER_THRESHOLD, REPLICA_COUNT, SigningKey, Task};
+use onesum_aggregator::{Admin, AggregatorError, ReplicaInspection};
+use onesum_protocol::{
+    Certificate, Document, EpochChain, OWNER_THRESHOLD, Outcome, REPLICA_COUNT, SigningKey, Task,
+};
 use url::Url;
 
 use crate::files::{self, Mode};
@@ -50,25 +52,27 @@ impl Deployment {
         if !options.is_forced && (connection.admin.is_clock_running().await).map_err(Box::new)? {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
-        self.check_ledger(&connection, options.is_forced).await?;
         let LedgerConnection { admin, tls, .. } = &connection;
-        let begin_epoch = || self.begin_epoch(admin, &owner_keys, options.absent_replica);
-        let urls = self.list_replica_urls()?;
+        let (urls, absent_replica) = (self.list_replica_urls()?, options.absent_replica);
+        self.require_remote_ledger(admin).await?;
+        let mut inspection = self.inspect_replicas(&connection, absent_replica).await?;
+        if !options.is_forced {
+            self.check_ledger(&connection, &inspection).await?;
+        }
+        let has_running_quorum = inspection.has_quorum();
+        // Stopped replicas prevent no recovery, but the epoch erases their certificate too.
+        (self.inspect_stopped_replicas(program, &connection, absent_replica, &mut inspection))
+            .await?;
+        self.store_later_epoch(admin, &inspection).await?;
+        let last_outcome = inspection.find_last_outcome();
+        let task = (self.begin_epoch(admin, &owner_keys, last_outcome, absent_replica)).await?;
         if !self.spec.topology.has_separate_hosts() {
-            let task = begin_epoch().await?;
             // An aggregator that sees the directory under another path is outside the recovery's scope.
-            if options.is_forced {
+            if options.is_forced || has_running_quorum {
                 admin.relay_epoch(&urls, tls).await.map_err(Box::new)?;
             }
             return Ok(task);
         }
-        let mut indexes = (admin.list_unreachable_replicas(&urls, tls).await).map_err(Box::new)?;
-        indexes.retain(|&index| Some(index) != options.absent_replica);
-        if let Some(&index) = indexes.first() {
-            let url = urls[usize::from(index)].to_string();
-            return Err(ClusterError::ReplicaUnreachable { index, url });
-        }
-        let task = begin_epoch().await?;
         (admin.generate_ratchet(&urls, tls).await)
             .map_err(|error| ClusterError::GenerationFailed(error.into()))?;
         Ok(task)
@@ -80,11 +84,17 @@ impl Deployment {
         &self,
         admin: &Admin,
         owner_keys: &[SigningKey; OWNER_THRESHOLD],
+        replica_outcome: Option<&Certificate<Outcome>>,
         absent_replica: Option<u8>,
     ) -> Result<Task, ClusterError> {
         let path = self.authority_directory.join(layout::EPOCHS_FILE);
         let known_epochs = read_epochs(&path)?;
-        let signing = admin.sign_recovery(owner_keys.each_ref(), &known_epochs, absent_replica);
+        let signing = admin.sign_recovery(
+            owner_keys.each_ref(),
+            &known_epochs,
+            replica_outcome,
+            absent_replica,
+        );
         let task = signing.await.map_err(Box::new)?.task;
         // Stored first, so that no later epoch has this one's recovery_count or first round.
         let chain = task.to_chain();
@@ -102,7 +112,10 @@ impl Deployment {
                 .await)
                 .map_err(Box::new)?;
         }
-        (admin.begin_epoch(&chain, round_duration).await).map_err(Box::new)?;
+        (admin
+            .begin_epoch_after(replica_outcome, &chain, round_duration)
+            .await)
+            .map_err(Box::new)?;
         Ok(task)
     }
 
@@ -138,13 +151,8 @@ impl Deployment {
         })
     }
 
-    /// Requires the ledger to be the task's, as far as the replicas that answer can tell.
-    async fn check_ledger(
-        &self,
-        connection: &LedgerConnection,
-        is_forced: bool,
-    ) -> Result<(), ClusterError> {
-        let admin = &connection.admin;
+    /// On separate hosts, an empty ledger is more likely a wrong `key_prefix` than a loss.
+    async fn require_remote_ledger(&self, admin: &Admin) -> Result<(), ClusterError> {
         if self.spec.topology.has_separate_hosts()
             && matches!(
                 admin.read_open_round().await,
@@ -154,11 +162,24 @@ impl Deployment {
             let key_prefix = self.spec.aggregator.resolve_key_prefix();
             return Err(ClusterError::LedgerMissing(key_prefix));
         }
+        Ok(())
+    }
+
+    /// Requires the ledger to be the task's, as far as `inspection` can tell.
+    async fn check_ledger(
+        &self,
+        LedgerConnection { admin, tls, .. }: &LedgerConnection,
+        inspection: &ReplicaInspection,
+    ) -> Result<(), ClusterError> {
         let urls = self.list_replica_urls()?;
-        match (admin.compare_with_replicas(&urls, &connection.tls).await).map_err(Box::new)? {
-            Some(_) if !is_forced => Err(ClusterError::RestoreRequired("this deployment".into())),
-            Some(LedgerMismatch::LostEpoch) => self.store_later_epoch(connection, &urls).await,
-            _ => Ok(()),
+        let mismatch = admin.compare_with_replicas(inspection, &urls, tls).await;
+        // Only on one host are this command's endpoints those of an aggregator.
+        let may_be_copy = !self.spec.topology.has_separate_hosts()
+            && inspection.has_quorum()
+            && admin.has_new_endpoints().await.map_err(Box::new)?;
+        match mismatch.map_err(Box::new)?.is_some() || may_be_copy {
+            true => Err(ClusterError::RestoreRequired("this deployment".into())),
+            false => Ok(()),
         }
     }
 
@@ -166,17 +187,12 @@ impl Deployment {
     /// it would turn its published rounds into a gap.
     async fn store_later_epoch(
         &self,
-        connection: &LedgerConnection,
-        urls: &[Url; REPLICA_COUNT],
+        admin: &Admin,
+        inspection: &ReplicaInspection,
     ) -> Result<(), ClusterError> {
         let path = self.authority_directory.join(layout::EPOCHS_FILE);
         let known_count = read_epochs(&path)?.recovery_count();
-        match (connection
-            .admin
-            .find_later_epoch(urls, &connection.tls)
-            .await)
-            .map_err(Box::new)?
-        {
+        match inspection.find_later_epoch(&admin.read_trust().await.map_err(Box::new)?) {
             Some(chain) if chain.recovery_count() >= known_count => {
                 files::replace_files(&[path], &chain.to_bytes(), Mode::Public)
             }

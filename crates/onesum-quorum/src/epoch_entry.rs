@@ -14,12 +14,13 @@ use crate::{LedgerMark, Quorum, ReplicaError};
 /// Once this many replicas have left an epoch, it has no quorum.
 const BLOCKING_COUNT: usize = REPLICA_COUNT - QUORUM_SIZE + 1;
 
-/// Whether a mark names another ledger than the client's.
-pub type ForeignMarkPredicate = Arc<dyn Fn(&LedgerMark) -> bool + Send + Sync>;
+/// Whether a mark names another ledger than the client's. It is `None` if the mark names either that
+/// ledger or one of which it is a copy.
+pub type ForeignMarkPredicate = Arc<dyn Fn(&LedgerMark) -> Option<bool> + Send + Sync>;
 
 impl Quorum {
-    /// A replica of an earlier epoch whose mark meets `predicate` stays there, and its calls fail with
-    /// [`ReplicaError::OtherLedger`]. With `None`, the default, every replica enters this client's epoch.
+    /// A replica of an earlier epoch whose mark may be foreign by `predicate` stays there, and its calls fail
+    /// with [`ReplicaError::OtherLedger`]. With `None`, the default, every replica enters this client's epoch.
     pub fn set_foreign_mark_predicate(&self, predicate: Option<ForeignMarkPredicate>) {
         *self.0.foreign_mark_predicate.lock() = predicate;
     }
@@ -69,11 +70,13 @@ impl Quorum {
             // Another call has brought it into a later epoch.
             _ => None,
         };
-        if !mark.is_some_and(|mark| is_foreign(&mark.statement)) {
+        let verdict = mark.map_or(Some(false), |mark| is_foreign(&mark.statement));
+        if verdict == Some(false) {
             return Ok(());
         }
-        // Any other replica took part in the generation, so this one is of another deployment.
-        let may_join = self.0.ratchet_id.lock().is_none()
+        // Any other replica took part in the generation, so with a foreign mark it is of another deployment.
+        let may_join = verdict.is_none()
+            || self.0.ratchet_id.lock().is_none()
             || self.task().epoch().and_then(|epoch| epoch.absent_replica) == Some(replica_index);
         if may_join {
             let mut calls = FuturesUnordered::new();

@@ -14,6 +14,7 @@ mod feed;
 mod fencing;
 mod gather;
 mod generation;
+mod inspection;
 mod link;
 mod proposer;
 mod quorum;
@@ -26,6 +27,7 @@ mod watermark;
 pub use epoch_entry::ForeignMarkPredicate;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
+pub use inspection::ReplicaRecords;
 pub use link::{HttpLink, LinkError, LinkReply, ReplicaLink};
 pub use onesum_enclave::message::{
     Exclusion, LedgerMark, MAX_LEDGER_MARK_BYTES, Refusal, Watermark,

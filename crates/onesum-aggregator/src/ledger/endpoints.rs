@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::Document;
+use onesum_protocol::{Document, Task};
 use onesum_storage::{Ledger, Transaction, Version};
 
+use super::epochs::build_epoch_start;
 use super::head::require_unchanged;
 use super::keys;
+use super::records::Clock;
 use super::versioned::Versioned;
 use crate::error::Result;
 
@@ -17,6 +19,16 @@ pub(super) struct EndpointRecord(BTreeSet<String>);
 impl Document for EndpointRecord {
     const NAME: &'static str = "endpoint record";
     const MAGIC: [u8; 4] = *b"1SEU";
+}
+
+/// Builds the transaction that opens the first round of an empty `ledger`, and records its endpoints.
+pub(crate) fn build_ledger_start(ledger: &dyn Ledger, task: &Task, clock: Clock) -> Transaction {
+    let start = build_epoch_start(None, task, clock);
+    let record = EndpointRecord(ledger.list_endpoints().into_iter().collect());
+    match record.0.is_empty() {
+        true => start,
+        false => start.put(keys::ENDPOINTS, record.to_bytes()),
+    }
 }
 
 /// One read of the [`EndpointRecord`].

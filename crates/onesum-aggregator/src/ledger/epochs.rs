@@ -18,6 +18,16 @@ pub(crate) async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Tr
 /// the epoch `task`. It fails every later write of a process in the old epoch. `head` is `None` for
 /// an empty ledger. The evidence of a halt becomes the pending witness, for the new epoch to check.
 pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) -> Transaction {
+    build_witnessed_epoch_start(head, None, task, clock)
+}
+
+/// Like [`build_epoch_start`], and adds `witness` to the pending witness.
+pub(crate) fn build_witnessed_epoch_start(
+    head: Option<&Head>,
+    witness: Option<Witness>,
+    task: &Task,
+    clock: Clock,
+) -> Transaction {
     let schedule = head.map(|head| head.schedule.clone());
     let mut unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
     // No replica or device accepts an outcome of an epoch that the chain of `task` lacks.
@@ -27,15 +37,19 @@ pub(crate) fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) 
     }
     if let Some(head) = head {
         unchanged = head.require_same_witnesses(unchanged);
-        if let Some(witness) = head.merge_witnesses() {
-            unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
-        }
         // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
         let mut lineage = head.get_lineage();
         unchanged = match std::mem::take(&mut lineage.generation) {
             0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
             _ => head.put_lineage(unchanged, &lineage),
         };
+    }
+    let witnesses = head
+        .and_then(Head::merge_witnesses)
+        .into_iter()
+        .chain(witness);
+    if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
+        unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
     }
     let prefixes = [
         keys::ROUND_PREFIX,

@@ -13,7 +13,7 @@ use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::epochs::build_epoch_start;
+use super::endpoints::build_ledger_start;
 use super::mirror::{MIRRORED_PREFIXES, Mirror};
 use super::records::Clock;
 use super::view::LedgerView;
@@ -71,7 +71,8 @@ impl LedgerFollower {
         let read_at = Instant::now();
         let snapshot = self.ledger.read_snapshot(&MIRRORED_PREFIXES).await?;
         if !mirror.apply_snapshot(snapshot.records, read_at).await? {
-            let start = build_epoch_start(None, &self.task, Clock::start(self.round_duration));
+            let start =
+                build_ledger_start(&*self.ledger, &self.task, Clock::start(self.round_duration));
             let _read_back = self.ledger.commit(start).await?;
             return Ok(());
         }

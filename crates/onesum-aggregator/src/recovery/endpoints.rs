@@ -54,9 +54,8 @@ impl LedgerMarks {
             let head = Head::read(&*self.ledger, &self.trust.task).await?;
             let stored = StoredEndpoints::read(&*self.ledger).await?;
             // Only an admitted process writes the record.
-            let is_known = first_version.is_none()
-                || stored.version() != first_version
-                || urls.iter().any(|url| stored.contains(url));
+            let is_known =
+                stored.version() != first_version || urls.iter().any(|url| stored.contains(url));
             let suspect_head = match head {
                 Some(head) if !is_known && self.is_marked(&head).await? => Some(head),
                 _ => None,

@@ -80,7 +80,10 @@ impl LedgerMarks {
     /// Returns the test that keeps the replicas of another ledger out of the epoch of `ledger_id`.
     pub fn build_foreign_mark_predicate(ledger_id: LedgerId) -> ForeignMarkPredicate {
         Arc::new(move |mark| {
-            LedgerSummary::decode(&mark.content).is_ok_and(|marked| marked.ledger_id != ledger_id)
+            let is_foreign = LedgerSummary::decode(&mark.content)
+                .is_ok_and(|marked| marked.ledger_id != ledger_id);
+            // A file copy of etcd has the original's id.
+            (is_foreign || !matches!(ledger_id, LedgerId::Etcd { .. })).then_some(is_foreign)
         })
     }
 }

@@ -286,7 +286,7 @@ impl Deployment {
             return Ok(self.trust.task.clone());
         }
         let admin = migrated_admin.as_ref().unwrap_or(admin);
-        (self.begin_epoch(admin, &self.read_owner_keys(&[])?, None)).await
+        (self.begin_epoch(admin, &self.read_owner_keys(&[])?, None, None)).await
     }
 }
 

@@ -134,7 +134,12 @@ impl Cluster {
     pub async fn recover(&self, known_epochs: &EpochChain, absent_replica: Option<u8>) {
         trace::record_event("the operator recovers the task");
         let admin = self.get_admin();
-        let signing = admin.sign_recovery(self.owner_keys.each_ref(), known_epochs, absent_replica);
+        let signing = admin.sign_recovery(
+            self.owner_keys.each_ref(),
+            known_epochs,
+            None,
+            absent_replica,
+        );
         let trust = signing.await.expect("the owner keys are the trust file's");
         let permit = admin.permit_generation(&trust.task).await;
         permit.expect("the memory ledger does not fail");

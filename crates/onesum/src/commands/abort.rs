@@ -18,7 +18,13 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (round, config) = (arguments.round, arguments.aggregator.load_config()?);
-    runtime::block_on(async { Ok(Admin::connect(&config).await?.abort_round(round).await?) })?;
+    runtime::block_on(async {
+        let admin = Admin::connect(&config).await?;
+        (admin
+            .check_ledger(&config.enclave_urls, &config.internal_tls)
+            .await)?;
+        Ok(admin.abort_round(round).await?)
+    })?;
     print_line(format_args!(
         "round {round} will be aborted if its checkpoints are still unreadable, and published otherwise"
     ))?;

@@ -27,6 +27,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     runtime::block_on(async {
         let admin = Admin::connect(&config).await?;
         let open_round = admin.read_open_round().await?;
+        (admin
+            .check_ledger(&config.enclave_urls, &config.internal_tls)
+            .await)?;
         ensure!(
             round <= open_round,
             "round {round} has not opened; the open round is {open_round}"

@@ -107,7 +107,9 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
             "The ledger is migrated. For separate hosts, copy any file under hosts/ to its host. Start every node.".to_owned()
         }
         Release::Current if report.written_paths.is_empty() => format!(
-            "{} is up to date. For separate hosts, copy any file under hosts/ to its host.",
+            "{0} is up to date. For separate hosts, copy any file under hosts/ to its host.\n\
+             This command does not see those hosts. If one has the enclave binary of an earlier release, run\n\
+             `onesum upgrade-enclave {0}` and `onesum upgrade-enclave {0} --activate`, which write its files again.",
             directory.display()
         ),
         Release::Current => format!("Start every node, and give {trust_path} to every device."),

@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use anyhow::bail;
-use onesum_aggregator::{LostResults, RepairMode, StorageAdmin};
+use anyhow::{Context, bail};
+use onesum_aggregator::{Admin, LostResults, RepairMode, StorageAdmin};
 use onesum_storage::{RepairReport, StoreId};
 
 use crate::output::print_line;
@@ -49,6 +49,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !report.is_complete() {
         bail!("some store lacks a blob; replace no other store until a repair succeeds");
     }
+    // Only the task's ledger lists the checkpoints that need their copies.
+    runtime::block_on(async {
+        let admin = Admin::connect(&config).await?;
+        (admin
+            .check_ledger(&config.enclave_urls, &config.internal_tls)
+            .await)
+            .context("checkpoints may lack copies; replace no store until a repair succeeds")
+    })?;
     print_line(match store_counts {
         (1, 1) => "the only store has every blob, and must keep its disk",
         (1, _) => bail!(

@@ -202,6 +202,24 @@ fn no_device_is_enrolled_until_the_original_platform_secrets_are_deleted() {
 }
 
 #[test]
+fn the_commands_that_migrate_names_write_the_files_of_a_restored_replica_again() {
+    let workspace = create_hosts();
+    let list_paths = || {
+        let mut paths = list_files(&workspace.resolve("task/hosts"));
+        paths.retain(|path| path.ends_with("onesum-enclave") || path.ends_with("trust.toml"));
+        BTreeSet::from_iter(paths)
+    };
+    let (expected_paths, expected_trust) = (list_paths(), workspace.read_text("task/trust.toml"));
+    fs::remove_dir_all(workspace.resolve("task/hosts")).unwrap();
+    let output = Workspace::with_deployment("").expect_success("migrate task");
+    for quoted in output.split("`onesum ").skip(1) {
+        workspace.expect_success(quoted.split_once('`').unwrap().0);
+    }
+    assert_eq!(list_paths(), expected_paths);
+    assert_eq!(workspace.read_text("task/trust.toml"), expected_trust);
+}
+
+#[test]
 fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
     let workspace = create_hosts();
     let edit_file = |path: &str, old_text: &str, new_text: &str| {

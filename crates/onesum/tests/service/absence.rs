@@ -136,7 +136,7 @@ async fn repair_copies_the_certificates_that_a_restored_ledger_lacks() {
     for directory in &directories[1..] {
         fs::remove_dir_all(directory).unwrap();
     }
-    service.run_operator_command("repair");
+    service.expect_operator_failure("repair", "onesum restore");
     assert!(has_all_copies());
 }
 

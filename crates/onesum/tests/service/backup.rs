@@ -228,7 +228,14 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     (service.workspace).expect_failure("recover task", 1, "onesum restore");
     // A recovery that reached the replicas would continue their epoch instead of forking from it.
     service.kill_nodes(&crate::harness::ENCLAVES);
+    let directories = crate::harness::ENCLAVES.map(|name| service.cluster.get_data_directory(name));
+    for directory in &directories {
+        fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+    }
     service.workspace.expect_success("recover task --force");
+    for directory in &directories {
+        fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+    }
     wait_for_halt(&mut service).await;
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 2).await;

@@ -1,7 +1,6 @@
 //! Restores and recoveries that must not give a round a second history, or end a healthy one.
 
 use std::fs;
-use std::path::PathBuf;
 
 use onesum_cluster::Backend;
 use onesum_protocol::AbortReason;
@@ -14,7 +13,7 @@ use crate::harness::{
     AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
 };
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
-use crate::support::{build_http_client, list_files};
+use crate::support::build_http_client;
 
 /// Stops the nodes, and replaces the deployment by a file copy of `source`.
 fn replace_deployment(service: &mut Service, source: &str) {
@@ -93,56 +92,15 @@ async fn second_recovery_from_one_copy_continues_after_the_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn forced_recovery_continues_the_epoch_that_only_the_replicas_know() {
-    let service = recover_on_an_earlier_ledger(true).await;
-    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the recovery erased the only certificate")]
-async fn forced_recovery_keeps_a_certificate_that_only_the_replicas_hold() {
-    let service = recover_on_an_earlier_ledger(false).await;
-    let trust = service.cluster.get_trust();
-    let path = format!(
-        "{}/rounds/{FIRST_RECOVERED_ROUND}/outcome",
-        trust.build_base_path().unwrap()
-    );
-    let request = build_http_client(trust).get(service.get_url().join(&path).unwrap());
-    let status = request.send().await.unwrap().status();
-    assert_eq!(
-        status, 200,
-        "known issue: the recovery erased the only certificate"
-    );
-}
-
-/// The first round of epoch 1 has an outcome, which has reached the stores if `is_archived`.
-async fn recover_on_an_earlier_ledger(is_archived: bool) -> Service {
+async fn forced_recovery_keeps_the_epoch_and_the_certificate_that_only_the_replicas_hold() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
     copy_contents(&service, "task/storage/ledger", "ledger");
     service.workspace.expect_success("recover task --force");
     wait_for_epoch(&mut service, 1).await;
-    service.run_operator_command(&format!("close {FIRST_RECOVERED_ROUND}"));
-    service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
-    let directories = [0, 1, 2].map(|index| {
-        service
-            .workspace
-            .resolve(format!("task/storage/blobs-{index}/outcomes"))
-    });
-    let is_complete = |path: &PathBuf| !path.to_string_lossy().contains("/.staging-");
-    wait_until_async("the certificate is archived", async || {
-        (directories.iter())
-            .all(|directory| directory.exists() && list_files(directory).iter().any(is_complete))
-    })
-    .await;
+    finish_empty_round(&service, FIRST_RECOVERED_ROUND).await;
 
-    service.kill_nodes(&AGGREGATORS);
-    if !is_archived {
-        directories
-            .iter()
-            .for_each(|directory| empty_directory(directory));
-    }
-    empty_directory(&service.workspace.resolve("task/storage/ledger"));
+    erase_ledger_and_certificates(&mut service);
     copy_contents(&service, "ledger", "task/storage/ledger");
     fs::remove_file(service.workspace.resolve("task/authority/epochs.bin")).unwrap();
     let output = service.workspace.expect_success("recover task --force");
@@ -151,7 +109,59 @@ async fn recover_on_an_earlier_ledger(is_archived: bool) -> Service {
         "{output}"
     );
     wait_for_epoch(&mut service, 2).await;
-    service
+    (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replicas() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    finish_empty_round(&service, 1).await;
+    erase_ledger_and_certificates(&mut service);
+    for _ in 0..2 {
+        let output = service.workspace.expect_success("recover task --force");
+        assert!(output.contains("The rounds from 2 up"), "{output}");
+    }
+    wait_for_epoch(&mut service, 2).await;
+    service.expect_abort(1, AbortReason::TooFewMembers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_keeps_the_certificate_of_stopped_replicas() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    finish_empty_round(&service, 1).await;
+    stop_nodes(&mut service);
+    erase_ledger_and_certificates(&mut service);
+    let output = service.workspace.expect_success("recover task");
+    assert!(output.contains("The rounds from 2 up"), "{output}");
+    wait_for_epoch(&mut service, 1).await;
+    service.expect_abort(1, AbortReason::TooFewMembers).await;
+}
+
+/// Leaves the latest certificate only at the replicas.
+fn erase_ledger_and_certificates(service: &mut Service) {
+    service.kill_nodes(&AGGREGATORS);
+    erase_ledger(service);
+    for index in 0..3 {
+        let path = (service.workspace).resolve(format!("task/storage/blobs-{index}/outcomes"));
+        if path.exists() {
+            empty_directory(&path);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_refuses_while_running_replicas_do_not_answer() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.kill_nodes(&AGGREGATORS);
+    erase_ledger(&service);
+    for name in &ENCLAVES[2..] {
+        service.cluster.pause(name).unwrap();
+    }
+    (service.workspace).expect_failure("recover task", 1, "does not answer");
+
+    service.cluster.resume(ENCLAVES[2]).unwrap();
+    service.kill_nodes(&ENCLAVES[3..]);
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -163,17 +173,20 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     // The confinement admits only paths within the deployment.
     copy_contents(&service, "drill/storage/ledger", "task/storage/drill");
     service.start_nodes().await;
-    let (name, path) = (AGGREGATORS[1], "task/aggregator-1/config.toml");
+    let (name, path) = (AGGREGATORS[0], "task/aggregator-0/config.toml");
     service.kill_nodes(&[name]);
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
-    wait_until_unready(&service, 1, "name another ledger").await;
+    wait_until_unready(&service, 0, "may be a drill's").await;
     let restore_command = &format!("restore --take-over-stores --config {path}");
     service
         .workspace
-        .expect_failure(restore_command, 1, "names another ledger");
-    service.kill_nodes(&[name]);
+        .expect_failure(restore_command, 1, "may belong to another ledger");
+    service.kill_nodes(&AGGREGATORS);
+    (service.workspace).expect_failure("recover task", 1, "has another ledger");
+    service.workspace.write_file(path, text);
+    service.start_nodes().await;
     service.run_operator_command("close 1");
     service.expect_abort(1, AbortReason::TooFewMembers).await;
 }

@@ -3,19 +3,21 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use onesum_cluster::{Backend, InitOptions};
-use onesum_protocol::RoundNumber;
-use onesum_storage::LedgerConfig;
+use onesum_aggregator::Admin;
+use onesum_cluster::{Backend, Cluster, InitOptions};
+use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_storage::{LedgerConfig, open_ledger};
 use onesum_testing::{find_program, wait_until, wait_until_async};
 use url::Url;
 
-use crate::copies::{copy_contents, wait_for_epoch};
+use crate::copies::{copy_contents, stop_nodes, wait_for_epoch};
 use crate::harness::{
-    AGGREGATORS, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
+    AGGREGATORS, ENCLAVES, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
     restore_etcd_snapshot, run_etcdctl,
 };
-use crate::support::{ChildGuard, Workspace, build_http_client};
+use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_program};
 
 const LEDGER_PATH: &str = "task/storage/ledger/ledger.sqlite";
 const DEVICE_ID: &str = "00112233445566778899aabbccddeeff";
@@ -55,7 +57,17 @@ async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
         service.cluster.start(name).unwrap();
         wait_until_unready(&service, index, "onesum restore").await;
     }
-    (service.workspace).expect_success("close 1 --config task/aggregator-2/config.toml");
+    for command in ["close 1", "abort 1", "repair"] {
+        let command = format!("{command} --config task/aggregator-2/config.toml");
+        (service.workspace).expect_failure(&command, 1, "name another ledger");
+    }
+    let path = service.workspace.resolve("copy/ledger.sqlite");
+    let copy = open_ledger(&LedgerConfig::Sqlite { path }, None).await;
+    let admin = Admin::new(copy.unwrap(), service.workspace.read_trust());
+    (admin
+        .close_round(RoundNumber(1), Duration::from_secs(3600))
+        .await)
+        .unwrap();
 
     let client = service.build_client_of(vec![service.get_url()]);
     let phones = service.prepare_phones(&cohort.round, 5);
@@ -170,11 +182,22 @@ fn set_endpoints(service: &Service, name: &str, urls: Vec<Url>) -> Vec<Url> {
     previous
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_not() {
-    let mut service = Service::start(build_options(Backend::Cluster)).await;
-    service.kill_nodes(&["etcd-2", AGGREGATORS[0]]);
-    copy_contents(&service, "task/etcd-2/data", "etcd-copy");
+/// A one-member cluster on a copy of a member's data directory.
+struct EtcdCopy {
+    url: Url,
+    _process: ChildGuard,
+    _ports: Workspace,
+}
+
+fn start_etcd_copy(service: &mut Service) -> EtcdCopy {
+    // The read makes the member apply every commit, and `defrag` makes it write its database.
+    for command in ["get onesum/endpoints --keys-only", "defrag"] {
+        wait_until("the member answers", || {
+            run_etcdctl(service.cluster.get_directory(), "etcd-2", command).is_ok()
+        });
+    }
+    service.kill_nodes(&["etcd-2"]);
+    copy_contents(service, "task/etcd-2/data", "etcd-copy");
     service.cluster.start("etcd-2").unwrap();
     let ports = Workspace::new();
     let [client_url, peer_url] =
@@ -196,8 +219,101 @@ async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_n
         ])
         .stderr(Stdio::null())
         .spawn();
-    let _copy = ChildGuard(copy.unwrap());
-    let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![client_url.parse().unwrap()]);
+    EtcdCopy {
+        url: client_url.parse().unwrap(),
+        _process: ChildGuard(copy.unwrap()),
+        _ports: ports,
+    }
+}
+
+/// No earlier build has written that record.
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_record_of_endpoints_etcd_is_admitted_and_its_file_copy_is_not() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.fill_round(1, 5).await;
+    service.kill_nodes(&AGGREGATORS);
+    wait_until("the record is deleted", || {
+        run_etcdctl(
+            service.cluster.get_directory(),
+            "etcd-2",
+            "del onesum/endpoints",
+        )
+        .is_ok()
+    });
+    let copy = start_etcd_copy(&mut service);
+    service.start_nodes().await;
+    service.fill_round(1, 5).await;
+
+    service.kill_nodes(&AGGREGATORS[1..2]);
+    set_endpoints(&service, AGGREGATORS[1], vec![copy.url.clone()]);
+    service.cluster.start(AGGREGATORS[1]).unwrap();
+    wait_until_unready(&service, 1, "a copy").await;
+    service.kill_nodes(&AGGREGATORS[1..2]);
+    service.run_operator_command("close 1");
+    assert_eq!(
+        service.expect_abort(1, AbortReason::TooFewMembers).await,
+        10
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_process_on_a_recovered_file_copy_of_etcd_moves_a_replica() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.fill_round(1, 5).await;
+    let copy = start_etcd_copy(&mut service);
+    stop_nodes(&mut service);
+    let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![copy.url.clone()]);
+    copy_contents(&service, "task", "drill");
+    service.workspace.expect_success("recover drill");
+    // The drill's epoch has no ratchet at first.
+    wait_for_foreign_replicas(&mut service).await;
+
+    stop_nodes(&mut service);
+    let drill = Cluster::open(&service.workspace.resolve("drill"), get_program().as_ref());
+    let mut drill = drill.unwrap();
+    for name in [
+        &ENCLAVES[..],
+        &["store-0", "store-1", "store-2", AGGREGATORS[0]],
+    ]
+    .concat()
+    {
+        drill.start(name).unwrap();
+    }
+    drill.wait_until_ready(TIMEOUT).await.unwrap();
+    drop(drill);
+    wait_for_foreign_replicas(&mut service).await;
+    service.kill_nodes(&AGGREGATORS);
+    for command in ["recover task", "add-store task"] {
+        (service.workspace).expect_failure(command, 1, "another ledger");
+    }
+
+    set_endpoints(&service, AGGREGATORS[0], live_urls);
+    service.start_nodes().await;
+    service.run_operator_command("confirm");
+    service.run_operator_command("close 1");
+    assert_eq!(service.expect_abort(1, AbortReason::TooFewMembers).await, 5);
+}
+
+/// Starts the nodes as a supervisor does, until the first aggregator reports replicas of another ledger.
+async fn wait_for_foreign_replicas(service: &mut Service) {
+    let url = service.get_url().join("/readyz").unwrap();
+    let http = build_http_client(service.cluster.get_trust());
+    wait_until_async("the aggregator refuses the replicas", async || {
+        service.cluster.start_all().unwrap();
+        let Ok(reply) = http.get(url.clone()).send().await else {
+            return false;
+        };
+        (reply.text().await).is_ok_and(|text| text.contains("may be a drill's"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_not() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.kill_nodes(&AGGREGATORS[..1]);
+    let copy = start_etcd_copy(&mut service);
+    let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![copy.url.clone()]);
     // The copy lacks nothing at first, and later the receipts.
     service.cluster.start(AGGREGATORS[0]).unwrap();
     wait_until_unready(&service, 0, "it may be a copy").await;
