@@ -125,14 +125,10 @@ impl StorageAdmin {
         let last_round = (results.iter().filter_map(parse_round)).fold(pending_round, Ord::max);
         let mut total = self.repair_checkpoints(mode).await?;
         for directory in list_archive_directories(last_round) {
+            let is_needed = |name: &_| needs_repair(&head, name);
             let report = match mode {
-                RepairMode::List => {
-                    (self
-                        .blobs
-                        .repair_where(&directory, |name| needs_repair(&head, name)))
-                    .await?
-                }
-                RepairMode::Scrub => self.blobs.scrub(&directory).await?,
+                RepairMode::List => self.blobs.repair_where(&directory, is_needed).await?,
+                RepairMode::Scrub => self.blobs.scrub_where(&directory, is_needed).await?,
             };
             total.copied_count += report.copied_count;
             total.failed_count += report.failed_count;

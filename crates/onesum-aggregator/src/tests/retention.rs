@@ -11,7 +11,7 @@ use onesum_testing::wait_for_value;
 use super::harness::*;
 use crate::backup::BackupManifest;
 use crate::ledger::{Retention, keys};
-use crate::{LostRevocations, ResultRetention, StorageAdmin};
+use crate::{LostRevocations, RepairMode, ResultRetention, StorageAdmin};
 
 async fn finish_rounds(cluster: &Cluster, node: &TestNode, round_count: u64) {
     for round in (1..=round_count).map(RoundNumber) {
@@ -184,12 +184,16 @@ async fn lose_retention_boundary() -> Cluster {
     cluster
 }
 
-async fn list_lost_rounds(cluster: &Cluster, faults: &FaultInjector) -> Vec<u64> {
-    let directory = tempfile::tempdir().unwrap();
+fn connect_storage_admin(cluster: &Cluster, faults: &FaultInjector) -> StorageAdmin {
     let dependencies = cluster.open_dependencies(faults);
     let settings = cluster.settings.clone();
     let (trust, key) = (settings.trust, settings.receipt_key);
-    let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1);
+    StorageAdmin::new(dependencies, trust, key, settings.round_duration, 1)
+}
+
+async fn list_lost_rounds(cluster: &Cluster, faults: &FaultInjector) -> Vec<u64> {
+    let directory = tempfile::tempdir().unwrap();
+    let admin = connect_storage_admin(cluster, faults);
     let report = admin.write_backup(directory.path(), ResultRetention::All);
     let ranges = report.await.unwrap().lost_rounds.into_iter();
     ranges.flat_map(|one| one.start.0..one.end.0).collect()
@@ -264,6 +268,23 @@ async fn no_expired_result_is_repaired_from_a_store_that_cannot_delete() {
     cluster.close_round().await;
     wait_for_value(async || (cluster.count_blobs("results/9").await == 3).then_some(())).await;
     assert_eq!(write.get_trigger_count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scrub_copies_no_expired_result() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.retained_rounds = 1;
+    let node = cluster.start_node().await;
+    finish_rounds(&cluster, &node, 2).await;
+    wait_for_deletion(&cluster, "results/1").await;
+    crash(node).await;
+    for directory in ["results/1", "results/9"] {
+        put_single_copies(&cluster, directory, 1).await;
+    }
+    let admin = connect_storage_admin(&cluster, &FaultInjector::new());
+    assert!((admin.repair_stores(RepairMode::Scrub).await.unwrap()).is_complete());
+    assert_eq!(cluster.count_blobs("results/9").await, 3);
+    assert_eq!(cluster.count_blobs("results/1").await, 1);
 }
 
 async fn put_single_copies(cluster: &Cluster, directory: &str, count: u8) {

@@ -99,6 +99,15 @@ impl BlobStore {
     /// Reads every copy of the blobs in and below `directory`, and rewrites those that are corrupt,
     /// unreadable or missing. Unlike [`repair`](Self::repair), this finds damage that no read has met.
     pub async fn scrub(&self, directory: &str) -> Result<RepairReport, BlobError> {
+        self.scrub_where(directory, |_| true).await
+    }
+
+    /// Like [`scrub`](Self::scrub), for the blobs whose name satisfies `is_needed`.
+    pub async fn scrub_where(
+        &self,
+        directory: &str,
+        is_needed: impl Fn(&BlobName) -> bool,
+    ) -> Result<RepairReport, BlobError> {
         let mut report = RepairReport::default();
         let listings = self
             .list_replicas(parse_list_directory(directory)?, &mut report)
@@ -109,7 +118,7 @@ impl BlobStore {
             .map(|(replica, _)| replica.clone())
             .collect();
         let names: BTreeSet<_> = listings.into_iter().flat_map(|(_, names)| names).collect();
-        for name in names {
+        for name in names.into_iter().filter(is_needed) {
             let mut reads =
                 FanOut::start_all(replicas.clone(), |replica| replica.get(name.clone()));
             reads.wait_for_all().await;
