@@ -8,6 +8,6 @@
 
 **Fix.** The command leaves them out only in its own process. It records the removal after the copy, the adoption, and a write to each store of the new archive.
 
-**What remains.** After a take-over that succeeds, the added stores cannot return with their files.
+**Cost.** A take-over that succeeds removes the added stores for good, as `remove-store` does.
 
 **Test.** `reproductions/recovery/failed-take-over-removes-live-store.py`, which failed before.

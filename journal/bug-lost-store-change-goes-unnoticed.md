@@ -12,7 +12,7 @@ The task became ready without the store that held a published round, which answe
 
 **Cost.** After the loss of the ledger and of a removal, every store that no backup names must answer during `restore`. Each of the two commands waits up to 2 s for a silent replica.
 
-**Not covered.** Both commands still work while no replica answers. If both are repeated then, the loss goes unnoticed. Closing that takes the added ids in the mark, which is a new format.
+**Not covered at first.** Both commands still worked [while no replica answered](bug-repeated-removal-hides-lost-store.md).
 
 **A new bug.** A model-run test found that the probe of `add-store` in a recovered drill moved the live replicas into its epoch. It now moves no replica whose mark names another ledger. That change has no test of its own.
 

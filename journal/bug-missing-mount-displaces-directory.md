@@ -17,6 +17,9 @@ again, so a mount that returns, or goes missing twice, is recorded too. A round 
 One new ledger record, which earlier builds ignore, and one more listing in each check of a store that has ever been replaced.
 
 **Tests.** `a_round_is_not_aborted_while_its_checkpoints_are_on_unmounted_disks` in the aggregator's `tests/store_faults.rs`, and `store_binding::a_missing_mount_is_refused_until_it_is_taken_over`. Each fails without its part of the fix.
+`a_ledger_without_a_token_gives_none_to_a_missing_mount` covers the first token.
+
+A take-over does give an unmounted directory a new token, since it looks like an emptied one. In a run on real processes, the closed round then waited, and a second take-over with the mounts published it and served the earlier result.
 
 **Rejected.** Keeping the previous token, so that the intact directory wins it back: the receipts that were signed meanwhile are then in the other directory, and neither can finalize the round.
 A marker in the new store alone: the mount point keeps it, so the second missing mount goes unnoticed.

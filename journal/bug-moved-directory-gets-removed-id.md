@@ -1,11 +1,19 @@
-# A moved directory stops every aggregator (open)
+# A moved directory stopped every aggregator
 
 **Found by.** A model-run test of the fixes to stores and backups, on real processes.
 
-**How it shows.** With etcd and directories, store-0 was removed, and `stores` lists the current ones. After the first is renamed, no aggregator is ready, and `restore --take-over-stores` fails. Nothing is lost.
+**How it showed.** With etcd and directories, store-0 was removed, and `stores` listed the current ones. After the first was renamed, no aggregator was ready, and `restore --take-over-stores` failed.
 
-**Cause.** An unknown path gets its index as its id. That id is removed, so its binding is never read.
+**Cause.** An unknown path got its index as its id. That id was removed, so its binding was never read.
 
-**State.** No fix was attempted, for lack of time. The rule for URLs does not apply, since another node may reach the removed directory under an unknown path. Read such a directory's binding before it is dropped.
+**Fix.** An unknown entry counts as the removed store only if the others reach the ledger's count of stores. Otherwise it gets an unused id, and then the one in its binding.
 
-**Test.** `reproductions/recovery/moved-directory-gets-removed-id.py`, an expected failure.
+An empty store with an unused id was bound without an operator, so one wrong entry in a reordered list gave a node its own store. This fix would have widened that.
+Such a store is now refused if the ledger has all its stores without it.
+
+**Cost.** One more read of the ledger when a process connects.
+
+**Rejected.** Reading the binding of each removed entry: every command would wait for a retired host, and a late mount would still be dropped.
+Never giving a directory a removed id: a node may reach the removed one, since emptied, under a path that the ledger lacks.
+
+**Tests.** `reproductions/recovery/moved-directory-gets-removed-id.py`, which failed before, and `an_empty_store_in_a_reordered_list_replaces_no_recorded_one` in the aggregator's `tests/store_faults.rs`.

@@ -11,6 +11,7 @@ A take-over that lists only new stores, all of which answer, removes the added o
 
 Two plans were dropped. Never taking a removed id would break the configs of earlier releases, which recorded no location. Giving the new stores new ids would leave a node with the old list ready.
 
-**What remains.** If a release before 0.4.0 removed a store, one new entry at its index, beside known ones, still counts as that store.
+**What remains.** Beside known entries that [reach the ledger's count](bug-moved-directory-gets-removed-id.md), an additional directory at a removed index still counts as the removed store. So does a URL, if a release before 0.4.0 removed that store.
+Nothing distinguishes it from the removed store, emptied and under a path that the ledger lacks. `reproductions/recovery/take-over-ignores-additional-directory.py` is the expected failure.
 
 **Test.** `reproductions/recovery/take-over-ignores-listed-store.py`, which fails with the programs of 650c5a4.

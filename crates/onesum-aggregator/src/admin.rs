@@ -87,11 +87,13 @@ impl Admin {
         first_id: StoreId,
         url: &Url,
     ) -> Result<StoreId, AggregatorError> {
-        let added = self.read_store_changes().await?.added;
+        let StoreChanges { added, removed, .. } = self.read_store_changes().await?;
         let ids = read_store_locations(&*self.ledger).await?;
         let is_free = |id: &StoreId| {
-            // A ledger that has lost its additions cannot show that `first_id` comes from a current file.
-            added.is_empty()
+            let is_directory =
+                (ids.iter()).any(|(name, other)| other == id && name.starts_with('/'));
+            // A ledger that has lost its changes cannot show that no `add-store` created this store.
+            (added.is_empty() && removed.is_empty() && !is_directory)
                 || added.contains_key(id)
                 || ids.get(url.as_str().trim_end_matches('/')) == Some(id)
                 || !ids.values().any(|other| other == id)

@@ -117,6 +117,10 @@ pub enum AggregatorError {
     #[error("the removal of {0} is unfinished; run `onesum remove-store {0}` first")]
     RemovalUnfinished(StoreId),
     #[error(
+        "fewer than two enclave replicas answer, so none can show whether the ledger has lost a change of the stores; start them, and repeat `onesum remove-store`"
+    )]
+    LedgerUnchecked,
+    #[error(
         "{failed} takes no write ({reason}), and the removal of {removed} needs it for the archive; start or replace it first"
     )]
     ArchiveIncomplete {

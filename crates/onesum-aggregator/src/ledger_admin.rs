@@ -111,6 +111,21 @@ impl LedgerAdmin {
         self.check_states(states).await
     }
 
+    /// Like [`Self::check_ledger`], and also fails if no holder of the latest mark may have answered.
+    pub(crate) async fn require_current_ledger(&self) -> Result<()> {
+        /// The timeout of one probe is short for a busy replica.
+        const PROBE_COUNT: usize = 5;
+        for _ in 0..PROBE_COUNT {
+            let states = self.quorum.to_observer().probe_replicas().await;
+            let unreachable =
+                (states.iter()).filter(|state| matches!(state, Err(ReplicaError::Link(_))));
+            if unreachable.count() < QUORUM_SIZE {
+                return self.check_states(states).await;
+            }
+        }
+        Err(AggregatorError::LedgerUnchecked)
+    }
+
     async fn check_states(&self, states: Vec<Result<ReplicaState, ReplicaError>>) -> Result<()> {
         if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
             return Err(LedgerMismatch::LostEpoch.into());

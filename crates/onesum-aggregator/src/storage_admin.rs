@@ -152,7 +152,7 @@ impl StorageAdmin {
         lost_results: LostResults,
     ) -> Result<RepairReport> {
         // A change of a ledger that has lost one would hide that loss.
-        self.ledger_admin.check_ledger().await?;
+        self.ledger_admin.require_current_ledger().await?;
         self.binder.restrict_stores().await?;
         let stores = self.blobs.stores();
         let start_draining = |changes: &mut StoreChanges| {

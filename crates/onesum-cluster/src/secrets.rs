@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 
 use crate::{ClusterError, files, layout};
 
-/// Lists the secrets of the deployment whose node directory is the working directory.
-pub(crate) fn list_host_secrets() -> Result<Vec<PathBuf>, ClusterError> {
+/// Lists the secrets of the deployment whose node directory is the working directory. It does not
+/// enter `hung_directories`.
+pub(crate) fn list_host_secrets(
+    hung_directories: &[PathBuf],
+) -> Result<Vec<PathBuf>, ClusterError> {
     let parent = Path::new("..");
     let host_directory =
         fs::canonicalize(parent).map_err(files::map_io_error("resolve", parent))?;
@@ -27,7 +30,15 @@ pub(crate) fn list_host_secrets() -> Result<Vec<PathBuf>, ClusterError> {
     .into_iter()
     .chain(layout::OWNER_KEY_FILES)
     .map(|name| authority_directory.join(name));
-    Ok(list_platform_secrets(&host_directory)
+    // Resolving the links in such a path would hang too.
+    let is_hung = |entry: &Path| {
+        (hung_directories.iter()).any(|path| match path.strip_prefix(parent) {
+            Ok(relative_path) => host_directory.join(relative_path).starts_with(entry),
+            Err(_) => path.starts_with(entry),
+        })
+    };
+    let node_directories = list_entries(&host_directory).filter(|entry| !is_hung(entry));
+    Ok(list_platform_secrets(node_directories)
         .chain(list_original_secrets(deployment_directory))
         .chain(authority_keys.filter(|path| path.exists()))
         .collect())
@@ -38,11 +49,13 @@ pub(crate) fn list_original_secrets(
     deployment_directory: &Path,
 ) -> impl Iterator<Item = PathBuf> + use<> {
     list_entries(&deployment_directory.join(layout::HOSTS_DIRECTORY))
-        .flat_map(|host_directory| list_platform_secrets(&host_directory))
+        .flat_map(|host_directory| list_platform_secrets(list_entries(&host_directory)))
 }
 
-fn list_platform_secrets(host_directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    list_entries(host_directory)
+fn list_platform_secrets(
+    node_directories: impl Iterator<Item = PathBuf>,
+) -> impl Iterator<Item = PathBuf> {
+    node_directories
         .map(|node_directory| node_directory.join(layout::PLATFORM_SECRET_FILE))
         .filter(|path| path.exists())
 }

@@ -12,9 +12,9 @@ pub mod testing;
 
 pub use blob::{
     Backend, BackendConfig, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError,
-    BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, Holders, Listing,
-    MAX_BLOB_SIZE, RepairReport, S3Config, StoreAccess, StoreChanges, StoreConfig, StoreHandle,
-    StoreId, StoreServer, StoreSet, WrittenCheckpoint, run_store,
+    BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, DiskMarker, Holders,
+    Listing, MAX_BLOB_SIZE, RepairReport, S3Config, StoreAccess, StoreChanges, StoreConfig,
+    StoreHandle, StoreId, StoreServer, StoreSet, WrittenCheckpoint, run_store,
 };
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,

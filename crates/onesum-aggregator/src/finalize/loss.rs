@@ -41,21 +41,28 @@ impl CheckpointLoss {
         log: &RoundLog,
         is_abort_requested: bool,
     ) -> bool {
-        let (round, mut is_absent) = (log.round(), false);
+        let round = log.round();
         if measure_time(&self.unreadable_since, round) >= READ_FAILURE_TIMEOUT && is_abort_requested
         {
             return true;
         }
-        for checkpoint in log.list_checkpoints() {
-            let location = locate_checkpoint(round, checkpoint);
-            is_absent =
-                is_absent || matches!(store.get(&location).await, Err(BlobError::NotFound(_)));
-        }
+        let is_absent = has_absent_checkpoint(store, log).await;
         if !is_absent {
             self.absent_since.lock().take();
         }
         is_absent && (is_abort_requested || measure_time(&self.absent_since, round) >= self.timeout)
     }
+}
+
+/// Whether every store answers that it has no intact copy of a checkpoint of `log`.
+pub(super) async fn has_absent_checkpoint(store: &CheckpointStore, log: &RoundLog) -> bool {
+    for checkpoint in log.list_checkpoints() {
+        let location = locate_checkpoint(log.round(), checkpoint);
+        if matches!(store.get(&location).await, Err(BlobError::NotFound(_))) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns the time since `start`, which it first sets unless it is that of `round`.

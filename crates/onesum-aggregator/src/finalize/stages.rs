@@ -29,7 +29,7 @@ use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, timeout};
 
 use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
-use super::loss::CheckpointLoss;
+use super::loss::{CheckpointLoss, has_absent_checkpoint};
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::commit::{Coverage, Watermarks};
@@ -160,8 +160,13 @@ impl OutcomeBuilder {
             ledger: Arc::clone(&self.ledger),
             stores: store.stores().clone(),
         };
-        // Only the operator knows whether a store's earlier disk can be mounted again.
-        Ok(is_absent && (is_requested || binder.has_kept_disks(head, log.round()).await?))
+        // Only the operator knows whether a store's earlier disk can be mounted again. A mount may
+        // have returned since the reads above, so only those between two inspections count.
+        Ok(is_absent
+            && (is_requested
+                || (binder.has_kept_disks(head, log.round()).await?
+                    && has_absent_checkpoint(store, log).await
+                    && binder.has_kept_disks(head, log.round()).await?)))
     }
 
     /// Stores the final watermark of `log` at a quorum, after which no other member can get a

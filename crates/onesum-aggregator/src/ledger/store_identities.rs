@@ -8,6 +8,7 @@ use onesum_storage::{Ledger, StoreId, StoreSet, Transaction};
 
 use super::head::require_unchanged;
 use super::keys;
+use super::stores::StoreCount;
 use super::versioned::Versioned;
 use crate::error::Result;
 
@@ -70,6 +71,13 @@ pub(crate) struct DiskChange {
     pub round: RoundNumber,
 }
 
+impl DiskChange {
+    /// Computes the digest in the name of the store's copy of this record.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        blake3::hash(&self.to_bytes()).into()
+    }
+}
+
 impl Document for DiskChange {
     const NAME: &'static str = "disk change record";
     const MAGIC: [u8; 4] = *b"1SSD";
@@ -122,9 +130,17 @@ impl<T: PerStore> StoredRecord<T> {
 }
 
 /// Gives each recorded location its id in `stores`, so that the order of a node's list does not matter.
+/// It also passes on the recorded count, by which `stores` identifies the other entries.
 pub(crate) async fn assign_recorded_ids(ledger: &dyn Ledger, stores: &StoreSet) -> Result<()> {
     for (location, id) in read_store_locations(ledger).await? {
         stores.assign_id(&location, id);
+    }
+    if let Some(record) = ledger.get(keys::STORE_COUNT).await? {
+        stores.set_initial_count(
+            Versioned::<StoreCount>::decode(&record)?
+                .value
+                .initial_count,
+        );
     }
     Ok(())
 }

@@ -8,11 +8,13 @@ use onesum_fs::FileIdentity;
 use onesum_protocol::{Document, Task};
 use onesum_runtime::run_blocking;
 use onesum_storage::{
-    BlobName, CommitStatus, Ledger, LedgerId, StoreAccess, StoreHandle, StoreId, StoreSet,
+    BlobName, CommitStatus, DiskMarker, Ledger, LedgerId, StoreAccess, StoreHandle, StoreId,
+    StoreSet,
 };
 use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
+use super::disks::DISK_CHANGE_DIRECTORY;
 use crate::error::{Result, StoreMismatch};
 use crate::ledger::{
     StoreIdentity, StoredDiskChange, StoredIdentity, StoredToken, read_store_locations,
@@ -26,6 +28,9 @@ const ALIAS_DIRECTORY: &str = "aliases";
 
 /// An added store that does not answer within this time counts as moved.
 const ALIAS_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A directory whose path is not resolved within this time gets its id only from its binding.
+const PATH_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct StoreBinder {
     pub task: Task,
@@ -46,6 +51,8 @@ pub(super) struct Inspection {
     pub may_belong_to_drill: bool,
     /// Whether the store has no binding, although the ledger has recorded one.
     has_lost_binding: bool,
+    /// Whether the store is new, and listed instead of a recorded one.
+    is_replacement: bool,
     /// See [`StoreBinder::find_missing_token`].
     pub missing_token: Option<StoredToken>,
     pub disk: DiskInspection,
@@ -63,6 +70,9 @@ pub(super) struct DiskInspection {
 impl Inspection {
     pub fn check_match(&self) -> Result<(), StoreMismatch> {
         (self.expected).check_store(&self.stored, &self.location, self.identity.value())?;
+        if self.is_replacement {
+            return Err(StoreMismatch::OtherStore);
+        }
         // An etcd cluster on an isolated network can have the live one's id and records, and reach its
         // bucket. Only the epoch tells such a drill from the live task.
         let is_etcd = matches!(self.expected.owner.ledger_id, LedgerId::Etcd { .. });
@@ -93,6 +103,15 @@ impl Inspection {
             }
             Err(reason) => StoreAccess::Denied(reason.to_string()),
         }
+    }
+
+    /// Returns the blob whose absence is a change of the store's disk. A bucket has no mount.
+    pub fn select_disk_marker(&self) -> Option<DiskMarker> {
+        let (directory, digest) = match self.disk.last_change.value() {
+            Some(change) => (DISK_CHANGE_DIRECTORY, Some(change.compute_digest())),
+            None => self.identity.value().map(|_| (BINDING_DIRECTORY, None))?,
+        };
+        (!self.is_bucket).then_some(DiskMarker { directory, digest })
     }
 
     /// Returns the id that the store has in this task, if it is bound.
@@ -178,6 +197,9 @@ impl StoreBinder {
         Ok(Inspection {
             may_belong_to_drill,
             has_lost_binding,
+            is_replacement: stored.is_empty()
+                && identity.value().is_none()
+                && self.would_replace_store(store.id()).await?,
             missing_token: self.find_missing_token(store).await?,
             disk: self.inspect_disk(store, has_lost_binding).await?,
             names,
@@ -282,8 +304,8 @@ impl StoreBinder {
     }
 }
 
-/// Gives each directory beside a SQLite ledger the id of its recorded location. A directory whose
-/// index is that of a removed store is never inspected, so its binding could not.
+/// Gives each directory beside a SQLite ledger the id of its recorded location, which an emptied one
+/// keeps too.
 pub(crate) async fn assign_directory_ids(ledger: &dyn Ledger, stores: &StoreSet) -> Result<()> {
     let Some(ledger_path) = ledger.get_path() else {
         return Ok(());
@@ -291,8 +313,10 @@ pub(crate) async fn assign_directory_ids(ledger: &dyn Ledger, stores: &StoreSet)
     let ids = read_store_locations(ledger).await?;
     for (name, path) in stores.list_configured_directories() {
         let paths = [ledger_path.to_owned(), path];
-        let (location, _) = run_blocking(move || describe_relative_location(paths)).await;
-        if let Some(&id) = ids.get(&location) {
+        let resolution = run_blocking(move || describe_relative_location(paths));
+        if let Ok((location, _)) = timeout(PATH_RESOLUTION_TIMEOUT, resolution).await
+            && let Some(&id) = ids.get(&location)
+        {
             stores.assign_id(&name, id);
         }
     }

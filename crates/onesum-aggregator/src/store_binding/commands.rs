@@ -23,6 +23,9 @@ impl StoreBinder {
     /// Gives each store the access that a node would have, and none if its binding is unreadable.
     pub async fn restrict_stores(&self) -> Result<()> {
         for (store, inspection) in self.inspect_stores().await? {
+            // `onesum repair` must fill a replaced disk while no aggregator runs.
+            let unchanged = inspection.as_ref().ok().filter(|one| !one.disk.is_changed);
+            store.set_disk_marker(unchanged.and_then(Inspection::select_disk_marker));
             store.set_access(match inspection {
                 Ok(inspection) => inspection.select_access(),
                 Err(error) => StoreAccess::Denied(error.to_string()),

@@ -23,7 +23,7 @@ impl StoreBinder {
         let (names, is_changed) = match last_change.value() {
             Some(change) => {
                 let names = store.list(DISK_CHANGE_DIRECTORY).await?;
-                let digest = blake3::hash(&change.to_bytes());
+                let digest = change.compute_digest();
                 let is_listed = names.iter().any(|name| digest == name.digest);
                 (Some(names), !is_listed)
             }

@@ -151,6 +151,7 @@ impl StoreMonitor {
                 return Ok(NextStep::Recheck);
             }
         };
+        store.set_disk_marker(inspection.select_disk_marker());
         store.set_access(StoreAccess::Full);
         let is_recorded =
             inspection.is_recorded() && new_count.is_none() && inspection.missing_token.is_none();

@@ -1,17 +1,12 @@
 //! Promises that the README's known issues break. Each test panics at its promise's assertion.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use onesum_crypto::ClippedUpdate;
 use onesum_crypto::testing::{Part, prepare_altered_upload};
 use onesum_protocol::testing::sign_custom_upload;
-use onesum_protocol::{AbortReason, Round, api};
+use onesum_protocol::{Round, api};
 use onesum_quorum::testing::TestReplicas;
-use onesum_storage::Backend;
-use onesum_storage::testing::{Call, CallKind, Fault, MemoryBackend};
 use onesum_testing::wait_for_value;
-use tokio::time::timeout;
 
 use super::harness::{Cluster, Phone, TestNode, crash};
 use crate::LostRevocations;
@@ -37,42 +32,6 @@ async fn a_drill_on_the_live_replicas_is_refused_while_every_aggregator_is_down(
     );
     let result = admin.adopt_ledger(duration, LostRevocations::Refuse).await;
     assert!(result.is_err(), "known issue: a drill adopts its ledger");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a round on unmounted disks is aborted")]
-async fn a_round_is_not_aborted_after_mounts_were_missing_between_two_checks() {
-    let mut cluster = Cluster::new(2);
-    let node = cluster.start_node().await;
-    wait_for_value(async || (cluster.count_blobs("binding").await == 3).then_some(())).await;
-    // No check of a binding succeeds while the checkpoints go to the empty mount points.
-    let is_check = |call: &Call| call.matches(CallKind::ListBlobs, "binding");
-    node.faults.inject_always(Fault::FailBefore, is_check);
-    cluster.fill_round(&node, 1).await;
-    let mut disk_blobs = Vec::new();
-    for store in &cluster.stores {
-        for name in store.list("").await.unwrap() {
-            let content = store.get(&name).await.ok();
-            disk_blobs.extend(content.map(|content| (store, name, content)));
-        }
-        store.clear();
-    }
-    cluster.fill_round(&node, 1_000).await;
-    crash(node).await;
-    cluster.stores.iter().for_each(MemoryBackend::clear);
-    for (store, name, content) in disk_blobs {
-        store.put(&name, content).await.unwrap();
-    }
-
-    cluster.close_round().await;
-    cluster.settings.round_duration = Duration::from_secs(2);
-    let node = cluster.start_node().await;
-    let abort = cluster.assert_aborted(&node, 1, AbortReason::StorageLost);
-    let is_aborted = timeout(Duration::from_secs(50), abort).await.is_ok();
-    assert!(
-        !is_aborted,
-        "known issue: a round on unmounted disks is aborted"
-    );
 }
 
 /// Replaces the update of `phone` by `first_value` and zeros, with an honest proof.

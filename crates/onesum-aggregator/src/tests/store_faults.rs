@@ -1,5 +1,6 @@
 //! Blob stores and spill files that fail, hang, fill up, or lose or corrupt a copy.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,8 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
-use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
-use onesum_storage::{Backend, BlobName, BlobStore, Ledger, StoreId, StoreSet, Transaction};
+use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::{
+    Backend, BackendConfig, BlobName, BlobStore, Ledger, StoreId, StoreSet, Transaction,
+};
 use onesum_testing::wait_for_value;
 use tokio::time::Instant;
 
@@ -216,7 +219,7 @@ async fn take_blobs(store: &MemoryBackend, directory: &str) -> Vec<(BlobName, By
     blobs
 }
 
-/// Exchanges the content of each store with its entry in `disks`. No node may be running.
+/// Exchanges the content of each store with its entry in `disks`. No node may be deleting a blob.
 async fn swap_disks(cluster: &Cluster, disks: &mut [Vec<(BlobName, Bytes)>; 3]) {
     for (store, disk) in cluster.stores.iter().zip(disks) {
         for (name, content) in std::mem::replace(disk, take_blobs(store, "").await) {
@@ -291,6 +294,86 @@ async fn a_round_is_not_aborted_while_its_checkpoints_are_on_unmounted_disks() {
     }
 }
 
+/// Returns how often `step` has failed on `node`.
+async fn count_step_failures(node: &TestNode, step: &str) -> u64 {
+    let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
+    let label = format!("step=\"{step}\"}} ");
+    (text.lines().find_map(|line| line.split_once(&label)))
+        .map_or(0, |(_, count)| count.parse().unwrap())
+}
+
+/// Each inspection of a store begins with this call.
+fn is_identity_read(call: &Call) -> bool {
+    call.matches(CallKind::Get, keys::STORE_IDENTITY_PREFIX)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_checkpoint_counts_on_a_disk_that_the_ledger_has_not_recorded() {
+    for has_bound_mount_points in [false, true] {
+        let (cluster, mut disks) = (Cluster::new(2), Default::default());
+        for _ in 0..=usize::from(has_bound_mount_points) {
+            swap_disks(&cluster, &mut disks).await;
+            let node = cluster.start_node().await;
+            wait_for_value(async || (cluster.count_blobs("binding").await == 3).then_some(()))
+                .await;
+            crash(node).await;
+        }
+        let node = cluster.start_node().await;
+        let phones = cluster.fill_round(&node, 1_000).await;
+        crash(node).await;
+
+        // The mounts disappear during a write, and no inspection notices that.
+        let node = cluster.start_node().await;
+        let late_phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+        node.faults
+            .inject_always(Fault::FailBefore, is_identity_read);
+        let writes = node.faults.inject_always(Fault::BlockBefore, |call| {
+            call.matches(CallKind::PutBlob, "checkpoints/")
+        });
+        let upload = node.spawn_upload(&late_phones[0]);
+        writes.wait_until_triggered().await;
+        swap_disks(&cluster, &mut disks).await;
+        writes.release().await;
+        wait_for_value(async || {
+            let has_failed = count_step_failures(&node, "checkpoint").await > 0;
+            (has_failed || upload.is_finished()).then_some(())
+        })
+        .await;
+        crash(node).await;
+
+        swap_disks(&cluster, &mut disks).await;
+        cluster.close_round().await;
+        // Without this request, an absent checkpoint would abort the round only after its duration.
+        (cluster.connect_admin().abort_round(RoundNumber(1)).await).unwrap();
+        (cluster.assert_published(&cluster.start_node().await, &phones)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_is_not_aborted_if_the_mounts_return_after_a_read_of_its_checkpoint() {
+    let (mut cluster, mut disks) = (Cluster::new(2), Default::default());
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+
+    cluster.settings.round_duration = Duration::from_secs(1);
+    let node = cluster.start_node().await;
+    // The monitor inspects a store again only after a listing that succeeds.
+    let listings = node.faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::ListBlobs, "binding")
+    });
+    swap_disks(&cluster, &mut disks).await;
+    let inspections = node
+        .faults
+        .inject_always(Fault::BlockBefore, is_identity_read);
+    cluster.close_round().await;
+    inspections.wait_until_triggered().await;
+    swap_disks(&cluster, &mut disks).await;
+    listings.release().await;
+    inspections.release().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
 /// Spawns a node on `stores`, whose last one has `faults`.
 async fn spawn_on_stores(
     cluster: &Cluster,
@@ -315,6 +398,58 @@ async fn a_node_with_fewer_or_more_stores_or_a_smaller_archive_stays_unready() {
         wait_for_reason(&node, "the number of stores").await;
     }
     assert_eq!(stores[3].list("").await.unwrap(), []);
+}
+
+async fn wait_for_identities(cluster: &Cluster) {
+    wait_for_value(async || {
+        let records = cluster.ledger.scan(keys::STORE_IDENTITY_PREFIX, "").await;
+        (records.unwrap().len() == cluster.stores.len()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_store_in_a_reordered_list_replaces_no_recorded_one() {
+    let cluster = Cluster::new(2);
+    let _node = cluster.start_node().await;
+    wait_for_identities(&cluster).await;
+    let [_, second, third] = cluster.stores.clone();
+    let stores = [second, MemoryBackend::new("new"), third];
+    let node = spawn_on_stores(&cluster, &stores, 3, &FaultInjector::new()).await;
+    wait_for_value(async || node.get("/readyz").await.ok()).await;
+    let failure_count = count_step_failures(&node, "check stores").await;
+    wait_for_value(async || {
+        assert_eq!(stores[1].list("").await.unwrap(), []);
+        (count_step_failures(&node, "check stores").await > failure_count).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_without_a_token_gives_none_to_a_missing_mount() {
+    let (cluster, parent) = (Cluster::new(2), tempfile::tempdir().unwrap());
+    let [path, disk, mount_point] = ["store", "disk", "empty"].map(|name| parent.path().join(name));
+    let spawn_node = async |target: &Path| {
+        std::fs::create_dir(target).unwrap();
+        let link = parent.path().join("link");
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        std::fs::rename(link, &path).unwrap();
+        let blobs = BlobStore::open(&[BackendConfig::Directory { path: path.clone() }], None);
+        (cluster.spawn_node_with(|dependencies| dependencies.blobs = blobs.unwrap())).await
+    };
+    let node = spawn_node(&disk).await;
+    wait_for_value(async || node.get("/readyz").await.ok()).await;
+    crash(node).await;
+    // The first build of 0.4.0 bound a directory without a token.
+    let key = format!("{}0", keys::DIRECTORY_PREFIX);
+    let _unconditional = (cluster.ledger.commit(Transaction::new().delete(&key)).await).unwrap();
+
+    wait_for_reason(
+        &spawn_node(&mount_point).await,
+        "does not name the directory",
+    )
+    .await;
+    assert!(cluster.ledger.get(&key).await.unwrap().is_none());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -352,14 +487,7 @@ async fn a_store_that_takes_only_the_test_write_counts_as_failing() {
     for _ in 0..2 {
         cluster.close_round().await;
         failure_count = wait_for_value(async || {
-            let text = String::from_utf8(node.get("/metrics").await.unwrap().into()).unwrap();
-            let (_, count) = text
-                .lines()
-                .find_map(|line| line.split_once("step=\"store\"} "))?;
-            count
-                .parse::<u64>()
-                .ok()
-                .filter(|&count| count > failure_count)
+            Some(count_step_failures(&node, "store").await).filter(|&count| count > failure_count)
         })
         .await;
     }

@@ -5,6 +5,7 @@
 //! filter denies what Landlock covers only in recent kernels, or not at all.
 
 mod file_rules;
+mod hung_directories;
 mod policy;
 mod syscall_filter;
 
@@ -49,7 +50,20 @@ impl WritableDirectories {
             identity: FileIdentity::from_path(path).ok(),
             mount: read_mount(path).ok(),
         };
-        Self(policy.writable_directories.iter().map(identify).collect())
+        let hung = policy
+            .hung_directories
+            .iter()
+            .map(|path| WritableDirectory {
+                path: path.clone(),
+                identity: None,
+                mount: None,
+            });
+        Self((policy.writable_directories.iter().map(identify).chain(hung)).collect())
+    }
+
+    /// Returns each directory by itself, so that the check of one that hangs delays no other.
+    pub fn split_directories(self) -> impl Iterator<Item = Self> {
+        self.0.into_iter().map(|directory| Self(vec![directory]))
     }
 
     /// Returns a path that now names a directory which the node may not open. A rule belongs to an
@@ -83,7 +97,7 @@ impl WritableDirectory {
 /// Fails if the thread can then still read a platform secret or a key of the authority. The
 /// restrictions are in force after that error too.
 pub fn confine_node(policy: &AccessPolicy) -> Result<Confinement, ClusterError> {
-    let secret_paths = secrets::list_host_secrets()?;
+    let secret_paths = secrets::list_host_secrets(&policy.hung_directories)?;
     for directory in &policy.writable_directories {
         // A rule needs an existing directory, and a confined node cannot synchronize its ancestors.
         let result = files::create_private_directory(directory).and_then(|()| {
@@ -95,8 +109,7 @@ pub fn confine_node(policy: &AccessPolicy) -> Result<Confinement, ClusterError> 
             tracing::warn!("{error}");
         }
     }
-    let confinement = file_rules::apply_file_rules(policy).map_err(ClusterError::Landlock)?;
-    syscall_filter::apply_syscall_filter().map_err(ClusterError::Seccomp)?;
+    let confinement = restrict_thread(policy)?;
 
     // Opening each secret takes every cause into account: kernel, user, modes, links and mounts.
     let readable_secret = secret_paths
@@ -107,4 +120,10 @@ pub fn confine_node(policy: &AccessPolicy) -> Result<Confinement, ClusterError> 
         (Some(path), Confinement::Enforced) => Err(ClusterError::SecretInReadableDirectory(path)),
         (Some(path), Confinement::Unsupported) => Err(ClusterError::SecretWithoutLandlock(path)),
     }
+}
+
+fn restrict_thread(policy: &AccessPolicy) -> Result<Confinement, ClusterError> {
+    let confinement = file_rules::apply_file_rules(policy).map_err(ClusterError::Landlock)?;
+    syscall_filter::apply_syscall_filter().map_err(ClusterError::Seccomp)?;
+    Ok(confinement)
 }

@@ -15,6 +15,10 @@ use crate::node_files::get_host_path;
 pub struct AccessPolicy {
     pub(super) readable_paths: Vec<PathBuf>,
     pub(super) writable_directories: Vec<PathBuf>,
+    /// The writable directories of stores, without which the node can start.
+    pub(super) optional_directories: Vec<PathBuf>,
+    /// Those that [`Self::exclude_hung_directories`] has taken out of `writable_directories`.
+    pub(super) hung_directories: Vec<PathBuf>,
     /// The program that the process may replace itself with.
     pub(super) program: Option<PathBuf>,
     pub(super) resolves_names: bool,
@@ -43,7 +47,10 @@ impl AccessPolicy {
         }
         for store in &config.stores {
             match store {
-                BackendConfig::Directory { path } => policy.allow_directory(path),
+                BackendConfig::Directory { path } => {
+                    policy.allow_directory(path);
+                    policy.optional_directories.push(path.clone());
+                }
                 BackendConfig::Store { url } => policy.allow_peers([url]),
                 BackendConfig::S3(bucket) => {
                     let paths = &mut policy.readable_paths;
@@ -69,6 +76,7 @@ impl AccessPolicy {
             writable_directories: vec![layout::DATA_DIRECTORY.into()],
             program: Some(program.to_owned()),
             resolves_names: true,
+            ..Self::default()
         }
     }
 

@@ -79,7 +79,7 @@ impl CheckpointStore {
         targets.sort_by_cached_key(|replica| replica.is_degraded());
         let (copy_count, hedge_delay) = (COPY_COUNT.min(targets.len()), self.0.hedge_delay());
         let mut writes = FanOut::start(targets, copy_count, hedge_delay.get_delay(), |replica| {
-            replica.put(name.clone(), content.clone())
+            replica.put_on_marked_disk(name.clone(), content.clone())
         });
         if let [sole_store] = members.archive() {
             writes.wait_for_prompt_successes(copy_count).await;
@@ -176,7 +176,7 @@ impl CheckpointStore {
         let content = self.get(location).await?;
         targets.sort_by_cached_key(|replica| replica.is_degraded());
         let mut writes = FanOut::start(targets, missing_count, hedge_delay, |replica| {
-            replica.put(name.clone(), content.clone())
+            replica.put_on_marked_disk(name.clone(), content.clone())
         });
         writes.wait_for_successes(missing_count).await?;
         Ok(missing_count)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::name::name_content;
-use super::replica::{Replica, StoreAccess};
+use super::replica::{DiskMarker, Replica, StoreAccess};
 use super::{BackendError, BlobError, BlobName, StoreId};
 
 /// One store of a [`StoreSet`](super::StoreSet). Its calls ignore the store's [`StoreAccess`].
@@ -51,6 +51,11 @@ impl StoreHandle {
     /// Sets the access of all other callers.
     pub fn set_access(&self, access: StoreAccess) {
         self.member.access.send_replace(Some(access));
+    }
+
+    /// Sets the blob without which the store takes no checkpoint.
+    pub fn set_disk_marker(&self, marker: Option<DiskMarker>) {
+        *self.member.disk_marker.lock() = marker;
     }
 
     /// Returns the sorted names in `directory`, which should hold few blobs.

@@ -21,7 +21,7 @@ pub use error::{BackendError, BackendFailure, BlobError};
 pub use handle::StoreHandle;
 pub use name::BlobName;
 pub use repair::RepairReport;
-pub use replica::StoreAccess;
+pub use replica::{DiskMarker, StoreAccess};
 pub use server::{StoreConfig, StoreServer, run_store};
 pub use store::{BlobStore, Listing};
 pub use store_set::{BackendHealth, StoreChanges, StoreId, StoreSet};

@@ -38,6 +38,15 @@ pub enum StoreAccess {
     Denied(String),
 }
 
+/// A blob that distinguishes a store's disk from the mount point below it.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskMarker {
+    /// The blob's directory, which should hold few others.
+    pub directory: &'static str,
+    /// The blob's digest, or `None` if any blob in `directory` suffices.
+    pub digest: Option<[u8; 32]>,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CallEffect {
     Read,
@@ -50,6 +59,7 @@ pub(super) struct Replica {
     pub backend: Arc<dyn Backend>,
     /// Calls wait while this is `None`.
     pub access: watch::Sender<Option<StoreAccess>>,
+    pub disk_marker: Mutex<Option<DiskMarker>>,
     failing_until: Mutex<Instant>,
     slow_until: Mutex<Instant>,
     /// The latest failure of a write other than the health check's.
@@ -66,6 +76,7 @@ impl Replica {
             name: backend.get_name(),
             backend,
             access: watch::Sender::new(Some(StoreAccess::Full)),
+            disk_marker: Mutex::default(),
             failing_until: Mutex::new(Instant::now()),
             slow_until: Mutex::new(Instant::now()),
             write_error: Mutex::default(),
@@ -101,6 +112,36 @@ impl Replica {
             }
             result
         }
+    }
+
+    /// Like [`Self::put`], and fails unless the store has its [`DiskMarker`] before and after the write.
+    pub fn put_on_marked_disk(
+        self: Arc<Self>,
+        name: BlobName,
+        content: Bytes,
+    ) -> impl Future<Output = Result<(), BackendError>> + use<> {
+        let write = self.clone().put(name, content);
+        async move {
+            // The first check of a store sets its marker before its access.
+            self.check_access(CallEffect::Write).await?;
+            self.check_disk_marker().await?;
+            write.await?;
+            self.check_disk_marker().await
+        }
+    }
+
+    async fn check_disk_marker(&self) -> Result<(), BackendError> {
+        let Some(DiskMarker { directory, digest }) = *self.disk_marker.lock() else {
+            return Ok(());
+        };
+        let names = self.list_small_directory(directory).await?;
+        let is_marker = |name: &BlobName| digest.is_none_or(|digest| digest == name.digest);
+        (names.iter().any(is_marker).then_some(())).ok_or_else(|| {
+            BackendError::Failed(
+                "its disk has changed, which no aggregator has recorded yet; check its mount"
+                    .into(),
+            )
+        })
     }
 
     pub fn take_write_error(&self) -> Option<BackendError> {

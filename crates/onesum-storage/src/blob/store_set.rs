@@ -65,6 +65,11 @@ impl StoreChanges {
         self.draining == other.draining && self.removed == other.removed
     }
 
+    /// Returns `store_count`, less the added and plus the removed stores.
+    pub fn compute_initial_count(&self, store_count: usize) -> i64 {
+        (store_count + self.removed.len()) as i64 - self.added.len() as i64
+    }
+
     /// Adds the changes of `other`, an earlier or later state of the same record.
     pub fn merge(&mut self, other: &Self) {
         for (&id, url) in &other.added {
@@ -103,6 +108,8 @@ struct Shared {
     configured: Vec<Arc<dyn Backend>>,
     /// The ids from [`StoreSet::assign_id`], by path or URL.
     assigned_ids: Mutex<BTreeMap<String, StoreId>>,
+    /// The value from [`StoreSet::set_initial_count`].
+    initial_count: Mutex<Option<i64>>,
     requires_access_checks: AtomicBool,
     wrap_backend: Box<WrapBackend>,
     archive_count: usize,
@@ -188,6 +195,7 @@ impl StoreSet {
         Ok(Self(Arc::new(Shared {
             configured,
             assigned_ids: Mutex::default(),
+            initial_count: Mutex::default(),
             requires_access_checks: AtomicBool::new(false),
             wrap_backend,
             archive_count,
@@ -205,9 +213,21 @@ impl StoreSet {
         for (&id, url) in &changes.added {
             added.insert(id, (shared.open_url)(id, url)?);
         }
-        let mut backends = added.clone();
-        backends.extend(self.identify_configured_backends(&added, &changes.removed));
-        backends.retain(|id, _| !changes.removed.contains(id));
+        let select_backends = |may_take_removed_id| {
+            let mut backends = added.clone();
+            backends.extend(self.identify_configured_backends(
+                &added,
+                &changes.removed,
+                may_take_removed_id,
+            ));
+            backends.retain(|id, _| !changes.removed.contains(id));
+            backends
+        };
+        let mut backends = select_backends(true);
+        // With too few stores, an entry at a removed index is another store, whose binding has its id.
+        if Some(changes.compute_initial_count(backends.len())) < *shared.initial_count.lock() {
+            backends = select_backends(false);
+        }
         let replicas = backends.into_iter().map(|(id, backend)| {
             // A store that stays keeps its connections, its health and its access.
             let known = current.find_replica(id);
@@ -230,6 +250,7 @@ impl StoreSet {
         &self,
         added: &BTreeMap<StoreId, Arc<dyn Backend>>,
         removed: &BTreeSet<StoreId>,
+        may_take_removed_id: bool,
     ) -> BTreeMap<StoreId, Arc<dyn Backend>> {
         let mut known_ids: BTreeMap<_, _> =
             (added.iter().map(|(&id, one)| (one.get_name(), id))).collect();
@@ -245,10 +266,11 @@ impl StoreSet {
         for (known_id, index, backend) in candidates {
             // A directory's path differs between nodes, and a release before 0.4 removed a store without
             // recording its location.
-            let is_other_store = known_ids.iter().any(|(name, id)| {
-                (id.0 == index && (backend.get_path().is_none() || name.contains("://")))
-                    || (is_new_list && !added.contains_key(id))
-            });
+            let is_other_store = !may_take_removed_id
+                || known_ids.iter().any(|(name, id)| {
+                    (id.0 == index && (backend.get_path().is_none() || name.contains("://")))
+                        || (is_new_list && !added.contains_key(id))
+                });
             let index_id =
                 Some(StoreId(index)).filter(|id| !(removed.contains(id) && is_other_store));
             let unused_ids = ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId))
@@ -264,6 +286,12 @@ impl StoreSet {
     /// the next [`Self::apply_changes`] on. Returns `false` if `name` already had that assignment.
     pub fn assign_id(&self, name: &str, id: StoreId) -> bool {
         self.0.assigned_ids.lock().insert(name.to_owned(), id) != Some(id)
+    }
+
+    /// Sets the expected result of [`StoreChanges::compute_initial_count`], from the next
+    /// [`Self::apply_changes`] on.
+    pub fn set_initial_count(&self, initial_count: i64) {
+        *self.0.initial_count.lock() = Some(initial_count);
     }
 
     /// The configured size of the archive, to which a draining store adds one.

@@ -15,6 +15,7 @@ use onesum_launcher::LauncherConfig;
 use onesum_storage::StoreConfig;
 use onesum_transport::{ServerConfig, raise_open_file_limit};
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::{heap, runtime};
@@ -49,8 +50,10 @@ pub fn run_aggregator(arguments: ConfinedArguments) -> anyhow::Result<ExitCode> 
     let mut config: AggregatorConfig = arguments.node.load_config()?;
     fit_open_file_limit(&mut config.server);
     let host_share_bytes = measure_memory_share(Path::new(".."))?;
-    let directories = arguments.confine_process(&AccessPolicy::for_aggregator(&config))?;
     heap::configure_for_aggregator();
+    let mut policy = AccessPolicy::for_aggregator(&config);
+    policy.exclude_hung_directories()?;
+    let directories = arguments.confine_process(&policy)?;
     if let Some(thread_count) = config.thread_count {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get());
         builder.build_global().context("cannot start a thread")?;
@@ -132,10 +135,10 @@ impl ConfinedArguments {
 
 /// Runs `serving`, and fails once one of `directories` has been replaced.
 async fn watch_directories(
-    mut directories: WritableDirectories,
+    directories: WritableDirectories,
     serving: impl Future<Output = anyhow::Result<ExitCode>>,
 ) -> anyhow::Result<ExitCode> {
-    let watching = async {
+    let watch_directory = |mut directories: WritableDirectories| async move {
         loop {
             tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
             let check = move || (directories.find_replaced_directory(), directories);
@@ -149,9 +152,10 @@ async fn watch_directories(
             }
         }
     };
+    let mut watchers = JoinSet::from_iter(directories.split_directories().map(watch_directory));
     tokio::select! {
         result = serving => result,
-        result = watching => result,
+        Some(result) = watchers.join_next() => result?,
     }
 }
 

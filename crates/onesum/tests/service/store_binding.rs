@@ -295,6 +295,10 @@ async fn a_snapshot_does_not_return_the_task_to_a_removed_store() {
     service.run_operator_command("restore saved");
     service.start_nodes().await;
     assert_store_names(&service, ["store-1", "store-2", "store-3"]).await;
+
+    // Nothing would show that this ledger is a snapshot.
+    service.kill_nodes(&ENCLAVES[1..]);
+    service.expect_operator_failure("remove-store store-0", "fewer than two enclave replicas");
 }
 
 #[tokio::test(flavor = "multi_thread")]
