@@ -76,6 +76,7 @@ impl StorageAdmin {
         round_duration: Duration,
         retained_rounds: u64,
     ) -> Self {
+        dependencies.blobs.stores().skip_silent_stores();
         Self {
             binder: StoreBinder {
                 task: trust.task.clone(),
@@ -108,10 +109,12 @@ impl StorageAdmin {
         Some(stores.find(|store| store.id() == id)?.name().to_owned())
     }
 
-    /// Counts the stores of the archive, and all stores.
+    /// Counts the stores of the archive, and all stores. A draining one gets no copies, and does not count.
     pub fn count_stores(&self) -> (usize, usize) {
         let (ids, archive_length) = self.blobs.stores().list_ids();
-        (archive_length, ids.len())
+        let draining_id = self.blobs.stores().get_changes().draining;
+        let count_ids = |ids: &[StoreId]| ids.iter().filter(|&&id| Some(id) != draining_id).count();
+        (count_ids(&ids[..archive_length]), count_ids(&ids))
     }
 
     /// Copies each result and certificate to every store of the archive that lacks an intact copy, and

@@ -39,14 +39,22 @@ impl StoreBinder {
     }
 
     /// Records the count of stores. Fails if the ledger has another, unless `foreign_stores` replaces that.
-    async fn record_count(&self, foreign_stores: ForeignStores) -> Result<()> {
+    /// A replacement stops the running aggregators, so it fails with `store_error`, if there is one.
+    async fn record_count(
+        &self,
+        foreign_stores: ForeignStores,
+        mut store_error: Option<AggregatorError>,
+    ) -> Result<()> {
         while let Some(head) = Head::read(&*self.ledger, &self.task).await? {
             let changes = head.get_store_changes();
             self.stores.apply_changes(&changes)?;
             let count = match (self.check_count(&head).await?, foreign_stores) {
                 (Ok(Some(count)), _) => count,
                 (Ok(None), _) => break,
-                (Err(_), ForeignStores::TakeOver) => self.count_stores(&changes),
+                (Err(_), ForeignStores::TakeOver) => match store_error.take() {
+                    Some(error) => return Err(error),
+                    None => self.count_stores(&changes),
+                },
                 (Err(mismatch), _) => return Err(AggregatorError::StoreSetMismatch(mismatch)),
             };
             let change = head.put_store_count(Transaction::new(), count);
@@ -229,8 +237,9 @@ impl StoreBinder {
     pub async fn bind_stores(&self, foreign_stores: ForeignStores) -> Result<()> {
         let should_take_over = foreign_stores == ForeignStores::TakeOver;
         // The stores must have their ids before they are counted, and be counted before they are bound.
-        self.inspect_stores().await?;
-        self.record_count(foreign_stores).await?;
+        let inspections = self.inspect_stores().await?;
+        let first_error = inspections.into_iter().find_map(|(_, result)| result.err());
+        self.record_count(foreign_stores, first_error).await?;
         if should_take_over {
             self.take_over_directories().await?;
         }

@@ -35,6 +35,7 @@ mod revocation_model;
 mod staging;
 mod staging_memory;
 mod stale_view;
+mod store_commands;
 mod store_faults;
 mod validation;
 mod watermark_quorums;

@@ -11,6 +11,7 @@ mod name;
 mod repair;
 mod replica;
 mod server;
+mod silence;
 mod store;
 mod store_set;
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::hedge::MIN_HEDGE_DELAY;
 use super::name::{compute_digest, is_health_blob};
+use super::silence::SilenceTracker;
 use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE, StoreId};
 
 /// Bounds a call, before the allowance for its content.
@@ -65,6 +66,7 @@ pub(super) struct Replica {
     /// The latest failure of a write other than the health check's.
     write_error: Mutex<Option<BackendError>>,
     background_budget: Arc<Semaphore>,
+    pub silence: SilenceTracker,
     /// Each write in flight holds its blob's lock for reading.
     write_locks: Mutex<HashMap<BlobName, Weak<RwLock<()>>>>,
 }
@@ -81,6 +83,7 @@ impl Replica {
             slow_until: Mutex::new(Instant::now()),
             write_error: Mutex::default(),
             background_budget: Arc::new(Semaphore::new(BACKGROUND_BUDGET_MIB as usize)),
+            silence: SilenceTracker::default(),
             write_locks: Mutex::default(),
         }
     }
@@ -250,6 +253,9 @@ impl Replica {
     }
 
     async fn check_access(&self, effect: CallEffect) -> Result<(), BackendError> {
+        if effect == CallEffect::Read {
+            self.silence.check_read()?;
+        }
         let mut receiver = self.access.subscribe();
         let access = tokio::time::timeout(BASE_TIMEOUT, receiver.wait_for(Option::is_some)).await;
         match access.ok().and_then(|access| access.ok()?.clone()) {
@@ -272,9 +278,9 @@ impl Replica {
         let start_time = Instant::now();
         let result = tokio::time::timeout(timeout, call).await;
         let result = result.unwrap_or(Err(BackendError::Timeout(timeout)));
-        if let Err(error) = &result
-            && !error.is_absent_copy()
-        {
+        let failure = (result.as_ref().err()).filter(|error| !error.is_absent_copy());
+        self.silence.record_call(failure, start_time.elapsed());
+        if let Some(error) = failure {
             if !self.is_degraded() {
                 tracing::warn!(backend = self.name, %error, "blob backend failed");
             }

@@ -111,6 +111,7 @@ struct Shared {
     /// The value from [`StoreSet::set_initial_count`].
     initial_count: Mutex<Option<i64>>,
     requires_access_checks: AtomicBool,
+    skips_silent_stores: AtomicBool,
     wrap_backend: Box<WrapBackend>,
     archive_count: usize,
     open_url: Box<OpenUrl>,
@@ -197,6 +198,7 @@ impl StoreSet {
             assigned_ids: Mutex::default(),
             initial_count: Mutex::default(),
             requires_access_checks: AtomicBool::new(false),
+            skips_silent_stores: AtomicBool::new(false),
             wrap_backend,
             archive_count,
             open_url,
@@ -236,6 +238,8 @@ impl StoreSet {
                 if shared.requires_access_checks.load(Ordering::Relaxed) {
                     replica.access.send_replace(None);
                 }
+                let is_skipped = shared.skips_silent_stores.load(Ordering::Relaxed);
+                (replica.silence.is_enabled).store(is_skipped, Ordering::Relaxed);
                 Arc::new(replica)
             })
         });
@@ -351,6 +355,15 @@ impl StoreSet {
         (self.0.requires_access_checks).store(true, Ordering::Relaxed);
         for replica in &self.get_members().replicas {
             replica.access.send_replace(None);
+        }
+    }
+
+    /// Makes reads and listings fail at once, for a while, at each current and later store that has stopped
+    /// answering. It is for commands: a node must use a store as soon as that returns.
+    pub fn skip_silent_stores(&self) {
+        self.0.skips_silent_stores.store(true, Ordering::Relaxed);
+        for replica in &self.get_members().replicas {
+            replica.silence.is_enabled.store(true, Ordering::Relaxed);
         }
     }
 

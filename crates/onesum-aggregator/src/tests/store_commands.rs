@@ -1,0 +1,79 @@
+//! The operator's commands, while a store is silent, draining or unreachable.
+
+use std::sync::Arc;
+
+use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::{Backend, BlobStore, StoreId, StoreSet};
+
+use super::harness::Cluster;
+use crate::store_binding::ForeignStores;
+use crate::{AggregatorError, RepairMode, StorageAdmin};
+
+async fn connect_admin(
+    cluster: &Cluster,
+    backends: Vec<Arc<dyn Backend>>,
+    archive_count: usize,
+) -> StorageAdmin {
+    let settings = cluster.settings.clone();
+    let ledger_admin = cluster.connect_ledger_admin();
+    let initialization = ledger_admin.initialize_ledger(settings.round_duration);
+    initialization.await.unwrap();
+    let mut dependencies = cluster.open_dependencies(&FaultInjector::new());
+    let stores = StoreSet::from_backends(backends, archive_count, |_, _| unreachable!());
+    dependencies.blobs = BlobStore::new(stores.unwrap());
+    let (trust, key) = (settings.trust, settings.receipt_key);
+    StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100)
+}
+
+fn list_backends(cluster: &Cluster) -> Vec<Arc<dyn Backend>> {
+    (cluster.stores.iter())
+        .map(|store| Arc::new(store.clone()) as _)
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_does_not_wait_for_a_silent_store_in_each_directory() {
+    let (cluster, faults) = (Cluster::new(1), FaultInjector::new());
+    let mut backends = list_backends(&cluster);
+    backends[0] = faults.wrap_backend(backends[0].clone());
+    let admin = connect_admin(&cluster, backends, 3).await;
+    // A round after a recovery follows a thousand directories of certificates.
+    (admin.blobs.put("results/1000001", "sum".into()).await).unwrap();
+    let listing = faults.inject_always(Fault::BlockBefore, |call| {
+        call.matches(CallKind::ListBlobs, "outcomes/")
+    });
+    let report = admin.repair_stores(RepairMode::List).await.unwrap();
+    assert_eq!(report.unreachable_backends.len(), 1);
+    assert_eq!(listing.get_trigger_count(), 3);
+}
+
+#[tokio::test]
+async fn a_draining_store_does_not_count_as_a_second_copy() {
+    let cluster = Cluster::new(1);
+    let admin = connect_admin(&cluster, list_backends(&cluster)[..2].to_vec(), 1).await;
+    let drain = admin.admin.change_stores(|changes| {
+        changes.draining = Some(StoreId(0));
+        Ok(())
+    });
+    drain.await.unwrap();
+    let report = admin.repair_stores(RepairMode::List).await.unwrap();
+    assert!(report.is_complete());
+    assert_eq!(admin.count_stores(), (1, 1));
+}
+
+#[tokio::test]
+async fn a_take_over_of_an_unreachable_store_leaves_the_task_its_stores() {
+    let (cluster, faults) = (Cluster::new(1), FaultInjector::new());
+    let live = connect_admin(&cluster, list_backends(&cluster), 3).await;
+    (live.binder.bind_stores(ForeignStores::Refuse).await).unwrap();
+
+    let _outage = faults.inject_always(Fault::FailBefore, |_| true);
+    let bucket = faults.wrap_backend(Arc::new(MemoryBackend::new("bucket")));
+    let other = connect_admin(&cluster, vec![bucket], 1).await;
+    let result = other.binder.bind_stores(ForeignStores::TakeOver).await;
+    assert!(
+        matches!(result, Err(AggregatorError::Blob(_))),
+        "{result:?}"
+    );
+    live.binder.restrict_stores().await.unwrap();
+}
