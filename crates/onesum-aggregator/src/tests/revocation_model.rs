@@ -164,10 +164,20 @@ impl Model {
 
     async fn write_backup(&mut self, index: usize) {
         self.steps.push(format!("backup {index}"));
-        // A replica that answers would prevent every backup of a ledger that has lost a command.
+        if self.try_backup(index, self.cluster.enclave.connect()).await {
+            let lost = &self.required - &self.in_ledger;
+            assert!(lost.is_subset(&self.waived), "{:?}", self.steps);
+            return;
+        }
+        // If no replica answers, only the backup itself can show that the ledger has lost a command.
         let stopped = TestReplicas::without_ratchet(|_| {});
         stopped.replicas.iter().for_each(|replica| replica.stop());
-        let admin = self.connect_admin_to(stopped.connect());
+        self.try_backup(index, stopped.connect()).await;
+    }
+
+    /// Returns whether backup `index` was written.
+    async fn try_backup(&mut self, index: usize, quorum: Quorum) -> bool {
+        let admin = self.connect_admin_to(quorum);
         let (directory, saved) = &mut self.backups[index];
         let result = (admin.write_backup(directory.path(), ResultRetention::All)).await;
         let lost = saved.iter().flatten();
@@ -184,6 +194,7 @@ impl Model {
                 "{context:?}"
             );
         }
+        result.is_ok()
     }
 
     async fn restore_backup(&mut self, index: usize, lost_revocations: LostRevocations) {

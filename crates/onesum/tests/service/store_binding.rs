@@ -1,7 +1,7 @@
 //! A node signs for, and deletes from, only the stores that are bound to its task and ledger.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use onesum_aggregator::AggregatorConfig;
 use onesum_cluster::{Backend, Cluster, read_toml};
@@ -207,9 +207,8 @@ async fn a_recovery_on_an_empty_ledger_with_the_same_id_must_take_over_the_bucke
     assert_recovery_must_take_over_the_bucket(&[&ENCLAVES[..], &ETCD_MEMBERS].concat()).await;
 }
 
-/// Each aggregator reaches the store through a link in its own directory, as through a mount.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_missing_mount_is_refused_until_it_is_taken_over() {
+/// Each aggregator reaches the directory `store` through a link of its own, as through a mount. Returns the links.
+async fn start_on_mounted_store() -> (Service, [PathBuf; 3]) {
     let mut service = Service::create(build_options(Backend::Cluster));
     let shared = service.workspace.resolve("store");
     fs::create_dir(&shared).unwrap();
@@ -222,7 +221,32 @@ async fn a_missing_mount_is_refused_until_it_is_taken_over() {
     (links.iter()).for_each(|link| std::os::unix::fs::symlink(&shared, link).unwrap());
     configure_directory(&service, &AGGREGATORS, Path::new("/proc/self/cwd/mount"));
     service.start_nodes().await;
+    (service, links)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_its_mount_stops_no_other_node() {
+    let (mut service, links) = start_on_mounted_store().await;
+    let mut cohort = service.wait_for_round(1).await;
+    let phones = service.prepare_phones(&cohort.round, FLOOR);
+    service.kill_nodes(&AGGREGATORS[2..]);
+    fs::remove_file(&links[2]).unwrap();
+    service.cluster.start_all().unwrap();
+    let reason = "does not name the directory";
+    wait_until_unready(&service, 2, reason).await;
+    // An earlier build displaced the directory after 6 s.
+    let delay = tokio::time::sleep(std::time::Duration::from_secs(9));
+    let client = service.build_client();
+    tokio::join!(cohort.upload_all(&client, &phones), delay);
+    service.publish_round(&cohort).await;
+    wait_until_unready(&service, 2, reason).await;
+    assert!(!links[2].join("binding").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_mount_is_refused_until_it_is_taken_over() {
+    let (mut service, links) = start_on_mounted_store().await;
+    let shared = service.workspace.resolve("store");
     let cohort = service.fill_round(1, FLOOR).await;
 
     // No node that sees the directory is running. The commands use the first node's config.
