@@ -10,4 +10,4 @@
 
 **Cost.** A renamed tensor is a new one.
 
-**Test.** `only_the_nonzero_tensors_names_and_elements_change_the_hash`, which was not run without the fix.
+**Test.** `only_the_nonzero_tensors_names_and_elements_change_the_hash`, which fails without the fix.

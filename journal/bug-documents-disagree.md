@@ -33,7 +33,8 @@ and what the cryptographic arguments assume. Some figures still described the de
 ## What remains
 
 Where the code is wrong, the promise stands, and the [known issues](../README.md#known-issues) have the case: a second sum after a reverted memory image, a hostile aggregator's offset,
-wrapped sums in earlier tasks, an update that 999 credentials or one platform secret reveal, aborts through a lying replica, and the wait behind a lost checkpoint.
+wrapped sums in earlier tasks, and an update that 999 credentials or one platform secret reveal.
+[Aborts through a lying replica](bug-lying-replica-aborts-round.md) and [the wait behind a lost checkpoint](bug-lost-checkpoint-blocks-rounds.md) got their fixes later.
 
 These are documented, but have no known issue and no test that is expected to fail:
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `an_overlapping_submission_of_other_tensors_keeps_its_own_error`, which was not run without the fix.
+**Test.** `an_overlapping_submission_of_other_tensors_keeps_its_own_error`, which fails without the fix.
