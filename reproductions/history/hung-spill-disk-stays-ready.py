@@ -7,7 +7,6 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
 
 import numpy as np
 from harness import Cluster, run_script
@@ -36,15 +35,13 @@ def check_promise(is_control):
     )
     subprocess.run(["mkfs.ext4", "-q", image_path, "256M"], check=True, stdout=subprocess.DEVNULL)
     subprocess.run(["mount", "-o", "loop", image_path, spill_directory], check=True)
-    with cluster, ExitStack() as cleanup:
-        # A node exits once its directory is replaced, so the unmount must follow the last upload.
-        cleanup.callback(subprocess.run, ["umount", "--lazy", spill_directory])
+    with cluster:
         client = cluster.create_client()
         upload = client.prepare_upload(
             cluster.enroll_devices(1)[0], np.ones(DIMENSION, np.int32), client.fetch_open_round()
         )
         # This process thaws the file system when its input closes, so also if the script is killed.
-        command = ["sh", "-c", 'cat; fsfreeze --unfreeze "$0"', spill_directory]
+        command = ["sh", "-c", 'cat; fsfreeze --unfreeze "$0"; umount --lazy "$0"', spill_directory]
         with subprocess.Popen(
             command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True
         ):
