@@ -40,7 +40,7 @@ pub enum ClientError {
     )]
     CredentialReplaced(RoundNumber),
     #[error(
-        "the update's noise was sized for another schema_digest or norm_bound than the task's, so its guarantee would not hold; nothing was sent"
+        "the update was encoded for another schema_digest or norm_bound than the task's; nothing was sent, so encode the tensors with the task's schema"
     )]
     ForeignSchema,
     #[error(transparent)]

@@ -76,6 +76,10 @@ pub(crate) fn check_update(
     if given != bound && given != ModelDigest::NONE {
         return Err(ClientError::InconsistentModel { bound, given });
     }
+    let schema_digests = update.schema_digest().zip(task.parameters().schema_digest);
+    if schema_digests.is_some_and(|(actual, expected)| actual != expected) {
+        return Err(ClientError::ForeignSchema);
+    }
     // First, since the check of the norm must not fail for only some training results.
     if let Some(noise) = update.noise() {
         check_noise(task, noise)?;

@@ -22,6 +22,11 @@ pub trait Update {
         None
     }
 
+    /// The schema that encoded the values, if any. A task that pins another one would decode them wrongly.
+    fn schema_digest(&self) -> Option<Digest> {
+        None
+    }
+
     /// The disjoint ranges of values that hold exact integers, which clipping must not scale.
     fn exact_ranges(&self) -> &[Range<usize>] {
         &[]

@@ -94,6 +94,7 @@ impl Schema {
             values: EncodedValues {
                 values,
                 model_digest,
+                schema_digest: self.digest(),
                 exact_ranges: self.list_exact_ranges(),
                 is_clipped: clipping.is_norm_clipped,
                 source_hash,

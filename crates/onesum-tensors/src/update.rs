@@ -38,6 +38,7 @@ impl EncodedUpdate {
 pub struct EncodedValues {
     pub(crate) values: Vec<i32>,
     pub(crate) model_digest: ModelDigest,
+    pub(crate) schema_digest: Digest,
     pub(crate) exact_ranges: Vec<Range<usize>>,
     pub(crate) is_clipped: bool,
     pub(crate) source_hash: Option<Digest>,
@@ -54,6 +55,7 @@ impl EncodedValues {
         Some(Self {
             values,
             model_digest: update.bound_model().unwrap_or(ModelDigest::NONE),
+            schema_digest: noise.schema_digest,
             exact_ranges: update.exact_ranges().to_vec(),
             is_clipped: false,
             source_hash: None,
@@ -106,6 +108,10 @@ impl Update for EncodedValues {
         Some(self.model_digest)
     }
 
+    fn schema_digest(&self) -> Option<Digest> {
+        Some(self.schema_digest)
+    }
+
     fn exact_ranges(&self) -> &[Range<usize>] {
         &self.exact_ranges
     }
@@ -134,6 +140,10 @@ impl Update for EncodedUpdate {
 
     fn bound_model(&self) -> Option<ModelDigest> {
         self.values.bound_model()
+    }
+
+    fn schema_digest(&self) -> Option<Digest> {
+        self.values.schema_digest()
     }
 
     fn exact_ranges(&self) -> &[Range<usize>] {

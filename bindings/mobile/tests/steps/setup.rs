@@ -9,9 +9,11 @@ use onesum_mobile::{
 use onesum_protocol::api::{CurrentRound, ErrorCode};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{Credential, Document, EpochChain, SigningKey};
+use onesum_tensors::Schema;
 
 use crate::support::{
-    ROUND, TENSOR_NAME, announce_round, build_reply, build_schema, expect_request, generate_tensor,
+    ROUND, TENSOR_NAME, announce_round, build_reply, build_schema, enrol_participant,
+    expect_request, generate_tensor,
 };
 use crate::{App, ELEMENT_COUNT, assert_error, build_problem, generate_update, get_host};
 
@@ -125,6 +127,26 @@ fn round_and_request_of_another_task_are_refused() {
         InvalidArgument,
         "requestId"
     );
+}
+
+#[test]
+fn update_of_another_schema_is_refused_and_stays_usable() {
+    let mut parameters = build_schema(ELEMENT_COUNT).parameters().clone();
+    parameters.clip *= 4.0;
+    let (app, other_app) = (
+        App::create(),
+        App::create_with_schema(Schema::new(parameters).unwrap()),
+    );
+    enrol_participant(&other_app.launch(), &other_app.fixture);
+    let (tensors, elements) = (TensorSet::new(), generate_tensor(ELEMENT_COUNT, 1));
+    let (shape, bytes) = (vec![ELEMENT_COUNT as u32], bytemuck::cast_slice(&elements));
+    (tensors.add_tensor(TENSOR_NAME.into(), DataType::Float32, shape, bytes)).unwrap();
+    let update = (other_app.launch().quantize_tensors(&tensors, 5, None)).unwrap();
+    let prepare_in =
+        |app: &App| (app.launch()).prepare_update(&app.find_round(ROUND), &update, None);
+    assert_error!(prepare_in(&app), InvalidConfig, "another schema_digest");
+    assert!(app.list_files().is_empty());
+    expect_request(prepare_in(&other_app));
 }
 
 #[test]

@@ -170,6 +170,26 @@ fn a_device_with_a_budget_refuses_weaker_settings() {
     assert_eq!(phone.file.load_history().unwrap().attempts(), []);
 }
 
+#[test]
+fn an_update_without_noise_is_refused_by_a_task_of_another_schema() {
+    let mut phone = Phone::new();
+    phone.schema = build_schema(0.0);
+    let mut parameters = phone.schema.parameters().clone();
+    parameters.clip_norm = Some(2.0);
+    phone.fixture = build_fixture(&Schema::new(parameters).unwrap(), 4_000);
+    let update = phone.encode_update(0.1);
+    for result in [
+        phone.prepare_update(1, &update),
+        phone.prepare_update(1, &update.values),
+    ] {
+        assert!(
+            matches!(result, Err(ClientError::ForeignSchema)),
+            "{result:?}"
+        );
+    }
+    assert_eq!(phone.file.load_history().unwrap().attempts(), []);
+}
+
 /// A bound near the norm of the noise would admit a small update more often than a large one.
 #[test]
 fn a_task_with_another_norm_bound_is_refused_whatever_the_update() {
