@@ -2,9 +2,9 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use onesum_client::{ClientError, DeviceStore, RequestError};
+use onesum_client::{ClientError, DeviceStore, ReplyTime, RequestError};
 use onesum_protocol::api::{CURRENT_ROUND_PATH, build_outcome_path};
 
 use crate::cursor::{Cursor, Operation};
@@ -22,18 +22,9 @@ const MAX_REFUSED_OUTCOME_REQUEST_COUNT: u32 = 3;
 #[derive(Debug, uniffi::Object)]
 pub struct OpenRound(pub(crate) onesum_client::OpenRound, ReplyTime);
 
-/// The monotonic clock stops while a phone is suspended, and misses the time for which the platform held
-/// the reply. The wall clock can be set back. So a reply's age is the greater of the two.
-#[derive(Debug)]
-struct ReplyTime {
-    requested_at: SystemTime,
-    handled_at: Instant,
-}
-
 impl OpenRound {
     fn subtract_age(&self) -> onesum_client::OpenRound {
-        let wall_age = self.1.requested_at.elapsed().unwrap_or_default();
-        (self.0).subtract_age(wall_age.max(self.1.handled_at.elapsed()))
+        self.0.subtract_age(self.1.measure_age())
     }
 }
 
@@ -160,10 +151,7 @@ impl Participant {
         {
             return Ok(Ok(ControlFlow::Break(step)));
         }
-        let time = ReplyTime {
-            requested_at: cursor.start_time.unwrap_or_else(SystemTime::now),
-            handled_at: Instant::now(),
-        };
+        let time = ReplyTime::new(cursor.start_time.unwrap_or_else(SystemTime::now));
         match round.map(|round| {
             round
                 .record_progress(&self.witnesses)

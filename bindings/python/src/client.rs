@@ -3,12 +3,14 @@
 use std::env;
 use std::path::{self, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use onesum_client::{
-    Bundle, CheckInOptions, ClientError, ClientOptions, DeviceFile, Gap, SubmitOptions, Wait,
-    prepare_upload, read_key_file,
+    Bundle, CheckInOptions, ClientError, ClientOptions, DeviceFile, Gap, ReplyTime, SubmitOptions,
+    Wait, is_update_attempted, prepare_upload, read_key_file,
 };
 use onesum_cluster::layout;
+use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{ModelDigest, RoundNumber, SigningKey};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
@@ -18,7 +20,7 @@ use url::Url;
 
 use crate::arrays::{Encoding, OwnedUpdate, copy_values};
 use crate::device::Device;
-use crate::errors::{CredentialError, IntoPyErr, IntoPyResult};
+use crate::errors::{CredentialError, IntoPyErr, IntoPyResult, convert_refusal};
 use crate::follower::{Follower, Item};
 use crate::model::{format_model, resolve_model};
 use crate::results::{RoundResult, separate_gap};
@@ -96,7 +98,8 @@ impl Client {
     #[pyo3(signature = (device = None))]
     fn fetch_open_round(&self, py: Python<'_>, device: Option<&Device>) -> PyResult<OpenRound> {
         let client = self.get_device_client(py, device.map(|device| &device.0))?;
-        block_on(py, client.fetch_open_round()).map(OpenRound)
+        let round = block_on(py, client.fetch_open_round())?;
+        Ok(OpenRound(round, ReplyTime::new(SystemTime::now())))
     }
 
     /// Fetches the coming rounds and their models from an aggregator, past any cache.
@@ -267,6 +270,16 @@ impl Client {
             .bind_model(update.model_digest)
             .into_py_result()?;
         let store = device.to_store(training_token);
+        // An earlier attempt may have a receipt, which only `upload` can return.
+        if open_round.1.measure_age() >= open_round.0.remaining
+            && !(py.detach(|| is_update_attempted(&store, &round, &update))).into_py_result()?
+        {
+            let message = format!(
+                "the announced deadline of round {} has passed, and the update stays usable; call fetch_open_round",
+                round.number()
+            );
+            return Err(convert_refusal(message, ErrorCode::RoundClosed));
+        }
         let last_receipt_header = py
             .detach(|| onesum_client::load_receipt_header(&store, &self.trust.task))
             .into_py_result()?;

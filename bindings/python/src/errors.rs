@@ -205,7 +205,7 @@ impl IntoPyErr for DecodeError {
     }
 }
 
-fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
+pub(crate) fn convert_refusal(message: String, code: ErrorCode) -> PyErr {
     let arguments = (message, <&'static str>::from(code));
     match code {
         ErrorCode::RoundClosed | ErrorCode::RoundFull => RoundClosedError::new_err(arguments),

@@ -1,9 +1,13 @@
 //! An iterator over the outcome chain.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use onesum_client::{ClientError, Gap, OutcomeFollower, Wait};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
+use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::client::Client;
@@ -17,12 +21,17 @@ pub(crate) enum Item {
 }
 
 /// Yields each round once and in order, and the rest of a recovery's gap as one item. A call that raises does not advance.
-#[pyclass(generic, module = "onesum")]
+#[pyclass(frozen, generic, module = "onesum")]
 pub(crate) struct Follower {
     client: Py<Client>,
     item: Item,
     wait: Wait,
-    next_round: RoundNumber,
+    next_round: AtomicU64,
+    state: Mutex<FetchState>,
+}
+
+/// What a call of `__next__` holds while it waits.
+struct FetchState {
     follower: ProcessLocal<OutcomeFollower>,
     /// An item that is not yet delivered, with the round after it.
     fetched: Option<(Py<PyAny>, RoundNumber)>,
@@ -33,21 +42,23 @@ impl Follower {
     /// The round that the iterator yields next.
     #[getter]
     fn next_round_number(&self) -> u64 {
-        self.next_round.0
+        self.next_round.load(Ordering::Relaxed)
     }
 
     fn __iter__(this: PyRef<'_, Self>) -> PyRef<'_, Self> {
         this
     }
 
-    fn __next__(&mut self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
-        if self.fetched.is_none() {
-            self.fetched = self.fetch_item(py)?;
+    fn __next__(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+        let mut state = (self.state.try_lock())
+            .ok_or_else(|| PyRuntimeError::new_err("another call is advancing this follower"))?;
+        if state.fetched.is_none() {
+            state.fetched = self.fetch_item(py, &mut state.follower)?;
         }
         // The interpreter would run a pending signal's handler after the return, and drop the item.
         py.check_signals()?;
-        Ok(self.fetched.take().map(|(item, next_round)| {
-            self.next_round = next_round;
+        Ok(state.fetched.take().map(|(item, next_round)| {
+            self.next_round.store(next_round.0, Ordering::Relaxed);
             item
         }))
     }
@@ -59,21 +70,27 @@ impl Follower {
             client,
             item,
             wait,
-            next_round: first_round,
-            follower: ProcessLocal::EMPTY,
-            fetched: None,
+            next_round: first_round.0.into(),
+            state: Mutex::new(FetchState {
+                follower: ProcessLocal::EMPTY,
+                fetched: None,
+            }),
         }
     }
 
     /// Returns the item of `next_round`, and the round after it.
-    fn fetch_item(&mut self, py: Python<'_>) -> PyResult<Option<(Py<PyAny>, RoundNumber)>> {
+    fn fetch_item(
+        &self,
+        py: Python<'_>,
+        follower: &mut ProcessLocal<OutcomeFollower>,
+    ) -> PyResult<Option<(Py<PyAny>, RoundNumber)>> {
         let (client, wait) = (self.client.get(), self.wait);
-        let follower = self
-            .follower
-            .get_or_create(|| Ok(client.get_inner(py)?.follow_outcomes(self.next_round)))?;
+        let next_round = RoundNumber(self.next_round_number());
+        let follower =
+            follower.get_or_create(|| Ok(client.get_inner(py)?.follow_outcomes(next_round)))?;
         // The previous call's export may have raised after the fetch.
-        if follower.next_round() != self.next_round {
-            *follower = client.get_inner(py)?.follow_outcomes(self.next_round);
+        if follower.next_round() != next_round {
+            *follower = client.get_inner(py)?.follow_outcomes(next_round);
         }
         let item =
             match self.item {

@@ -47,6 +47,7 @@ mod _native {
 
     #[pymodule_init]
     fn initialize_module(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::runtime::register_fork_hooks(module.py())?;
         crate::lazy_statics::initialize_statics(module.py())
     }
 }

@@ -3,9 +3,11 @@
 use std::panic::resume_unwind;
 use std::time::{Duration, Instant};
 
+use onesum_client::resolver;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::{PyCFunction, PyDict};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::errors::{IntoPyResult, WaitTimeoutError};
@@ -118,6 +120,24 @@ impl<T> Drop for ProcessLocal<T> {
             std::mem::forget(self.value.take());
         }
     }
+}
+
+/// Keeps `os.fork` out of the client's name lookups.
+pub(crate) fn register_fork_hooks(py: Python<'_>) -> PyResult<()> {
+    let hooks = PyDict::new(py);
+    for (name, hook) in [
+        ("before", resolver::pause_lookups as fn()),
+        ("after_in_parent", resolver::resume_lookups),
+        ("after_in_child", resolver::reset_lookups),
+    ] {
+        hooks.set_item(
+            name,
+            PyCFunction::new_closure(py, None, None, move |_, _| hook())?,
+        )?;
+    }
+    py.import("os")?
+        .call_method("register_at_fork", (), Some(&hooks))?;
+    Ok(())
 }
 
 /// `os.fork` holds the GIL too, so a child never inherits the mutex in its locked state.

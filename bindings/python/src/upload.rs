@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use onesum_client::DeviceFile;
+use onesum_client::{DeviceFile, ReplyTime};
 use onesum_protocol::Document;
 use pyo3::prelude::*;
 
@@ -12,7 +12,7 @@ use crate::model::resolve_model;
 
 /// The round that takes uploads, as attested enclave replicas announced it.
 #[pyclass(frozen, module = "onesum")]
-pub(crate) struct OpenRound(pub onesum_client::OpenRound);
+pub(crate) struct OpenRound(pub onesum_client::OpenRound, pub ReplyTime);
 
 #[pymethods]
 impl OpenRound {

@@ -3,13 +3,15 @@
 import _thread
 import multiprocessing
 import operator
+import os
+import platform
 import signal
 import socket
 import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -40,6 +42,21 @@ def test_a_waiting_call_releases_the_gil_and_obeys_ctrl_c(cluster: onesum.LocalC
     signal.signal(signal.SIGINT, previous_handler)
     cluster.close_round()
     assert next(follower).round_number == round_number
+
+
+def test_a_waiting_follower_reports_its_next_round(cluster: onesum.LocalCluster) -> None:
+    round_number = cluster.client.fetch_open_round().round_number
+    follower = cluster.client.follow_outcomes(round_number)
+    with ThreadPoolExecutor(2) as executor:
+        calls = as_completed(executor.submit(next, follower) for _ in range(2))
+        try:
+            # One call fails because the other one is waiting.
+            assert isinstance(next(calls).exception(), RuntimeError)
+            assert follower.next_round_number == round_number
+        finally:
+            cluster.close_round()
+        assert next(calls).result().round_number == round_number
+    assert follower.next_round_number == round_number + 1
 
 
 def test_a_follower_skips_no_round_if_a_signal_arrives_during_a_short_call(
@@ -88,6 +105,18 @@ def test_a_child_that_is_forked_during_the_first_calls_can_repeat_them(
     script = Path(__file__).with_name("fork_during_first_calls.py")
     arguments = [cluster.trust_path, cluster.client.urls[0], published_round.number, device.path]
     subprocess.run([sys.executable, script, *map(str, arguments)], check=True)
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="RESOLV_HOST_CONF needs glibc")
+def test_a_child_that_is_forked_during_a_name_lookup_resolves_names(
+    cluster: onesum.LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    os.mkfifo(tmp_path / "host.conf")
+    monkeypatch.setenv("RESOLV_HOST_CONF", str(tmp_path / "host.conf"))
+    script = Path(__file__).with_name("fork_during_lookup.py")
+    url = cluster.client.urls[0].replace("127.0.0.1", "localhost")
+    command = [sys.executable, str(script), str(cluster.trust_path), url]
+    subprocess.run(command, check=True, timeout=CHILD_TIMEOUT_SECONDS)
 
 
 @pytest.mark.usefixtures("cluster")

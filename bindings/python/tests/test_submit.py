@@ -5,8 +5,13 @@ import pickle
 import shutil
 import socket
 import threading
+import time
 import tomllib
+from contextlib import closing
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -67,6 +72,40 @@ def test_a_restored_device_takes_only_updates_trained_afterwards(
             client.submit(restored, UPDATE, training_token=training_token)
     client.prepare_upload(restored, UPDATE + 1, client.fetch_open_round(), training_token=token)
     assert client.submit(restored, UPDATE + 2, training_token=token).device_id == device.id
+
+
+def fetch_expired_round(client: onesum.Client) -> onesum.OpenRound:
+    """Fetches the open round through a proxy that leaves it 1 ms, and waits for longer."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with closing(HTTPConnection(urlsplit(client.urls[0]).netloc)) as connection:
+                connection.request("GET", self.path)
+                reply = connection.getresponse()
+                body = json.load(reply) | {"remaining_ms": 1}
+            self.send_response(reply.status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        open_round = onesum.Client(client.trust, url, retry_timeout=120).fetch_open_round()
+        server.shutdown()
+    time.sleep(0.01)
+    return open_round
+
+
+def test_an_expired_announcement_ties_no_new_update_to_its_round(
+    cluster: onesum.LocalCluster, client: onesum.Client, device: onesum.Device
+) -> None:
+    receipt = client.submit(device, UPDATE)
+    expired_round = fetch_expired_round(client)
+    assert client.upload(client.prepare_upload(device, UPDATE, expired_round)) == receipt
+    with pytest.raises(onesum.RoundClosedError, match="announced deadline"):
+        client.prepare_upload(device, UPDATE + 1, expired_round)
+    round_number = cluster.close_round() + 1
+    assert client.submit(device, UPDATE + 1, round_number=round_number).round_number == round_number
 
 
 def test_a_closed_round_is_refused(cluster: onesum.LocalCluster, device: onesum.Device) -> None:

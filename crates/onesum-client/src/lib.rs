@@ -55,7 +55,7 @@ pub use files::{
 pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};
-pub use open_round::{BoundRound, OpenRound, UploadRound};
+pub use open_round::{BoundRound, OpenRound, ReplyTime, UploadRound};
 pub use reply::check_status;
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
@@ -93,7 +93,8 @@ mod trainer;
 pub use {
     client::Client,
     follower::OutcomeFollower,
-    network::{Aggregators, BodyStream, HttpTransport, Transport},
+    network::{Aggregators, BodyStream, HttpTransport, Transport, resolver},
     options::{ClientOptions, Progress, ProgressCallback, SubmitOptions, Wait},
     submit::SubmitReport,
+    ticket::is_update_attempted,
 };

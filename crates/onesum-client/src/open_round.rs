@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use onesum_protocol::api::{CurrentRound, decode_base64};
 use onesum_protocol::{
@@ -41,6 +41,29 @@ pub struct OpenRound {
     untrusted_receipt_key: Option<PublicKey>,
     confirmation_nonce: Option<Digest>,
     certificates: Arc<Certificates>,
+}
+
+/// When a reply was sent, for [`OpenRound::subtract_age`].
+#[derive(Debug)]
+pub struct ReplyTime {
+    sent_at: SystemTime,
+    handled_at: Instant,
+}
+
+impl ReplyTime {
+    /// Call it when the reply is handled, with an estimate of `sent_at`.
+    pub fn new(sent_at: SystemTime) -> Self {
+        Self {
+            sent_at,
+            handled_at: Instant::now(),
+        }
+    }
+
+    /// The monotonic clock stops while a device is suspended, and misses the time for which the platform held
+    /// the reply. The wall clock can be set back. So a reply's age is the greater of the two.
+    pub fn measure_age(&self) -> Duration {
+        (self.sent_at.elapsed().unwrap_or_default()).max(self.handled_at.elapsed())
+    }
 }
 
 /// The verified certificates that came with an open round.

@@ -60,6 +60,22 @@ pub fn prepare_upload(
     prepare_checked_upload(store, round, update, checked)
 }
 
+/// Whether `update` already has an attempt, so that [`prepare_upload`] would not use it up. With noise the
+/// answer must not depend on the tensors, so any attempt in `round` counts.
+#[cfg(feature = "network")]
+pub fn is_update_attempted(
+    store: &dyn DeviceStore,
+    round: &Round,
+    update: &(impl Update + ?Sized),
+) -> Result<bool, ClientError> {
+    let checked = check_update(round.task(), store.device(), update, round.model_digest())?;
+    let named_round = Some((round.task().digest(), round.number()));
+    Ok((store
+        .load_history()?
+        .find_rerun_attempt(&checked, named_round))
+    .is_some())
+}
+
 /// A masked update that is ready to send. Its ticket and body reveal nothing about the update.
 #[derive(Clone, Debug)]
 pub struct PreparedUpload {

@@ -20,6 +20,7 @@ use rustls_platform_verifier::BuilderVerifierExt;
 use tower::{BoxError, Service, ServiceExt};
 
 use super::buffered_socket::BufferedSocket;
+use super::resolver::resolve_name;
 
 /// A socket takes more of a body only while it holds fewer unsent bytes than this.
 ///
@@ -122,7 +123,7 @@ impl Service<Uri> for RouteConnector {
 }
 
 async fn open_socket(address: Uri) -> Result<TokioIo<BufferedSocket>, BoxError> {
-    let mut connector = HttpConnector::new();
+    let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_keepalive(Some(KEEPALIVE_INTERVAL));

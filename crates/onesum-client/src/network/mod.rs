@@ -9,6 +9,7 @@ mod epochs;
 mod failover;
 mod hedging;
 mod publication;
+pub mod resolver;
 mod transport;
 mod upload;
 
