@@ -201,6 +201,18 @@ impl Client {
         }
     }
 
+    /// Runs `operation` once, or with [`Self::retry_during_outage`] if it continues a wait.
+    pub async fn retry_if_waiting<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        is_waiting: bool,
+        operation: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        match is_waiting {
+            true => self.retry_during_outage(operation).await,
+            false => operation().await,
+        }
+    }
+
     /// Returns a client that asks only the aggregators, unless this one has no download URL either.
     pub(crate) fn bypass_caches(&self) -> Option<Self> {
         self.caches.as_ref().map(|_| Self {

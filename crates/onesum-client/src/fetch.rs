@@ -1,5 +1,6 @@
 //! Fetches and verifies results. Invalid data from one aggregator sends the client to the next.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,14 +50,19 @@ impl Client {
             self.check_receipt(round, receipt).await?;
         }
         let statement = receipt.map(|receipt| &receipt.statement);
-        let outcome = self.fetch_outcome(round, wait).await?;
-        let mut files = self.fetch_common_files(&outcome).await?;
+        let (outcome, has_waited) = self.fetch_outcome_and_report_wait(round, wait).await?;
+        let mut files =
+            (self.retry_if_waiting(has_waited, || self.fetch_common_files(&outcome))).await?;
         if let Some(statement) = statement.filter(|_| requires_inclusion_proof(&outcome)) {
-            match self.fetch_inclusion_proof(&outcome, statement).await {
-                Ok(proof) => files.inclusion_proof = Some(proof),
-                // A refusal is unsigned. Only the certified list can prove an omission.
-                Err(_) => files.members = Some(self.download_members(&outcome).await?),
-            }
+            let fetch_evidence = || async {
+                match self.fetch_inclusion_proof(&outcome, statement).await {
+                    Ok(proof) => Ok((Some(proof), None)),
+                    // A refusal is unsigned. Only the certified list can prove an omission.
+                    Err(_) => Ok((None, Some(self.download_members(&outcome).await?))),
+                }
+            };
+            (files.inclusion_proof, files.members) =
+                self.retry_if_waiting(has_waited, fetch_evidence).await?;
         }
         self.verify_files(files, round, receipt).await
     }
@@ -71,7 +77,8 @@ impl Client {
         if let Some(receipt) = receipt {
             self.check_receipt(round, receipt).await?;
         }
-        self.audit_outcome(&self.fetch_outcome(round, wait).await?, receipt)
+        let (outcome, has_waited) = self.fetch_outcome_and_report_wait(round, wait).await?;
+        self.retry_if_waiting(has_waited, || self.audit_outcome(&outcome, receipt))
             .await
     }
 
@@ -119,8 +126,18 @@ impl Client {
         round: RoundNumber,
         wait: Wait,
     ) -> Result<VerifiedOutcome, ClientError> {
+        Ok(self.fetch_outcome_and_report_wait(round, wait).await?.0)
+    }
+
+    /// Like [`Self::fetch_outcome`], and also returns whether a wait has begun, for [`Self::retry_if_waiting`].
+    pub async fn fetch_outcome_and_report_wait(
+        &self,
+        round: RoundNumber,
+        wait: Wait,
+    ) -> Result<(VerifiedOutcome, bool), ClientError> {
+        let has_waited = &AtomicBool::new(false);
         let fetch = |witness: Witness| async move {
-            let poll = |urls| self.poll_outcome(urls, &witness, round, wait);
+            let poll = |urls| self.poll_outcome(urls, &witness, round, wait, has_waited);
             let fetch = || self.fetch_cacheable(self.with_witness(witness.clone()), poll);
             let mut result = fetch().await;
             while wait == Wait::UntilFinal
@@ -132,7 +149,10 @@ impl Client {
             }
             result
         };
-        self.fetch_and_witness_outcome(round, fetch).await
+        let outcome = self
+            .fetch_and_witness_outcome(round, fetch, has_waited)
+            .await?;
+        Ok((outcome, has_waited.load(Ordering::Relaxed)))
     }
 
     /// Like [`Self::fetch_outcome`] without a wait, but asks every aggregator before it fails with
@@ -148,7 +168,8 @@ impl Client {
                 .await?
                 .map_err(ClientError::Refused)
         };
-        self.fetch_and_witness_outcome(round, fetch).await
+        self.fetch_and_witness_outcome(round, fetch, &AtomicBool::new(false))
+            .await
     }
 
     /// Calls `fetch` with the device's witness, and adds the outcome of `round` to that.
@@ -156,11 +177,13 @@ impl Client {
         &self,
         round: RoundNumber,
         fetch: impl Fn(Witness) -> F,
+        has_waited: &AtomicBool,
     ) -> Result<VerifiedOutcome, ClientError> {
         loop {
             let witness = self.load_witness().await?;
             let outcome = self.record_gap(fetch(witness.clone()).await).await?;
-            self.check_witnessed_outcome(&witness, round).await?;
+            let check = || self.check_witnessed_outcome(&witness, round);
+            (self.retry_if_waiting(has_waited.load(Ordering::Relaxed), check)).await?;
             match self.record_progress(Some(&outcome)).await {
                 // Another process has advanced the witness since it was loaded.
                 Err(ClientError::Rollback(_)) if self.load_witness().await? != witness => {}
@@ -203,7 +226,13 @@ impl Client {
             let witness = self.load_witness().await?;
             let aggregators = self.with_witness(witness.clone());
             match self
-                .poll_outcome(aggregators, &witness, gap.next_round, Wait::NonBlocking)
+                .poll_outcome(
+                    aggregators,
+                    &witness,
+                    gap.next_round,
+                    Wait::NonBlocking,
+                    &AtomicBool::new(false),
+                )
                 .await
             {
                 Err(ClientError::RoundInGap(next)) => {
@@ -244,6 +273,7 @@ impl Client {
         witness: &Witness,
         round: RoundNumber,
         wait: Wait,
+        has_waited: &AtomicBool,
     ) -> Result<VerifiedOutcome, ClientError> {
         let parse = |status, body: &[u8]| self.parse_outcome(witness, round, status, body);
         let path = &build_outcome_path(round);
@@ -271,6 +301,7 @@ impl Client {
         if wait == Wait::NonBlocking {
             return Err(pending);
         }
+        has_waited.store(true, Ordering::Relaxed);
         aggregators.report_progress(Progress::WaitingForOutcome { round });
         (aggregators.race_halves(poll_until_final).await).ok_or(pending)
     }

@@ -44,8 +44,10 @@ impl OutcomeFollower {
     /// Returns the next outcome with its verified sum, if it has one.
     pub async fn fetch_next_result(&mut self, wait: Wait) -> Result<RoundResult, ClientError> {
         let outcome = self.peek_outcome(wait).await?;
+        let (is_waiting, fetch_sum) =
+            (wait == Wait::UntilFinal, || self.client.fetch_sum(&outcome));
         let sum = match get_abort_reason(&outcome) {
-            None => Some(self.client.fetch_sum(&outcome).await?),
+            None => Some(self.client.retry_if_waiting(is_waiting, fetch_sum).await?),
             Some(_) => None,
         };
         self.advance(&outcome);
@@ -66,14 +68,19 @@ impl OutcomeFollower {
     }
 
     async fn fetch_linked_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
-        let mut result = self.client.fetch_outcome(self.next_round, wait).await;
+        let (client, is_waiting) = (&self.client, wait == Wait::UntilFinal);
+        let fetch = || client.fetch_outcome(self.next_round, wait);
+        // Before the first outcome, a failure may be that of a wrong URL.
+        let mut result =
+            (client.retry_if_waiting(is_waiting && self.previous.is_some(), fetch)).await;
         // The caller takes a pending outcome for the end of the chain, so every aggregator is asked.
         if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending)) {
             result = self.client.confirm_pending_outcome(self.next_round).await;
         }
         let outcome = result?;
         if self.previous.is_none() {
-            self.previous = self.client.fetch_previous_outcome(&outcome).await?;
+            let fetch = || client.fetch_previous_outcome(&outcome);
+            self.previous = client.retry_if_waiting(is_waiting, fetch).await?;
         }
         outcome.verify_chain(self.previous.as_ref())?;
         Ok(outcome)

@@ -129,6 +129,45 @@ async fn a_submission_to_a_named_round_fails_after_the_outage_timeout_or_a_perma
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_call_that_has_waited_outlasts_an_outage_after_the_outcome() {
+    for (pattern, is_pending) in [("/sum", true), ("/1/outcome", true), ("/sum", false)] {
+        let mock = Mock::new(PUBLISHED_DIMENSION);
+        let (client, round) = (mock.build_client(NODE_COUNT), RoundNumber(2));
+        let service = async {
+            if is_pending {
+                sleep(Duration::from_secs(1)).await;
+            }
+            mock.publish_results();
+            run_outage(&mock, pattern, Fault::RefuseConnection, OUTAGE_DURATION).await;
+        };
+        let mut follower = client.follow_outcomes(round);
+        let ((), result, audit, next_result) = tokio::join!(
+            service,
+            client.fetch_result(round, None, Wait::UntilFinal),
+            client.audit_round(round, None, Wait::UntilFinal),
+            follower.fetch_next_result(Wait::UntilFinal),
+        );
+        assert_eq!(
+            [result.is_ok(), audit.is_ok()],
+            [is_pending; 2],
+            "{pattern}"
+        );
+        next_result.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_outlasts_an_outage_between_two_rounds() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    mock.publish_results();
+    let mut follower = (mock.build_client(NODE_COUNT)).follow_outcomes(RoundNumber::FIRST);
+    follower.fetch_next_outcome(Wait::UntilFinal).await.unwrap();
+    let outage = run_outage(&mock, "", Fault::RefuseConnection, OUTAGE_DURATION);
+    let ((), outcome) = tokio::join!(outage, follower.fetch_next_outcome(Wait::UntilFinal));
+    assert_eq!(outcome.unwrap().outcome().round(), RoundNumber(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wait_returns_at_once_to_a_url_that_has_recovered() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     let client = mock.build_client(2);

@@ -46,7 +46,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 }
             };
             let round = outcome.outcome().round();
-            let audit = skip_expired(client.audit_outcome(&outcome, None).await);
+            let audit = || client.audit_outcome(&outcome, None);
+            let audit = skip_expired(client.retry_if_waiting(arguments.wait, audit).await);
             let summary = match audit.with_context(|| format!("round {round}"))? {
                 Some((result, _)) => {
                     audited_round = Some(round);

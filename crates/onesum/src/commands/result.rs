@@ -69,12 +69,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         if let Some(receipt) = &receipt {
             client.check_receipt(round, receipt).await?;
         }
-        match client.fetch_outcome(round, wait).await {
+        match client.fetch_outcome_and_report_wait(round, wait).await {
             Err(ClientError::RoundInGap(gap)) => Ok(Err(gap)),
             Err(error) if error.code() == Some(ErrorCode::OutcomePending) => {
                 bail!("{error}; add --wait to wait for it")
             }
-            outcome => Ok(Ok(client.download_bundle(&outcome?).await?)),
+            result => {
+                let (outcome, has_waited) = result?;
+                let download = || client.download_bundle(&outcome);
+                Ok(Ok(client.retry_if_waiting(has_waited, download).await?))
+            }
         }
     })?;
     let bundle = match bundle {
