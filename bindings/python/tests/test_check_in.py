@@ -4,6 +4,8 @@ import pickle
 import runpy
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
@@ -80,19 +82,38 @@ def test_a_device_trains_on_the_model_of_its_check_in(
         client.check_in(device, training_seconds=8 * ROUND_SECONDS)
 
 
-def test_the_manual_s_device_discards_a_late_update(
-    cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path
-) -> None:
+@pytest.fixture
+def sample(cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path) -> dict[str, Any]:
+    """Returns the manual's functions, once round 1 has its model and selects `device`."""
     page, script = REPOSITORY_DIRECTORY / "docs/training.md", tmp_path / "sample.py"
     script.write_text(page.read_text("utf-8").partition("```python\n")[2].partition("```")[0])
     sample = runpy.run_path(str(script))
     sample["publish_model"](cluster.client, 1, TENSORS)
     while not cluster.client.check_in(device).is_selected:
         pass
+    return sample
 
+
+def test_the_manual_s_device_discards_a_late_update(
+    cluster: onesum.LocalCluster, device: onesum.Device, sample: dict[str, Any]
+) -> None:
     def train_too_slowly(*_: object) -> object:
         cluster.close_round()
         return {"weight": TENSORS["weight"]}
 
     assert sample["join_round"](cluster.client, SCHEMA, device, train_too_slowly) > 0
     assert cluster.client.fetch_result(1, timeout=120).member_count == 0
+
+
+def test_the_manual_s_device_continues_if_another_process_has_joined_its_round(
+    cluster: onesum.LocalCluster, device: onesum.Device, sample: dict[str, Any]
+) -> None:
+    def train_beside_another_process(*_: object) -> object:
+        model = cluster.client.fetch_model(cluster.client.check_in(device))
+        change = {"weight": TENSORS["weight"]}
+        cluster.client.submit(device, SCHEMA.encode(change, weight=1, device=device, model=model))
+        return {"weight": TENSORS["weight"] / 2}
+
+    client = MagicMock(wraps=cluster.client, wait_for_upload_time=MagicMock())
+    sample["join_round"](client, SCHEMA, device, train_beside_another_process)
+    client.submit.assert_called_once()

@@ -84,12 +84,14 @@ def test_the_manual_s_device_counts_toward_the_end_of_the_wait_after_a_power_los
     with onesum.LocalCluster(SCHEMA, round_seconds=ROUND_SECONDS) as cluster:
         client, devices = cluster.client, cluster.enroll_devices(onesum.MIN_MEMBER_COUNT)
         client.assign_model(1, MODEL)
+        token = devices[0].begin_training()
         updates = [
             SCHEMA.encode(CHANGE, weight=1, device=device, model=MODEL) for device in devices
         ]
         results = SimpleQueue[onesum.RoundResult]()
         Thread(
-            target=lambda: results.put(join_round(client, devices[0], 1, updates[0])), daemon=True
+            target=lambda: results.put(join_round(client, devices[0], 1, updates[0], token)),
+            daemon=True,
         ).start()
         while not is_member(client, devices[0]):
             time.sleep(POLL_SECONDS)
@@ -104,6 +106,30 @@ def test_the_manual_s_device_counts_toward_the_end_of_the_wait_after_a_power_los
         submit_all(retrying_client, devices[1:], updates[1:])
         cluster.close_round()
         assert results.get(timeout=120).member_count == len(devices)
+
+
+@pytest.mark.usefixtures("run_trainer")
+def test_the_manual_s_device_awaits_its_earlier_update_after_a_restart(
+    cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path
+) -> None:
+    join_round = runpy.run_path(str(tmp_path / "trainer.py"))["join_round"]
+    update = np.arange(cluster.client.trust.dimension)
+    receipt = cluster.client.submit(device, update)
+    client = MagicMock(submit=cluster.client.submit)
+    join_round(client, device, receipt.round_number, update + 1, device.begin_training())
+    client.fetch_result.assert_called_with(receipt.round_number, receipt=receipt, device=device)
+
+
+@pytest.mark.usefixtures("run_trainer")
+def test_the_manual_s_device_joins_a_round_after_a_restore(
+    cluster: onesum.LocalCluster, device: onesum.Device, tmp_path: Path
+) -> None:
+    join_round = runpy.run_path(str(tmp_path / "trainer.py"))["join_round"]
+    client, restored = cluster.client, onesum.Device(shutil.copy(device.path, tmp_path))
+    token, update = restored.begin_training(), np.arange(client.trust.dimension)
+    number = client.fetch_open_round().round_number
+    join_round(MagicMock(submit=client.submit), restored, number, update, token)
+    assert is_member(client, restored)
 
 
 def test_the_trainer_passes_a_round_whose_files_are_lost(
