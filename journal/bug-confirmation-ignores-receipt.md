@@ -21,3 +21,5 @@ During a wait the aggregator looks it up before the request counts. If its round
 
 **Cost.** One more write of the device file for each submission, and its version 6. 275 bytes for each upload. A witness of a later round names its device.
 An app of an earlier build presents no receipt, and still counts: see [what remains](bug-memory-image-publishes-twice.md).
+No aggregator can tell it from a device that never had a receipt, since the reverted disk has lost every record of it. Counting only devices with a receipt would leave a fleet of old apps, or of new devices, waiting for an operator.
+`an_app_that_presents_no_receipt_does_not_confirm_the_snapshot_that_lost_it` is the expected failure.

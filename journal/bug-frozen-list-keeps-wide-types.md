@@ -1,11 +1,13 @@
-# A Flower list with a frozen tensor keeps the widened types (open)
+# A Flower list with a frozen tensor kept the widened types
 
 **Found by.** A model-run test of [the fix for frozen tensors](bug-flower-frozen-tensor-ends-run.md), on a real SuperLink.
 
-**Symptom.** A float16 tensor is float32 after round 1. With a `clip_norm`, each node then fails with `TensorError`, and the run still ends normally.
+**Symptom.** A float16 tensor was float32 after round 1. With a `clip_norm`, each node then failed with `TensorError`, and the run still ended normally.
 
-**Cause.** `restore_types` returns a list of another length unchanged, since the mean's indexes may name other tensors.
+**Cause.** `restore_types` returned a list of another length unchanged, since the mean's indexes may name other tensors.
 
-**Not tried.** Each tensor could get the type that its index had in the train message.
+**Fix.** Each tensor gets the type that its index had in the previous model, if the mean has a tensor of that type and shape. Without that condition, an initial model of integer zeros would round every mean.
 
-**Test.** `test_a_list_with_a_frozen_tensor_keeps_its_types`, an expected failure.
+**Cost.** In such a list an integer tensor is the strategy's rounded result, which under a server optimizer is not the mean.
+
+**Test.** `test_a_list_with_a_frozen_tensor_keeps_its_types` replaces the expected failure. It runs both APIs, and failed before the fix.

@@ -28,7 +28,16 @@ Each row is one run of `onesum simulate` on four shared cores.
 | Behind HAProxy, one of three aggregators runs for 10 ms in every 500 | 1,994 | 6 | 0 |
 
 So a phone lacked a verdict only where it gave up before the close. That probably explains [run 4](tenfold-phones.md), whose phones retried for the generator's 120 s in rounds of 180 s.
-A real client retries for 300 s by default, and then reports the refusals. Counting `overloaded` as progress was rejected: a server could then hold a call without end.
-No server can give a final refusal before the close either, since another node may still commit the upload. So this case is **open**, with the expected failure `an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes`.
+A real client retried for 300 s by default, and a round of 180 s can be extended to 360 s. No server can give a final refusal before the close, since another node may still commit the upload.
+
+**Fix.** Only an open round refuses an upload as `overloaded`, so that reply now restarts the timeout, and the close ends the upload. This was first rejected, since a server could then hold a call without end.
+But it already can, by announcing a round without time left. A caller that has lowered `outage_timeout` has asked to fail sooner, and still does.
+
+A phone counts such refusals only up to 18 failures. A body of under 1 MiB then spent the send budget instead, so it too is probed once refusals have cost 1 MiB.
+
+**Cost.** With default settings, an overloaded `submit` lasts as long as its round.
+
+**Tests.** `an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes`, `an_overloaded_upload_fails_after_a_lowered_timeout_or_a_later_outage` and
+`overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit` failed before the fix.
 
 **Not tried.** Run 7's link, which dropped packets without queueing them. Admission still does not see that, so slow phones can lose their slots and send again.

@@ -27,6 +27,9 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// The backoff doubles once each URL has failed, or this many: more URLs must not shorten a transfer's life.
 const MAX_FAILURES_PER_BACKOFF: u32 = 3;
 
+/// Half of the default `max_failure_count`, and enough for [`MAX_BACKOFF`].
+const MAX_OVERLOAD_FAILURE_COUNT: u32 = 18;
+
 /// What a send that broke off is taken to have lost in flight. It bounds the number of tiny advances.
 const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
@@ -292,6 +295,13 @@ impl Cursor {
         if byte_count > self.transferred_bytes {
             (self.transferred_bytes, self.failure_count, self.spent_bytes) = (byte_count, 0, 0);
         }
+    }
+
+    /// Precedes [`Self::record_failure`]. Only an open round refuses an upload as `overloaded`, so the
+    /// transfer lasts until its close, unless the app has lowered `max_failure_count`.
+    pub(crate) fn record_overloaded_upload(&mut self) {
+        self.overload_count = self.overload_count.saturating_add(1);
+        self.failure_count = self.failure_count.min(MAX_OVERLOAD_FAILURE_COUNT - 1);
     }
 
     /// Counts an error, unless it is a final refusal of the aggregators, which ends the transfer.

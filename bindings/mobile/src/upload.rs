@@ -342,7 +342,7 @@ impl Participant {
             Ok(UploadStep::Retry(error)) => {
                 cursor.is_at_prefix_holder = false;
                 if error.code() == Some(ErrorCode::Overloaded) {
-                    cursor.overload_count = cursor.overload_count.saturating_add(1);
+                    cursor.record_overloaded_upload();
                 }
                 cursor.record_failure(&error.to_string(), retry_after, self.limits)?;
             }
@@ -375,7 +375,11 @@ impl Participant {
 
     fn resend_body(&self, mut cursor: Cursor, ticket: &UploadTicket, offset: u64) -> Result<Step> {
         let upload_size = self.trust.task.layout().upload_size();
-        cursor.is_admission_probe = offset == 0 && upload_size > MAX_UNPROBED_BODY_BYTES;
+        // Refusals of a small body would otherwise spend the send budget.
+        let has_costly_refusals =
+            cursor.overload_count > 0 && cursor.spent_bytes > MAX_UNPROBED_BODY_BYTES as u64;
+        cursor.is_admission_probe =
+            offset == 0 && (upload_size > MAX_UNPROBED_BODY_BYTES || has_costly_refusals);
         match cursor.is_admission_probe {
             true => self.send_suffix(cursor, ticket, upload_size as u64 - 1),
             false => self.send_suffix(cursor, ticket, offset),

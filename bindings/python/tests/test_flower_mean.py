@@ -45,12 +45,12 @@ def run_strategy(strategy, model):
     return strategy.start(grid, build_array_record(model), num_rounds=1, timeout=1).arrays
 
 
-def run_workflow(strategy, tensors):
+def run_workflow(strategy, tensors, server_round=1):
     parameters = ndarrays_to_parameters(tensors)
     strategy.configure_fit = lambda *_: [(MagicMock(node_id=1), FitIns(parameters, {}))]
     state = RecordDict(
         {
-            MAIN_CONFIGS_RECORD: ConfigRecord({Key.CURRENT_ROUND: 1}),
+            MAIN_CONFIGS_RECORD: ConfigRecord({Key.CURRENT_ROUND: server_round}),
             MAIN_PARAMS_RECORD: recorddict_compat.parameters_to_arrayrecord(parameters, True),
         }
     )
@@ -158,3 +158,46 @@ def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_mean_s_first(monkeypatch
     strategy = legacy_strategy.FedAvg()
     strategy.aggregate_fit = lambda *_: (ndarrays_to_parameters(tensors), {})
     assert run_workflow(strategy, tensors) == tensors
+
+
+@pytest.mark.parametrize("frozen_index", [0, 2])
+@pytest.mark.parametrize("module", [_strategy, _workflow])
+def test_a_list_with_a_frozen_tensor_keeps_its_types(monkeypatch, module, frozen_index):
+    model = [np.float16([0.5]), np.int32([3])]
+    mock_averager(monkeypatch, module, name_tensors(model))
+    aggregate = [np.float32([0.5]), np.float64([3 - 1e-12])]
+    for tensors in (model, aggregate):
+        tensors.insert(frozen_index, np.float32([0.1]))
+    if module is _workflow:
+        strategy = legacy_strategy.FedAvg()
+        strategy.aggregate_fit = lambda *_: (ndarrays_to_parameters(aggregate), {})
+        result = run_workflow(strategy, model)
+    else:
+        strategy = FedAvgM(fraction_evaluate=0)
+        strategy.aggregate_train = lambda *_: (build_array_record(name_tensors(aggregate)), None)
+        result = run_strategy(strategy, name_tensors(model)).to_numpy_ndarrays()
+    for actual, expected in zip(result, model, strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_baseline():
+    head = np.float32([1, 2])
+    schema = onesum.Schema({"0": head}, clip=4, clip_norm=1, max_weight=1, noise_multiplier=0)
+
+    def read_list_baseline(*tensors):
+        record = build_array_record(name_tensors(tensors))
+        return read_baseline(RecordDict({"arrays": record}), schema)
+
+    assert read_list_baseline(head, np.float32([5, 6, 7]))["0"].tolist() == [1, 2]
+    with pytest.raises(ValueError, match="index 0 or 1"):
+        read_list_baseline(np.float32([5, 6]), head)
+
+
+def test_server_momentum_starts_with_the_first_mean_after_an_abort(monkeypatch):
+    model = [np.float32([0])]
+    strategy = legacy_strategy.FedAvgM(
+        initial_parameters=ndarrays_to_parameters(model), server_momentum=0.5
+    )
+    mock_averager(monkeypatch, _workflow, {"0": np.float32([1])})
+    assert run_workflow(strategy, model, server_round=2) == [1]
+    assert run_workflow(strategy, model, server_round=3) == [1.5]

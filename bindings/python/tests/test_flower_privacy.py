@@ -4,6 +4,7 @@ import shutil
 import traceback
 import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -261,6 +262,19 @@ def test_a_legacy_status_message_stays_on_the_node(
     app = ClientApp(create_client, mods=[OnesumMod(client)])
     check_fixed_error(app, build_fit_message(Code.FIT_NOT_IMPLEMENTED), context)
     assert collect_values(app(build_fit_message(Code.OK), context)) == {"code": 0, "message": ""}
+
+
+def test_an_earlier_mod_is_detected_in_another_thread(
+    cluster: onesum.LocalCluster, client: onesum.Client, context: Context, device: onesum.Device
+) -> None:
+    def call_in_thread(message: Message, context: Context, call_next: Any) -> Any:
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(call_next, message, context).result()
+
+    app = build_app(reply_with_model, call_in_thread, OnesumMod(client))
+    with pytest.raises(onesum.OnesumError, match="first"):
+        app(assign_round(cluster), context)
+    assert not is_member(client, device)
 
 
 def test_local_noise_is_added_before_the_upload_or_nothing_is_uploaded(

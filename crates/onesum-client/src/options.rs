@@ -9,6 +9,8 @@ use url::Url;
 use crate::RequestError;
 use crate::open_round::DEFAULT_UPLINK_BYTES_PER_SECOND;
 
+pub(crate) const DEFAULT_OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
+
 /// Receives [`Progress`] on the runtime's threads, so it must return quickly.
 pub type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
 
@@ -19,6 +21,7 @@ pub struct ClientOptions {
     pub retry_timeout: Duration,
     /// How long an upload, a submission to a named round or any wait retries without progress. An
     /// abandoned update cannot join another round, so this outlasts a typical outage. Default: 5 minutes.
+    /// Only a lower value also ends an upload that keeps getting `overloaded` before its round closes.
     pub outage_timeout: Duration,
     /// Whether to try the URLs in a random order. That spreads a cohort evenly, and also a failed
     /// aggregator's share of it. Default: true.
@@ -34,7 +37,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             retry_timeout: Duration::from_secs(15),
-            outage_timeout: Duration::from_secs(300),
+            outage_timeout: DEFAULT_OUTAGE_TIMEOUT,
             shuffle_urls: true,
             download_urls: Vec::new(),
             progress: None,

@@ -378,6 +378,30 @@ fn overloaded_changes_the_route_and_costs_one_byte_after_the_first_body() {
 }
 
 #[test]
+fn overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit() {
+    // The body is under 1 MiB, and 50 of them exceed the send budget.
+    let mut app = App::create_with_size(100_000);
+    crate::support::enrol_participant(&app.launch(), &app.fixture);
+    let update = vec![1; app.launch().get_task().dimension as usize];
+    let first = expect_request(app.prepare(ROUND, &update));
+    let refuse_repeatedly = |app: &App| {
+        (0..50).try_fold(first.clone(), |upload, _| {
+            let step = app.reply(&upload, build_problem(ErrorCode::Overloaded))?;
+            let step = app.reply(&expect_request::<()>(Ok(step)), report_prefix(0))?;
+            Ok::<_, OnesumError>(expect_request::<()>(Ok(step)))
+        })
+    };
+    app.config.max_failure_count = 18;
+    assert_error!(refuse_repeatedly(&app), Unavailable, "18 requests");
+    app.config.max_failure_count = 36;
+    let upload = refuse_repeatedly(&app).unwrap();
+    assert_error!(
+        app.reply(&upload, build_problem(ErrorCode::RoundClosed)),
+        RoundClosed
+    );
+}
+
+#[test]
 fn no_body_is_sent_after_the_send_budget() {
     let (app, mut upload) = prepare_large_upload();
     let (upload_size, mut body_count) = (read_body(&upload).len(), 0);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use onesum_protocol::api::{self, ErrorCode, Problem};
-use onesum_protocol::{DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
+use onesum_protocol::{Device, DeviceConfirmation, Document, Receipt, Signed, SigningKey, Witness};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
@@ -44,14 +44,18 @@ async fn present_receipt(
     send(request.header(api::LAST_RECEIPT_HEADER, api::encode_base64(receipt))).await
 }
 
-async fn obtain_receipt(cluster: &Cluster, node: &TestNode) -> Receipt {
-    let path = cluster.fill_round(node, 1).await[0].build_path();
-    Receipt::from_bytes(&node.get(&path).await.unwrap()).unwrap()
+async fn obtain_receipt(cluster: &Cluster, node: &TestNode) -> (Receipt, Device) {
+    let phone = cluster.fill_round(node, 1).await.remove(0);
+    let body = node.get(&phone.build_path()).await.unwrap();
+    (Receipt::from_bytes(&body).unwrap(), phone.device)
 }
 
 /// Reboots on a snapshot of the ledger. Returns the new node, a receipt from before the snapshot, and two
-/// from after it: of the open round and of the next.
-async fn reboot_on_snapshot(cluster: &Cluster, reverts_replicas: bool) -> (TestNode, [Receipt; 3]) {
+/// from after it: of the open round and of the next. The device holds the first of those two.
+async fn reboot_on_snapshot(
+    cluster: &Cluster,
+    reverts_replicas: bool,
+) -> (TestNode, [Receipt; 3], Device) {
     let replicas = &cluster.enclave.replicas;
     let count_links = || replicas.each_ref().map(Arc::strong_count);
     let idle_link_counts = count_links();
@@ -64,12 +68,12 @@ async fn reboot_on_snapshot(cluster: &Cluster, reverts_replicas: bool) -> (TestN
     stop_node(cluster.start_node().await).await;
     replicas.iter().for_each(|replica| replica.reboot());
     let node = cluster.start_node().await;
-    let kept = obtain_receipt(cluster, &node).await;
+    let (kept, _) = obtain_receipt(cluster, &node).await;
     let snapshot = cluster.ledger.create_snapshot();
     let disks = replicas.each_ref().map(|replica| replica.take_snapshot());
-    let of_open_round = obtain_receipt(cluster, &node).await;
+    let (of_open_round, device) = obtain_receipt(cluster, &node).await;
     cluster.close_round().await;
-    let of_next_round = obtain_receipt(cluster, &node).await;
+    let (of_next_round, _) = obtain_receipt(cluster, &node).await;
     stop_node(node).await;
 
     cluster.ledger.restore_snapshot(&snapshot);
@@ -82,6 +86,7 @@ async fn reboot_on_snapshot(cluster: &Cluster, reverts_replicas: bool) -> (TestN
     (
         cluster.start_node().await,
         [kept, of_open_round, of_next_round],
+        device,
     )
 }
 
@@ -89,7 +94,7 @@ async fn reboot_on_snapshot(cluster: &Cluster, reverts_replicas: bool) -> (TestN
 async fn an_authentic_receipt_that_the_ledger_and_the_replicas_lack_halts_with_any_request() {
     for (kind, receipt_index) in REQUEST_KINDS.into_iter().zip([1, 1, 2]) {
         let cluster = Cluster::new(2);
-        let (node, receipts) = reboot_on_snapshot(&cluster, true).await;
+        let (node, receipts, _) = reboot_on_snapshot(&cluster, true).await;
         let lost = &receipts[receipt_index];
         let forged = Signed::sign(lost.statement, &SigningKey::generate());
         let reply = present_receipt(&cluster, &node, kind, &forged).await;
@@ -112,11 +117,28 @@ async fn an_authentic_receipt_that_the_ledger_and_the_replicas_lack_halts_with_a
 #[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_that_only_the_ledger_lacks_halts_nothing() {
     let cluster = Cluster::new(2);
-    let (node, receipts) = reboot_on_snapshot(&cluster, false).await;
+    let (node, receipts, _) = reboot_on_snapshot(&cluster, false).await;
     for receipt in &receipts {
         for kind in REQUEST_KINDS {
             (present_receipt(&cluster, &node, kind, receipt).await).unwrap();
         }
     }
     assert!(cluster.read_head().await.rollback.is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a device that omits its lost receipt counts")]
+async fn an_app_that_presents_no_receipt_does_not_confirm_the_snapshot_that_lost_it() {
+    let cluster = Cluster::new(2);
+    let (node, _, device) = reboot_on_snapshot(&cluster, true).await;
+    let nonce = cluster.read_head().await.find_confirmation_nonce().unwrap();
+    let confirmation = DeviceConfirmation::sign(&cluster.trust().task, nonce, &device);
+    let request = node.http.post(node.url.clone() + api::CONFIRMATION_PATH);
+    send(request.body(confirmation.to_bytes())).await.unwrap();
+    let head = cluster.read_head().await;
+    let devices = head.list_confirming_devices(&cluster.ledger).await.unwrap();
+    assert!(
+        devices.is_empty(),
+        "known issue: a device that omits its lost receipt counts"
+    );
 }

@@ -17,6 +17,7 @@ use onesum_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::Aggregators;
+use crate::options::DEFAULT_OUTAGE_TIMEOUT;
 use crate::{AbsenceClaim, ClientError, Progress, RequestError, RollbackError, UrlFailure};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -170,6 +171,14 @@ impl<'a> Failover<'a> {
         self.failing_since = None;
         self.overload_count = 0;
         self.urls[self.url_index].failure_count = 0;
+    }
+
+    /// Restarts the retry timeout, unless the caller has lowered it. Only an open round refuses an upload as
+    /// `overloaded`, so its close bounds the wait, and gives the upload a verdict.
+    pub(super) fn record_overloaded_upload(&mut self) {
+        if self.retry_timeout >= DEFAULT_OUTAGE_TIMEOUT {
+            self.failing_since = None;
+        }
     }
 
     /// Records the current URL's failure. Returns an error if no other attempt could succeed.

@@ -347,6 +347,7 @@ impl Uploader<'_> {
             (result.as_ref().ok()).and_then(|reply| parse_error(reply.status, &reply.body).code());
         if code == Some(ErrorCode::Overloaded) {
             self.routes[url_index] += 1;
+            self.failover.record_overloaded_upload();
         } else {
             self.spent_bytes += sent_bytes.saturating_sub(offset);
             if progress.is_sustained() {

@@ -1,19 +1,20 @@
 //! Background transfer: the caller sends the requests, and keeps only files between steps.
 
 use std::fs;
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use http::Request;
 use onesum_client::{
-    ClientError, DeviceFile, OpenRound, RequestError, UploadStep, UploadTicket, prepare_upload,
-    record_progress, verify_outcome,
+    ClientError, DeviceFile, MemoryDevice, OpenRound, RequestError, SubmitOptions, UploadStep,
+    UploadTicket, prepare_upload, record_progress, verify_outcome,
 };
 use onesum_protocol::api::{CURRENT_ROUND_PATH, ErrorCode, Problem};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{AbortReason, Document, Hashable, RoundNumber, Verdict};
 use tempfile::TempDir;
 
-use crate::mock::{Mock, PUBLISHED_DIMENSION, get_published_round};
+use crate::mock::{Fault, Mock, PUBLISHED_DIMENSION, get_published_round};
 
 /// Sends a lookup, or with `(body, offset, end)` an upload that breaks off at `end`.
 async fn send_request(
@@ -232,4 +233,24 @@ fn only_a_certified_abort_without_a_release_frees_an_update_that_was_refused_for
             "{status}, {outcome:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a refusal for size uses the update up")]
+async fn an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_it() {
+    let mock = Mock::new(PUBLISHED_DIMENSION);
+    let client = mock.build_client(1);
+    let device = Arc::new(MemoryDevice::new(mock.fixture.derive_device(u64::MAX)));
+    let (update, options) = ([1; PUBLISHED_DIMENSION as usize], SubmitOptions::default());
+    mock.close_round();
+    mock.inject_once("PUT", Fault::Answer(413, Vec::new()));
+    (client.submit(device.clone(), update, &options).await).unwrap_err();
+    mock.close_round();
+    mock.publish_results();
+    let result = client.submit(device, update, &options).await;
+    assert!(
+        !matches!(result, Err(ClientError::UpdateReused { receipt: None, .. })),
+        "known issue: a refusal for size uses the update up"
+    );
+    result.unwrap();
 }

@@ -276,15 +276,45 @@ async fn an_overloaded_service_gets_one_upload_per_pause_whatever_its_url_count(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: neither a receipt nor a final refusal")]
 async fn an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes() {
     let scenario = Scenario::new();
     let refusal = Fault::Reject(ErrorCode::Overloaded, Some(30));
     scenario.mock.inject_times("PUT", 11, refusal);
-    if let Err(error) = scenario.try_upload(1).await {
-        assert!(
-            error.code() == Some(ErrorCode::RoundClosed),
-            "known issue: neither a receipt nor a final refusal, but {error}"
+    (scenario.mock).inject_once("PUT", Fault::Reject(ErrorCode::RoundClosed, None));
+    let error = scenario.try_upload(1).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::RoundClosed));
+
+    // With a prefix, a lookup precedes each send. Pauses of at most 4 s end within the round.
+    let (scenario, refusal) = (Scenario::new(), Fault::Reject(ErrorCode::Overloaded, None));
+    (scenario.mock).inject_once("PUT", Fault::CutUploadAfter { chunk_count: 3 });
+    scenario.mock.inject_times("PUT", 140, refusal);
+    assert_eq!(
+        scenario.try_upload(1).await.unwrap(),
+        scenario.sign_receipt()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_upload_fails_after_a_lowered_timeout_or_a_later_outage() {
+    for outage_seconds in [299, 300] {
+        let Scenario { mock, upload } = Scenario::new();
+        let options = ClientOptions {
+            outage_timeout: Duration::from_secs(outage_seconds),
+            ..ClientOptions::default()
+        };
+        let urls = vec!["http://node0".parse().unwrap()];
+        let client =
+            Client::with_transport(mock.fixture.trust.clone(), urls, mock.clone(), options)
+                .unwrap();
+        mock.inject_times("PUT", 20, Fault::Reject(ErrorCode::Overloaded, Some(30)));
+        mock.inject_always("/updates/", Fault::Reject(ErrorCode::Unavailable, Some(30)));
+        let expected = match outage_seconds {
+            299 => ErrorCode::Overloaded,
+            _ => ErrorCode::Unavailable,
+        };
+        assert_eq!(
+            client.upload(&upload).await.unwrap_err().code(),
+            Some(expected)
         );
     }
 }

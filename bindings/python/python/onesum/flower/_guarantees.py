@@ -2,6 +2,7 @@
 
 import gc
 import inspect
+import sys
 import traceback
 import weakref
 from collections.abc import Iterator
@@ -10,6 +11,7 @@ from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
+from flwr.app import Context
 from flwr.client.mod import make_ffn
 from flwr.server import strategy as legacy_strategies
 from flwr.serverapp import strategy as strategies
@@ -93,16 +95,25 @@ def list_referents(value: Any) -> list[object]:
     return referents
 
 
-def check_outermost_mod() -> None:
+def check_outermost_mod(context: Context) -> None:
     """Raises if the calling mod runs inside another, which would clip or add noise too late.
 
     Flower does not tell a mod its position, but calls each one from a frame in one module.
     """
-    file_names = [
-        frame.f_code.co_filename for frame, _ in traceback.walk_stack(inspect.currentframe())
-    ]
-    if file_names.count(make_ffn.__code__.co_filename) > 1:
+    # An earlier mod may be in another thread. Other nodes of this process have other contexts.
+    context_frame_count = sum(
+        frame.f_locals.get("context") is context
+        for innermost_frame in sys._current_frames().values()
+        for frame in list_mod_frames(innermost_frame)
+    )
+    if len(list_mod_frames(inspect.currentframe())) > 1 or context_frame_count > 1:
         raise OnesumError(
             "OnesumMod must be first in mods: an earlier mod sees the reply only after the update "
             "has been submitted"
         )
+
+
+def list_mod_frames(innermost_frame: FrameType | None) -> list[FrameType]:
+    """Returns the frames of one thread from which Flower has called a mod."""
+    frames = (frame for frame, _ in traceback.walk_stack(innermost_frame))
+    return [frame for frame in frames if frame.f_code.co_filename == make_ffn.__code__.co_filename]

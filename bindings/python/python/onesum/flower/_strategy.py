@@ -56,7 +56,7 @@ class OnesumStrategy(Strategy):
         self._averager = Averager(client, schema, train_seconds)
         self._weighted_by_key = weighted_by_key
         self._train_messages: list[Message] = []
-        self._tensor_names: list[str] = []
+        self._tensor_types: dict[str, str] = {}
         self._grid: Grid | None = None
 
     def start(
@@ -91,7 +91,7 @@ class OnesumStrategy(Strategy):
                 "OnesumStrategy must be the outermost strategy, and be run by its own start(): a "
                 "wrapper can neither clip single updates nor add noise before the mean is published"
             )
-        self._tensor_names = list(arrays)
+        self._tensor_types = {name: array.dtype for name, array in arrays.items()}
         messages = self._strategy.configure_train(server_round, arrays, config, grid)
         self._train_messages = list(messages)
         return []
@@ -115,7 +115,7 @@ class OnesumStrategy(Strategy):
         content = RecordDict(
             {
                 "arrays": build_array_record(
-                    order_tensors(widen_types(mean.tensors), self._tensor_names)
+                    order_tensors(widen_types(mean.tensors), list(self._tensor_types))
                 ),
                 "metrics": MetricRecord(
                     {**metrics, **mean.metrics, self._weighted_by_key: mean.total_weight}
@@ -125,7 +125,8 @@ class OnesumStrategy(Strategy):
         reply = Message(content, reply_to=messages[0])
         arrays, aggregated_metrics = self._strategy.aggregate_train(server_round, [reply])
         if arrays is not None:
-            arrays = build_array_record(restore_types(name_tensors(arrays), mean.tensors))
+            types = list(self._tensor_types.values())
+            arrays = build_array_record(restore_types(name_tensors(arrays), mean.tensors, types))
         return arrays, aggregated_metrics
 
     def configure_evaluate(

@@ -1,7 +1,7 @@
 """Converts between Flower's two representations of a model and the tensors of an update."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import numpy as np
@@ -34,7 +34,7 @@ def check_tensor_order(content: RecordDict, schema: Schema) -> None:
     """Raises unless `order_tensors` can give a mean the order of a train message's model."""
     sent_names = {name for record in content.array_records.values() for name in record}
     names = {spec["name"] for spec in json.loads(schema.to_json())["tensors"]}
-    is_list = names == set(map(str, range(len(names))))
+    is_list = is_tensor_list(names)
     if not (is_list or names <= sent_names or sent_names <= names):
         raise ValueError(
             f"the train message has the tensors {sorted(sent_names - names)} where the schema has "
@@ -66,7 +66,25 @@ def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
             f"the train message lacks the float tensors {sorted(missing_names)}; a schema with a "
             "clip_norm needs them under its own names, since it limits their change"
         )
+    if is_tensor_list(model) and is_tensor_list(names := [spec["name"] for spec in specs]):
+        check_list_indexes(name_tensors(model), len(names))
     return baseline
+
+
+def is_tensor_list(names: Collection[str]) -> bool:
+    return set(names) == set(map(str, range(len(names))))
+
+
+def check_list_indexes(model: Tensors, reply_length: int) -> None:
+    """Raises if a reply of `reply_length` tensors could be of others than the first in `model`."""
+    layouts = [(model[name].dtype.name, model[name].shape) for name in sorted(model, key=int)]
+    for index in range(reply_length, len(layouts)):
+        if layouts[index] == layouts[reply_length - 1]:
+            raise ValueError(
+                f"the train message is a longer list than the schema, whose last tensor could have "
+                f"index {reply_length - 1} or {index} in it; a clip_norm limits that tensor's "
+                "change, so send the schema's tensors first and give the others another shape"
+            )
 
 
 def subtract_baseline(model: Tensors, baseline: Tensors) -> Tensors:
@@ -100,17 +118,31 @@ def widen_types(mean: Tensors) -> Tensors:
     }
 
 
-def restore_types(model: Tensors, mean: Tensors) -> Tensors:
+def restore_types(model: Tensors, mean: Tensors, previous_types: Sequence[str]) -> Tensors:
     """Undoes all conversions to wider types, which the schema would refuse in the next round.
 
     An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean. A tensor
-    that the mean lacks, such as a frozen one, is unchanged.
+    that the mean lacks, such as a frozen one, is unchanged. `previous_types` are those of the last
+    round's model.
     """
     # In a list of another length, the indexes of the mean name other tensors.
     if len(model) != len(mean) and all(map(str.isdecimal, model)):
-        return model
+        return restore_list_types(model, mean, previous_types)
     return model | {
         name: mean[name] if mean[name].dtype.kind == "i" else tensor.astype(mean[name].dtype)
         for name, tensor in model.items()
         if name in mean
     }
+
+
+def restore_list_types(model: Tensors, mean: Tensors, previous_types: Sequence[str]) -> Tensors:
+    """Gives each tensor its previous type, if `mean` has a tensor of that type and shape."""
+    if len(model) != len(previous_types):
+        return model
+    layouts = {(tensor.dtype.name, tensor.shape) for tensor in mean.values()}
+    restored = dict(model)
+    for (name, tensor), type_name in zip(model.items(), previous_types, strict=True):
+        if (type_name, tensor.shape) in layouts:
+            must_round = (tensor.dtype.kind, np.dtype(type_name).kind) == ("f", "i")
+            restored[name] = np.asarray(np.rint(tensor) if must_round else tensor, type_name)
+    return restored

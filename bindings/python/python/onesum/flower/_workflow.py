@@ -4,11 +4,12 @@ import logging
 import math
 from typing import cast
 
+import numpy as np
 from flwr.app import Context, Message, MessageType
 from flwr.common import Code, FitRes, Status, ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.compat.common import recorddict_compat
 from flwr.server import LegacyContext
-from flwr.server.strategy import Strategy
+from flwr.server.strategy import FedAvgM, Strategy
 from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
 from flwr.serverapp import Grid
 
@@ -79,6 +80,9 @@ class OnesumWorkflow:
         result = FitRes(
             Status(Code.OK, ""), ndarrays_to_parameters(tensors), mean.total_weight, metrics
         )
+        if isinstance(context.strategy, FedAvgM) and context.strategy.momentum_vector is None:
+            # Flower creates it only in round 1, which may have been aborted.
+            context.strategy.momentum_vector = [np.zeros_like(tensor) for tensor in tensors]
         new_parameters, metrics = context.strategy.aggregate_fit(
             server_round, [(tasks[0][0], result)], [*merge_failures(mean, context.strategy)]
         )
@@ -89,7 +93,8 @@ class OnesumWorkflow:
             )
         else:
             new_tensors = name_tensors(parameters_to_ndarrays(new_parameters))
-            tensors = list(restore_types(new_tensors, mean.tensors).values())
+            types = [tensor.dtype.name for tensor in parameters_to_ndarrays(parameters)]
+            tensors = list(restore_types(new_tensors, mean.tensors, types).values())
             records[MAIN_PARAMS_RECORD] = recorddict_compat.parameters_to_arrayrecord(
                 ndarrays_to_parameters(tensors), keep_input=True
             )
