@@ -6,9 +6,9 @@
 
 **Cause.** The check counted Flower's frames in the current thread only.
 
-**Fix.** It also counts those of all threads that have the node's `Context`. Counting all of them would refuse nodes that share a process.
-A mod that changes both the thread and the context, or the process, still cannot be seen.
+**Fix.** It also refuses a stack that has a mod's frame but not the `ClientApp`'s. A first version counted the frames of all threads that had the node's `Context`.
+That missed a copied context, and read the stacks of running threads for each message.
 
-**Cost.** One walk of each thread's stack for each message.
+**Cost.** None.
 
 **Test.** `test_an_earlier_mod_is_detected_in_another_thread` failed before the fix.

@@ -2,7 +2,6 @@
 
 import gc
 import inspect
-import sys
 import traceback
 import weakref
 from collections.abc import Iterator
@@ -11,8 +10,8 @@ from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
-from flwr.app import Context
 from flwr.client.mod import make_ffn
+from flwr.clientapp import ClientApp
 from flwr.server import strategy as legacy_strategies
 from flwr.serverapp import strategy as strategies
 from flwr.serverapp.strategy.dp_adaptive_clipping import DifferentialPrivacyAdaptiveBase
@@ -95,25 +94,18 @@ def list_referents(value: Any) -> list[object]:
     return referents
 
 
-def check_outermost_mod(context: Context) -> None:
+def check_outermost_mod() -> None:
     """Raises if the calling mod runs inside another, which would clip or add noise too late.
 
     Flower does not tell a mod its position, but calls each one from a frame in one module.
     """
-    # An earlier mod may be in another thread. Other nodes of this process have other contexts.
-    context_frame_count = sum(
-        frame.f_locals.get("context") is context
-        for innermost_frame in sys._current_frames().values()
-        for frame in list_mod_frames(innermost_frame)
-    )
-    if len(list_mod_frames(inspect.currentframe())) > 1 or context_frame_count > 1:
+    file_names = [
+        frame.f_code.co_filename for frame, _ in traceback.walk_stack(inspect.currentframe())
+    ]
+    mod_count = file_names.count(make_ffn.__code__.co_filename)
+    # Without the ClientApp's frame, an earlier mod has moved the call to another thread or process.
+    if mod_count > 1 or (mod_count and ClientApp.__call__.__code__.co_filename not in file_names):
         raise OnesumError(
             "OnesumMod must be first in mods: an earlier mod sees the reply only after the update "
             "has been submitted"
         )
-
-
-def list_mod_frames(innermost_frame: FrameType | None) -> list[FrameType]:
-    """Returns the frames of one thread from which Flower has called a mod."""
-    frames = (frame for frame, _ in traceback.walk_stack(innermost_frame))
-    return [frame for frame in frames if frame.f_code.co_filename == make_ffn.__code__.co_filename]

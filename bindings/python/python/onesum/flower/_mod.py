@@ -87,7 +87,7 @@ class OnesumMod:
 
     def __call__(self, message: Message, context: Context, call_next: ClientAppCallable) -> Message:
         # These checks run before the app, so their messages cannot depend on the node's data.
-        check_outermost_mod(context)
+        check_outermost_mod()
         category = message.metadata.message_type.partition(".")[0]
         handle_message = call_next
         if category == MessageType.TRAIN:
