@@ -7,6 +7,7 @@
 **Cause.** Only the poll for the outcome used `outage_timeout`. The downloads after it, and a follower's first request for each next round, had `retry_timeout`.
 
 **Fix.** They use it too. A call that finds its outcome at once has not waited, and still fails after `retry_timeout`: waiting is Python's default, also for old rounds.
+A first version lacked that exception for a follower's first call, and an existing Python test took five minutes.
 
 **Cost.** Such a call reports a lasting outage after five minutes instead of 15 s.
 

@@ -15,6 +15,8 @@ pub struct OutcomeFollower {
     client: Client,
     next_round: RoundNumber,
     previous: Option<VerifiedOutcome>,
+    /// Whether it has waited for an outcome or returned one. Until then a failure may be that of a wrong URL.
+    has_started: bool,
 }
 
 impl Client {
@@ -24,6 +26,7 @@ impl Client {
             client: self.clone(),
             next_round: first_round,
             previous: None,
+            has_started: false,
         }
     }
 }
@@ -44,8 +47,7 @@ impl OutcomeFollower {
     /// Returns the next outcome with its verified sum, if it has one.
     pub async fn fetch_next_result(&mut self, wait: Wait) -> Result<RoundResult, ClientError> {
         let outcome = self.peek_outcome(wait).await?;
-        let (is_waiting, fetch_sum) =
-            (wait == Wait::UntilFinal, || self.client.fetch_sum(&outcome));
+        let (is_waiting, fetch_sum) = (self.is_waiting(wait), || self.client.fetch_sum(&outcome));
         let sum = match get_abort_reason(&outcome) {
             None => Some(self.client.retry_if_waiting(is_waiting, fetch_sum).await?),
             Some(_) => None,
@@ -68,11 +70,11 @@ impl OutcomeFollower {
     }
 
     async fn fetch_linked_outcome(&mut self, wait: Wait) -> Result<VerifiedOutcome, ClientError> {
-        let (client, is_waiting) = (&self.client, wait == Wait::UntilFinal);
-        let fetch = || client.fetch_outcome(self.next_round, wait);
-        // Before the first outcome, a failure may be that of a wrong URL.
-        let mut result =
-            (client.retry_if_waiting(is_waiting && self.previous.is_some(), fetch)).await;
+        let client = &self.client;
+        let fetch = || client.fetch_outcome_and_report_wait(self.next_round, wait);
+        let result = client.retry_if_waiting(self.is_waiting(wait), fetch).await;
+        self.has_started |= matches!(result, Ok((_, true)));
+        let mut result = result.map(|(outcome, _)| outcome);
         // The caller takes a pending outcome for the end of the chain, so every aggregator is asked.
         if (result.as_ref()).is_err_and(|error| error.code() == Some(ErrorCode::OutcomePending)) {
             result = self.client.confirm_pending_outcome(self.next_round).await;
@@ -80,13 +82,20 @@ impl OutcomeFollower {
         let outcome = result?;
         if self.previous.is_none() {
             let fetch = || client.fetch_previous_outcome(&outcome);
-            self.previous = client.retry_if_waiting(is_waiting, fetch).await?;
+            self.previous = client
+                .retry_if_waiting(self.is_waiting(wait), fetch)
+                .await?;
         }
         outcome.verify_chain(self.previous.as_ref())?;
         Ok(outcome)
     }
 
+    fn is_waiting(&self, wait: Wait) -> bool {
+        self.has_started && wait == Wait::UntilFinal
+    }
+
     fn advance(&mut self, outcome: &VerifiedOutcome) {
+        self.has_started = true;
         self.next_round = self.next_round.next();
         self.previous = Some(outcome.clone());
     }

@@ -148,11 +148,10 @@ async fn only_a_call_that_has_waited_outlasts_an_outage_after_the_outcome() {
             follower.fetch_next_result(Wait::UntilFinal),
         );
         assert_eq!(
-            [result.is_ok(), audit.is_ok()],
-            [is_pending; 2],
+            [result.is_ok(), audit.is_ok(), next_result.is_ok()],
+            [is_pending; 3],
             "{pattern}"
         );
-        next_result.unwrap();
     }
 }
 
