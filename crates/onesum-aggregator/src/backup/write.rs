@@ -91,9 +91,9 @@ impl StorageAdmin {
 
     /// Returns the retention by which maintenance would delete.
     fn select_retention(&self, head: &Head) -> Retention {
-        match head
-            .retention
-            .permits_deletion(&self.task, head.pending_round())
+        // A restored ledger can hold an earlier, smaller setting until a node has replaced it.
+        let has_own_setting = head.retention.get_retained_rounds() >= Some(self.retained_rounds);
+        match has_own_setting && (head.retention).permits_deletion(&self.task, head.pending_round())
         {
             true => head.retention.clone(),
             false => head.get_recorded_retention(),
@@ -151,6 +151,10 @@ impl StorageAdmin {
         for (name, id) in (stores.list_configured_names().into_iter()).zip((0..).map(StoreId)) {
             manifest.store_locations.entry(name).or_insert(id);
         }
+        let identified = (stores.list_handles().into_iter())
+            .filter(|store| stores.has_assigned_id(store.name()))
+            .map(|store| (store.name().to_owned(), store.id()));
+        manifest.store_locations.extend(identified);
         (manifest.store_locations).extend(read_store_locations(&*self.admin.ledger).await?);
         manifest.retention.merge(&previous.retention);
         self.apply_configured_retention(&mut manifest);

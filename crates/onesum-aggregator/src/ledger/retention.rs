@@ -84,7 +84,7 @@ impl Retention {
     }
 
     /// Returns the largest `retained_rounds` of any node.
-    fn get_retained_rounds(&self) -> Option<u64> {
+    pub fn get_retained_rounds(&self) -> Option<u64> {
         self.settings.values().map(|one| one.retained_rounds).max()
     }
 

@@ -1,13 +1,15 @@
-//! The operator's commands, while a store is silent, draining or unreachable.
+//! The operator's commands, on stores that are silent, draining or reordered, and on an outdated ledger.
 
 use std::sync::Arc;
 
+use onesum_protocol::RoundNumber;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
-use onesum_storage::{Backend, BlobStore, StoreId, StoreSet};
+use onesum_storage::{Backend, BlobStore, Ledger, StoreId, StoreSet, Transaction};
 
-use super::harness::Cluster;
+use super::harness::{Cluster, crash};
+use crate::backup::BackupManifest;
 use crate::store_binding::ForeignStores;
-use crate::{AggregatorError, RepairMode, StorageAdmin};
+use crate::{AggregatorError, RepairMode, ResultRetention, StorageAdmin};
 
 async fn connect_admin(
     cluster: &Cluster,
@@ -76,4 +78,54 @@ async fn a_take_over_of_an_unreachable_store_leaves_the_task_its_stores() {
         "{result:?}"
     );
     live.binder.restrict_stores().await.unwrap();
+}
+
+async fn write_manifest(admin: &StorageAdmin) -> BackupManifest {
+    let directory = tempfile::tempdir().unwrap();
+    (admin
+        .write_backup(directory.path(), ResultRetention::All)
+        .await)
+        .unwrap();
+    let bytes = std::fs::read(directory.path().join("backup.bin")).unwrap();
+    BackupManifest::decode_file(&bytes).unwrap()
+}
+
+#[tokio::test]
+async fn a_backup_saves_the_id_of_a_store_instead_of_its_index() {
+    let cluster = Cluster::new(1);
+    let admin = connect_admin(&cluster, list_backends(&cluster), 3).await;
+    let stores = admin.blobs.stores();
+    let names = stores.list_configured_names();
+    let expected = Vec::from_iter(names.into_iter().zip([1, 2, 3].map(StoreId)));
+    for (name, id) in &expected {
+        stores.assign_id(name, *id);
+    }
+    stores.apply_changes(&stores.get_changes()).unwrap();
+    let manifest = write_manifest(&admin).await;
+    assert_eq!(Vec::from_iter(manifest.store_locations), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_expires_nothing_by_a_setting_that_its_configuration_has_raised() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start_node().await;
+    for round in (1..=3).map(RoundNumber) {
+        cluster.close_round().await;
+        cluster.fetch_outcome(&node, round).await;
+    }
+    crash(node).await;
+    let (head, settings) = (cluster.read_head().await, &cluster.settings);
+    let mut earlier = head.get_recorded_retention();
+    earlier.renew_setting(
+        &settings.name,
+        1,
+        &settings.trust.task,
+        head.pending_round(),
+    );
+    let restore = head.put_retention(Transaction::new(), &earlier);
+    let _ = cluster.ledger.commit(restore).await.unwrap();
+
+    let admin = connect_admin(&cluster, list_backends(&cluster), 3).await;
+    let manifest = write_manifest(&admin).await;
+    assert!(!manifest.retention.is_expired(RoundNumber::FIRST));
 }

@@ -337,16 +337,14 @@ impl StoreSet {
         (self.0.configured.iter()).any(|backend| assigned_ids.contains_key(&backend.get_name()))
     }
 
-    /// Returns whether `ids` has each configured URL. A directory's path differs between nodes, so it
-    /// matches any directory whose id is its index.
+    /// Returns whether `ids` has each configured store. A directory's path differs between nodes, so it
+    /// also matches any directory whose id is its index.
     pub fn has_configured_stores(&self, ids: &BTreeMap<String, StoreId>) -> bool {
         (self.0.configured.iter().zip((0..=u16::MAX).map(StoreId))).all(|(backend, id)| {
-            match backend.get_path() {
-                Some(_) => ids
-                    .iter()
-                    .any(|(name, &other)| other == id && name.starts_with('/')),
-                None => ids.contains_key(&backend.get_name()),
-            }
+            let has_directory_at_index =
+                || (ids.iter()).any(|(name, &other)| other == id && name.starts_with('/'));
+            ids.contains_key(&backend.get_name())
+                || (backend.get_path().is_some() && has_directory_at_index())
         })
     }
 

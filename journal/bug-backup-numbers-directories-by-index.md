@@ -1,0 +1,13 @@
+# `restore` refused its own backup after the list of directories was edited
+
+**Found by** a model-run test of the operator's tools.
+
+**How it showed.** With SQLite, store-0 of four directories was removed and deleted from `stores`. The restore of a new backup then failed: "the archive needs 3 stores, but there would be 2".
+
+**Cause.** The ledger does not know a directory by its path, so the backup saved each under its index. The first thereby got the removed id.
+
+**Fix.** The backup saves the id of each store that has been identified, and uses an index only for the others. A directory matches a backup by its path too.
+
+**Cost.** None.
+
+**Test.** `a_backup_saves_the_id_of_a_store_instead_of_its_index` in the aggregator's `tests/store_commands.rs`.
