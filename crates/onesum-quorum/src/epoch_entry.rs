@@ -70,7 +70,10 @@ impl Quorum {
             // Another call has brought it into a later epoch.
             _ => None,
         };
-        let verdict = mark.map_or(Some(false), |mark| is_foreign(&mark.statement));
+        let Some(mark) = mark else {
+            return self.check_peer_marks(replica_index, &is_foreign).await;
+        };
+        let verdict = is_foreign(&mark.statement);
         if verdict == Some(false) {
             return Ok(());
         }
@@ -92,5 +95,39 @@ impl Quorum {
             }
         }
         Err(ReplicaError::OtherLedger)
+    }
+
+    /// Decides for a replica without a mark, as after the loss of its disk, by two of its three peers. If it
+    /// alone entered a drill's epoch, the task's own aggregators would stop.
+    async fn check_peer_marks(
+        &self,
+        replica_index: u8,
+        is_foreign: &ForeignMarkPredicate,
+    ) -> Result<(), ReplicaError> {
+        let mut calls: FuturesUnordered<_> = list_replicas()
+            .filter(|&index| index != replica_index)
+            .map(|index| self.inspect_replica(index))
+            .collect();
+        let (mut foreign_count, mut other_count, mut last_error) =
+            (0, 0, ReplicaError::OtherLedger);
+        while let Some(result) = calls.next().await {
+            match result {
+                Err(error @ ReplicaError::Link(_)) => last_error = error,
+                Ok(peer)
+                    if peer.task.digest() != self.task().digest()
+                        && (peer.ledger_mark.iter())
+                            .any(|mark| is_foreign(&mark.statement) != Some(false)) =>
+                {
+                    foreign_count += 1
+                }
+                _ => other_count += 1,
+            }
+            match (foreign_count, other_count) {
+                (BLOCKING_COUNT, _) => return Err(ReplicaError::OtherLedger),
+                (_, BLOCKING_COUNT) => return Ok(()),
+                _ => {}
+            }
+        }
+        Err(last_error)
     }
 }

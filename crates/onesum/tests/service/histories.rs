@@ -4,7 +4,7 @@ use std::fs;
 
 use onesum_cluster::Backend;
 use onesum_protocol::AbortReason;
-use onesum_testing::wait_until_async;
+use onesum_testing::{wait_for_value, wait_until_async};
 
 use crate::copies::{
     FIRST_RECOVERED_ROUND, copy_contents, renew_permits, stop_nodes, wait_for_epoch, wait_for_halt,
@@ -174,7 +174,14 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     copy_contents(&service, "drill/storage/ledger", "task/storage/drill");
     service.start_nodes().await;
     let (name, path) = (AGGREGATORS[0], "task/aggregator-0/config.toml");
-    service.kill_nodes(&[name]);
+    service.kill_nodes(&AGGREGATORS);
+    // A replica with a new disk has no mark.
+    service.kill_nodes(&ENCLAVES[3..]);
+    empty_directory(&service.cluster.get_data_directory(ENCLAVES[3]));
+    service.cluster.start(ENCLAVES[3]).unwrap();
+    let quorum = service.connect_quorum(service.workspace.read_trust());
+    let fetch_epoch = async || Some(quorum.inspect_replica(3).await.ok()?.task.epoch_number());
+    wait_for_value(fetch_epoch).await;
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
@@ -185,10 +192,40 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
         .expect_failure(restore_command, 1, "may belong to another ledger");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");
+    assert_eq!(wait_for_value(fetch_epoch).await, 0);
     service.workspace.write_file(path, text);
     service.start_nodes().await;
     service.run_operator_command("close 1");
     service.expect_abort(1, AbortReason::TooFewMembers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_an_earlier_or_empty_disk_joins_the_recovered_epoch_of_etcd() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    let directory = service.cluster.get_data_directory(ENCLAVES[3]);
+    let saved_directory = directory.with_extension("saved");
+    service.kill_nodes(&ENCLAVES[3..]);
+    fs::rename(&directory, &saved_directory).unwrap();
+    fs::create_dir(&directory).unwrap();
+    service.workspace.expect_success("recover task --force");
+    wait_for_epoch(&mut service, 1).await;
+
+    let quorum = service.connect_quorum(service.workspace.read_trust());
+    for has_earlier_disk in [true, false] {
+        service.kill_nodes(&ENCLAVES[3..]);
+        empty_directory(&directory);
+        if has_earlier_disk {
+            fs::rename(&saved_directory, &directory).unwrap();
+        }
+        // Only the aggregators of the first start are in the recovery's scope.
+        service.kill_nodes(&AGGREGATORS);
+        service.start_nodes().await;
+        wait_until_async("the replica has the state of epoch 1", async || {
+            (quorum.inspect_replica(3).await)
+                .is_ok_and(|records| records.has_state && records.task.epoch_number() == 1)
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
