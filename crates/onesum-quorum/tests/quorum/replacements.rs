@@ -57,7 +57,7 @@ async fn replica_that_is_listed_twice_counts_once() {
     replicas[2] = replicas[1].clone();
     let misconfigured = connect_without(&enclave, &replicas, 3);
     let error = misconfigured.relay_outcome(&certificate).await.unwrap_err();
-    assert!(error.to_string().contains("enclave_urls"), "{error}");
+    assert!(error.to_string().contains("each replica once"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -37,13 +37,13 @@ fn create_with_external_store() -> Service {
 async fn an_aggregator_with_other_stores_stays_unready() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS[2..]);
-    configure_directory(
-        &service,
-        &AGGREGATORS[2..],
-        &service.workspace.resolve("other"),
-    );
+    // With another number of stores, the count alone would refuse the node.
+    let paths = [0, 1, 2].map(|index| service.workspace.resolve(format!("other-{index}")));
+    service.edit_aggregator_config(AGGREGATORS[2], |config| {
+        config.stores = paths.map(|path| BackendConfig::Directory { path }).into()
+    });
     service.cluster.start_all().unwrap();
-    wait_until_unready(&service, 2, "`stores`").await;
+    wait_until_unready(&service, 2, "not the one that the ledger has recorded").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
