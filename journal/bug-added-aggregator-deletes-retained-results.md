@@ -11,6 +11,7 @@ stores when it led.
 without a renewal, so a removed node does not pin results forever. `add-aggregator` copies the shared settings of an existing aggregator.
 
 **Test.** `tests::retention::a_node_keeps_the_results_that_a_stopped_node_retains`.
+The test fails without the fix.
 
 **Cost.** One ledger write per round. A lower value applies only once every aggregator has restarted with it.
 

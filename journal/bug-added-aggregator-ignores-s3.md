@@ -12,6 +12,7 @@ read all checkpoints, so the round could only be aborted.
 no check of their own. `add-aggregator` copies the shared settings of an existing aggregator.
 
 **Test.** `store_binding::an_aggregator_with_other_stores_stays_unready` and `an_added_aggregator_gets_the_bucket_of_the_others`.
+`an_aggregator_with_other_stores_stays_unready` fails without the fix.
 
 **Cost.** Each node lists one directory of each archive store every 2 s, and of each other store every 20 s. An empty store at a new address
 needs `restore --take-over-stores`.

@@ -13,6 +13,7 @@ The binding reads up to the padded length, and checks and sends the body without
 ## Tests
 
 `padded_body_of_release_0_2_is_resent_without_its_padding`.
+The test fails without the fix.
 
 ## Cost
 

@@ -16,6 +16,7 @@ This also holds for the gaps that earlier releases signed.
 ## Tests
 
 `a_follower_yields_an_epoch_that_is_inside_a_later_gap`.
+The test fails without the fix.
 
 ## Cost
 

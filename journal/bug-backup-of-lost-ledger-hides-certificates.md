@@ -13,6 +13,7 @@ ends with its own digest. `backup` refuses a ledger that is behind it in epochs,
 `restore` takes the union of the manifest and the files, so it also recovers a backup that 0.3.0 has lowered.
 
 **Test.** `backup_manifest::backup_of_a_lost_ledger_is_refused`.
+The test fails without the fix.
 
 **Cost.** Release 0.3.0 cannot read the new manifest. It grows by about 55 bytes per round.
 

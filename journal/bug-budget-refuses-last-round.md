@@ -13,6 +13,7 @@ The comparison has a relative tolerance of 10^-9, above the rounding error of th
 ## Tests
 
 `a_budget_of_exactly_some_rounds_admits_that_many`.
+The test fails without the fix.
 
 ## Cost
 

@@ -7,5 +7,6 @@
 **Fix.** The announcer always loads the last round of the lookahead, even if it has closed. The closed rounds then abort in order.
 
 **Test.** `replicas_generate_a_ratchet_after_every_round_of_the_lookahead_has_closed`.
+The test fails without the fix.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ older one.
 **Fix.** `backup` locks `backup.lock` before it reads the revocations. A second one fails at once.
 
 **Test.** `backup_manifest::a_second_backup_of_one_directory_is_refused`.
+The test fails without the fix.
 
 **Cost.** One more file.
 

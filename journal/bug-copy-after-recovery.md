@@ -10,5 +10,6 @@ That alone left the cluster backend open, because a file copy of etcd keeps its 
 and a copy of that file excludes its epoch. Each host also remembers, until its reboot, the epochs in which its replica has held a ratchet.
 
 **Tests.** `copy_from_just_after_a_recovery_halts` and `copy_with_etcd_from_just_after_a_recovery_halts`.
+`copy_with_etcd_from_just_after_a_recovery_halts` fails without the fix.
 
 **Cost.** A deployment that is copied after `recover` and before its next start needs another `recover`.

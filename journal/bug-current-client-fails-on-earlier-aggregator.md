@@ -12,5 +12,6 @@ now says so and names `onesum migrate`. The aggregator refuses before it reads t
 Sending the padding after a refusal was rejected. Both transfer engines would keep a second body format only for services that have known faults.
 
 **Test.** `a_server_that_expects_padding_is_named_as_the_cause`, on the reply of 73a71b8.
+The test fails without the fix.
 
 **Cost.** None.

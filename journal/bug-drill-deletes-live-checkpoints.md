@@ -12,6 +12,7 @@ one ledger, so a store follows a higher generation by itself. Another ledger in 
 --take-over-stores`.
 
 **Test.** `store_binding::a_recovered_copy_uses_the_store_of_the_original_only_after_taking_it_over`.
+The test fails without the fix.
 
 **Cost.** A real loss of both the ledger and the replicas, with a surviving bucket, needs that option. Directories beside a SQLite file are
 bound by their relative path, so a copy of `DIR` does not. A drill whose etcd has the live token and peer URLs has the live ledger's id, so a bucket also needs

@@ -13,6 +13,7 @@ probe, and the command then fails. To move a task on purpose, stop its aggregato
 **Test.** `another_ledger_is_not_adopted_while_an_aggregator_uses_the_marked_one` in the aggregator's `tests/ledger_marks.rs`.
 `aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round` adopted a ledger beside a running aggregator. It now expects the
 refusal, and then adopts while that aggregator is paused.
+`another_ledger_is_not_adopted_while_an_aggregator_uses_the_marked_one` fails without the fix.
 
 **Cost.** Adopting a new ledger takes 8 s more. If every live aggregator is down or cut off for all that time, a drill is indistinguishable
 from a restore.

@@ -9,5 +9,6 @@
 **Fix.** An admitted replacement claims its first restart at once. This came with [the rule for two replacements](bug-two-replacements-release-twice.md), which needed it.
 
 **Test.** `replacement_that_loses_its_disk_on_its_own_host_needs_two_peers`.
+The test fails without the fix.
 
 **Cost.** A replacement takes one more exchange.

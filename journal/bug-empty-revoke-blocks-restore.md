@@ -10,5 +10,6 @@
 **Fix.** A command without ids changes and counts nothing.
 
 **Test.** `a_revoke_command_without_devices_is_not_lost_with_the_ledger` in the aggregator's `tests/ledger_marks.rs`.
+The test fails without the fix.
 
 **Cost.** None.

@@ -11,3 +11,4 @@
 **Cost.** One system call.
 
 **Test.** `a_descriptor_that_a_child_inherits_does_not_keep_the_lock` in the client's `device_file.rs`. The script that first showed it passed, and was then deleted.
+The test fails without the fix.

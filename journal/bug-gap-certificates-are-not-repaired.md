@@ -10,6 +10,7 @@
 **Fix.** The rotation includes each group in which an epoch begins, and continues into a gap until a group is empty.
 
 **Test.** `absence::certificates_inside_a_gap_are_repaired`.
+The test fails without the fix.
 
 **Cost.** One more listing in some passes.
 

@@ -22,6 +22,7 @@ Three more paths to the same false abort were found by reading, and then shown b
 
 `tests/client/absence.rs` in the client crate, and the mobile `one_aggregator_with_the_certificate_outweighs_a_cache_and_all_others`,
 `a_round_that_is_known_to_have_a_certificate_is_never_a_gap` and `a_certificate_that_returns_replaces_a_stored_gap`.
+`a_follower_yields_an_epoch_that_is_inside_a_later_gap` fails without the fix.
 
 ## Cost
 

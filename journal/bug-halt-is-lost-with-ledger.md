@@ -13,6 +13,7 @@ failing replica ended the repair of the others' marks, and a replica that lost i
 counted.
 
 **Test.** `a_halt_survives_a_restore_of_the_ledger` in the aggregator's `tests/halts.rs`.
+The test fails without the fix.
 
 **Cost.** The ledger summary has version 2; version 1 is still read, and a later one stops the node instead of counting as absent.
 Persisting a mark takes two more status calls per replica.

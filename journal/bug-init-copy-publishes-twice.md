@@ -18,6 +18,7 @@ One at the authority would change every installation, and the authority's direct
 Keeping the permit in `data/` would have left it out of backups, but a disk that is mounted there would hide it.
 
 **Tests.** The one above, `deployment_that_lost_its_replicas_and_its_ledger_halts`, and for separate hosts `two_starts_from_one_installation_share_no_round_key`.
+`deployment_that_lost_its_replicas_and_its_ledger_halts` fails without the fix.
 
 **Cost.** A one-host directory must be created where it runs, or renamed there. A copy, or hosts that start after seven days, need `onesum recover`, and begin at round 1,000,001.
 The launcher must be able to write the platform secret's directory.

@@ -13,3 +13,4 @@ eight such errors. And with 12 URLs, 36 failures took under a minute: the backof
 
 **Test.** `one_misrouted_url_does_not_end_an_upload`, `unready_origin_of_a_cache_is_bypassed_with_one_request_to_each_aggregator`,
 `transfer_outlasts_three_minutes_whatever_the_url_count`.
+`one_misrouted_url_does_not_end_an_upload` fails without the fix.

@@ -10,3 +10,4 @@ stack keeps writing to the open file. Nor would a lock, since the request can ou
 **Cost.** A resumed download copies its prefix. A killed transfer's file stays until the download is complete, or another starts five minutes later.
 
 **Test.** `concurrent_downloads_have_their_own_files_and_leave_none`.
+The test fails without the fix.

@@ -11,3 +11,4 @@ which its id carries. The Rust client asks at once, and its simulation must not 
 **Cost.** The age includes the round trip. A request id has version 2; version 1 is still read.
 
 **Test.** `announcement_ages_before_and_after_its_reply_is_handled`, `request_id_of_version_1_is_still_read`.
+`announcement_ages_before_and_after_its_reply_is_handled` fails without the fix.

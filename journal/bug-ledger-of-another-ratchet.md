@@ -11,5 +11,6 @@ the epoch's first announcement. Every call names it, and a replica with another 
 Comparing ids in the periodic probe was the first plan. But other calls run beside the probe, and one relayed outcome would have erased the other ratchet's round keys.
 
 **Tests.** `deployment_that_lost_its_replicas_and_its_ledger_halts` and `ledger_of_another_ratchet_halts`.
+`ledger_of_another_ratchet_halts` fails without the fix.
 
 **Cost.** 33 bytes per call, and the record `head/replicas/ratchet`. A ledger of 0.3 gains it with its next announcement, and is not compared until then.

@@ -17,6 +17,7 @@ receipt requests `unavailable` forever, because two caches wrapped its error and
 `reverted_snapshot_halts_once_a_device_returns_its_witness` had asserted the false verdict, that its published round was in the gap, and now
 fetches that round's certificate. For the same reason the simulation accepts `outcome_lost` as the final answer to a receipt whose round was
 decided before every disk was reverted.
+`lost_certificate_before_a_published_round_is_not_reported_as_aborted` fails without the fix.
 
 **Cost.** A request for a round in a gap takes two more listings. The search for a later certificate ends at the first group of 1,000 rounds
 without one.

@@ -10,6 +10,7 @@ lookup answered `unavailable`.
 **Fix.** That error gives 410 `outcome_lost`, or `result_expired` if a new read of the ledger shows that the round has expired meanwhile.
 
 **Test.** `absence::a_certified_file_that_every_store_has_lost_gets_a_final_error`.
+The test fails without the fix.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ watermarks, see [rotation-hides-restore](bug-rotation-hides-restore.md).
 
 **Test.** `a_lost_revocation_under_an_unknown_key_keeps_the_node_unready` in the aggregator's `tests/ledger_marks.rs`.
 `evidence_under_an_unknown_key_does_not_stop_an_intact_ledger` is its control.
+`a_lost_revocation_under_an_unknown_key_keeps_the_node_unready` fails without the fix.
 
 **Cost.** An empty replica adopts a peer's mark unverified. So a hostile replica and an emptied one together can now stop the task, until
 the hostile one is stopped.

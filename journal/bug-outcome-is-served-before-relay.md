@@ -9,6 +9,7 @@
 **Fix.** The reconciler relays a certificate to three replicas before it records it, as the finalizer does.
 
 **Test.** `an_outcome_is_not_served_until_three_replicas_hold_it` in the aggregator's `tests/halts.rs`.
+The test fails without the fix.
 
 **Cost.** While a decided outcome cannot be relayed, its round answers `unavailable` instead of being served. A ledger that release 0.3 left
 with an outcome that three replicas lack halts at its first start.

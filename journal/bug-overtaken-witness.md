@@ -11,6 +11,7 @@ published round 3 again.
 with the archive or, for an unfinished round, with the replicas' own. A failed read is an error, not agreement.
 
 **Test.** `a_witness_of_an_archived_round_halts_only_if_it_differs` in the aggregator's `tests/halts.rs`.
+The test fails without the fix.
 
 **Cost.** A witness that is over two rounds old takes a signature check and up to three reads of the archive, one witness at a time. If the
 archive has lost both certificates, nothing can be compared, and the witness is accepted.

@@ -15,6 +15,7 @@ Releasing the update after a 413 that preceded the body looked simpler, and is u
 
 **Test.** `a_proxy_s_body_limit_leaves_the_update_unused` in the client's `sockets.rs`, and `a_chunked_body_gets_a_receipt_once_it_is_complete` in the aggregator. The script passed with real nginx and with a chunking proxy, and was then deleted.
 `endless_requests_are_refused_under_a_memory_cap` now sends its 20 endless chunked bodies as 20 devices, since those of one device supersede each other.
+`a_proxy_s_body_limit_leaves_the_update_unused` fails without the fix.
 
 ## Phones, and other callers of the separate steps
 

@@ -12,5 +12,6 @@ head of epoch 1, and counted `retained_rounds` back through the gap.
 (see [the retention record](bug-added-aggregator-deletes-retained-results.md)).
 
 **Test.** `absence::a_command_does_not_start_without_the_ledger`.
+The test fails without the fix.
 
 **Cost.** A command that starts during an outage must be repeated.

@@ -11,6 +11,7 @@
 change of a setting.
 
 **Test.** `tests::retention::a_deleted_result_stays_expired_after_retained_rounds_is_raised`.
+The test fails without the fix.
 
 **Cost.** A higher `retained_rounds` no longer lets `restore` return results that have expired.
 

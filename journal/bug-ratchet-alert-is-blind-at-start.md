@@ -8,5 +8,6 @@ Or its relay of the contributions failed because another aggregator's had just s
 **Fix.** Every participant has the candidate before any activates it. So an export is requested for a participant only if it is still empty after a peer has shown the ratchet, and after a relay.
 
 **Tests.** `a_first_start_without_faults_exports_no_ratchet`, over 100 seeds of delays. The monitoring test requires a count of 0 again.
+The test fails without the fix.
 
 **Cost.** One more exchange of statuses for a replica that lost its disk in an epoch after the first.

@@ -10,5 +10,6 @@ receipt.
 **Fix.** Replicas keep the mark across epochs. Aggregators and `restore` compare its count with the ledger's, as within an epoch.
 
 **Test.** `recovery_of_stopped_nodes_still_reports_a_lost_revocation` in `tests/service/histories.rs`.
+The test fails without the fix.
 
 **Cost.** The sealed state holds the mark during a generation. After such a recovery, intake waits for `restore`.

@@ -10,5 +10,6 @@
 refuses an empty ledger and names that setting.
 
 **Test.** `recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one` in `tests/cli/hosts.rs`.
+The test fails without the fix.
 
 **Cost.** After a real loss of the ledger there, `restore` or an aggregator must run before `recover`.

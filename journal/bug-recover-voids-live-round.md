@@ -11,6 +11,7 @@ replicas itself, refuses if they name another ledger or a later epoch, and begin
 
 **Test.** `recovery_refuses_a_running_task_whose_aggregators_it_cannot_reach` and
 `recovery_refuses_a_ledger_that_the_running_replicas_do_not_name` in `tests/service/histories.rs`.
+`recovery_refuses_a_running_task_whose_aggregators_it_cannot_reach` fails without the fix.
 
 **Cost.** `recover` takes 3 to 8 s more. If neither aggregators nor replicas answer, it cannot see that a restore is due; lost revocations
 are then [reported in the new epoch](bug-recover-drops-revocation.md).

@@ -11,5 +11,6 @@ ledger snapshot, the same edit gave "configured twice".
 a new store. A backup holds the changes, so the edit is needed only without one.
 
 **Test.** `store_binding::stores_keep_their_ids_when_the_list_is_edited`.
+The test fails without the fix.
 
 **Cost.** None beyond the bindings.

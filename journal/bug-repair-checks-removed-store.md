@@ -10,5 +10,6 @@ changes of the stores.
 **Fix.** The same.
 
 **Test.** `absence::a_command_does_not_start_without_the_ledger`.
+The test fails without the fix.
 
 **Cost.** None beyond that fix.

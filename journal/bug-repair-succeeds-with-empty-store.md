@@ -11,5 +11,6 @@ flight.
 **Fix.** Such a blob counts as not copied if the first listing did not reach the store that lacks it.
 
 **Test.** `replication::repair_is_incomplete_if_an_empty_backend_returns_between_its_listings`.
+The test fails without the fix.
 
 **Cost.** That run must be repeated.

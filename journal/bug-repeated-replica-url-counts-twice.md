@@ -10,5 +10,6 @@ signed receipts for about 4 s on two holders of the watermark.
 Refusing equal URLs was the first idea, but it misses two names of one host, and is not needed besides.
 
 **Test.** `replica_that_is_listed_twice_counts_once`, in the quorum's tests.
+The test fails without the fix.
 
 **Cost.** Two bytes per call, in version 4 of calls.

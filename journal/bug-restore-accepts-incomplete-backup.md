@@ -11,6 +11,7 @@ while the stores lacked certificates.
 that it certifies. They copy the rest, name the incomplete rounds, and fail.
 
 **Test.** `backup_manifest::restore_names_the_rounds_that_a_partial_copy_lacks` and `backup_reports_a_round_that_every_store_lost`.
+Both fail without the fix.
 
 **Cost.** None beyond the manifest's new version.
 

@@ -9,5 +9,6 @@
 **Fix.** They are written 63 at a time. An adoption raises the generation only after the last, so an interrupted one loses none.
 
 **Test.** `every_permitted_model_assignment_returns_to_a_restored_or_new_ledger` in the aggregator's `tests/ledger_marks.rs`.
+The test fails without the fix.
 
 **Cost.** None.

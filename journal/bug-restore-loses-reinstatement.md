@@ -10,6 +10,7 @@
 restore also no longer revokes a device that was reinstated after the backup.
 
 **Test.** `backup_manifest::restore_repeats_a_reinstatement_that_the_ledger_lost`.
+The test fails without the fix.
 
 **Cost.** One ledger key per reinstated device. An undo by an earlier release has none.
 

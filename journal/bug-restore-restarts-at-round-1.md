@@ -18,6 +18,7 @@ next epoch. The leader repeats that listing every 20 s, for a store that was dow
 aggregator's `tests/halts.rs`: `reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_outcome`,
 `a_stored_certificate_of_an_unknown_epoch_halts_only_if_the_replicas_signed_it` and
 `a_witness_that_arrives_during_an_outage_of_the_replicas_halts_after_it`.
+`restoring_rounds_that_the_replicas_lack_halts_the_task` fails without the fix.
 
 **Cost.** A new ledger record, `head/witness`. A node now needs a majority of the archive to finish starting, so without one it serves no
 receipt or result either. A start and each scan take four listings. Replicas that were all reverted behind an intact ledger now need a

@@ -9,6 +9,7 @@
 **Fix.** Both read the destination's copy of every certificate and retained result, and write it again unless it matches its digest.
 
 **Test.** `backup_manifest::backup_and_restore_replace_corrupt_copies`.
+The test fails without the fix.
 
 **Cost.** Each `backup` reads the retained part of the backup, about 10 GB at the default size. Expired results are not read, since no store
 could replace them.

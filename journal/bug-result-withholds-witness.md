@@ -17,6 +17,7 @@ The same check was missing for `outcome_pending`: a reverted service could say t
 ## Tests
 
 `a_second_or_missing_result_sends_the_witness_to_the_aggregators`, and the mobile `a_service_without_the_witnessed_outcome_gets_the_witness_and_no_upload`.
+`a_second_or_missing_result_sends_the_witness_to_the_aggregators` fails without the fix.
 
 ## Cost
 

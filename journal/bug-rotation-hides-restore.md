@@ -12,6 +12,7 @@ counts if its key is in the trust file, in an authentic mark, or in the marks of
 which its log lacks waits for the reconciler's verdict before it replaces it.
 
 **Test.** `a_lost_receipt_under_an_unknown_key_aborts_its_round` in the aggregator's `tests/ledger_marks.rs`.
+The test fails without the fix.
 
 **Cost.** 128 bytes in the mark. More than four rotations within one unfinished round, with the first key retired, would still hide its
 watermark.

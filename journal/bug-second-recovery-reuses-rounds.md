@@ -13,6 +13,7 @@ the votes alone show that a certificate is from an unknown epoch.
 
 **Test.** `second_recovery_from_one_copy_continues_after_the_backup` in `tests/service/histories.rs`, and
 `a_gap_never_begins_before_that_of_the_previous_epoch`.
+`second_recovery_from_one_copy_continues_after_the_backup` fails without the fix.
 
 **Cost.** None beyond [the pending witness](bug-restore-restarts-at-round-1.md). A recovery of which no ledger, store, backup or authority
 file knows is still noticed only when a device returns.

@@ -11,5 +11,6 @@ checkpoints.
 No option overrides this.
 
 **Test.** `store_binding::a_second_task_is_refused_the_store_of_the_first`.
+The test fails without the fix.
 
 **Cost.** Of two tasks that already share a store, only the first to start after the upgrade keeps it.

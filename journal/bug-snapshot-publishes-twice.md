@@ -28,6 +28,7 @@ until `min_member_count` devices have uploaded to one round or the operator runs
 | Counting check-ins, or waiting for a fixed time | One anonymous poller, or nobody, would confirm a revert |
 
 **Tests.** `reboots.rs` in the service's and in the aggregator's tests.
+`reverted_snapshot_halts_without_any_device` fails without the fix.
 
 **Cost.** One write to memory and 45 bytes per stored state, and version 4 of sealed states. After three replicas' hosts reboot together, results wait for 1,000 uploads.
 An idle task needs `onesum confirm` for its aborts. [Confirmations](bug-power-loss-stalls-live-fleet.md) later took the place of uploads.

@@ -12,6 +12,7 @@ the snapshot's pages.
 creates a ledger, except `restore` and `recover`. The node waits, and `/readyz` says why.
 
 **Test.** `absence::a_sqlite_snapshot_is_restored_while_the_aggregators_run`.
+The test fails without the fix.
 
 **Cost.** One empty file per aggregator.
 

@@ -10,5 +10,6 @@ The probe compared no ratchet ids.
 And a replica whose ratchet is not [the ledger's](bug-ledger-of-another-ratchet.md) refuses every call, so it does not show as up.
 
 **Test.** `ratchet_of_the_absent_replica_stops_a_second_generation`.
+The test fails without the fix.
 
 **Cost.** A generation waits up to 2 s for an absent replica that neither answers nor refuses the connection.

@@ -18,6 +18,7 @@ The halt has its own message, which also names that of `permanent-halt-is-not-na
 **Tests.** `concurrent_replacements_do_not_admit_each_other`, `replacement_that_loses_its_disk_on_its_own_host_needs_two_peers`, `two_replicas_on_new_hosts_vote_once_an_old_process_is_declared_stopped`,
 and the ignored model check `two_replacements_and_a_wipe_are_tolerated`. With votes at any time, that had no verdict after 30 minutes. With votes only after the faults,
 it passes with 65 million states in 7 minutes, and still finds the violation under the old rule. The model's progress check and the simulation's site loss now include the operator's step.
+`concurrent_replacements_do_not_admit_each_other` fails without the fix.
 
 **Cost.** Two replicas that lose both their state and their host, or reboot without their state, wait for the operator. A replacement takes one more exchange.
 That exchange multiplied the model's states for two replacements by nine, so the reduced scenarios take it as one step.

@@ -11,5 +11,6 @@ it as published.
 match its [binding](bug-added-aggregator-ignores-s3.md) counts as not answering.
 
 **Test.** `absence::no_absence_is_final_while_a_store_is_down`.
+The test fails without the fix.
 
 **Cost.** While a store of the archive is down, a round in a gap answers `unavailable`. `remove-store` ends that for a lost store.

@@ -12,5 +12,6 @@ counted only the payload. `PUT .../model` had the same call, and the launcher ha
 blobs were already copied. With 64 such connections the aggregator's peak is now 34 MiB.
 
 **Test.** `no_frame_of_a_body_keeps_its_read_buffer` counts the live frames of both public calls.
+The test fails without the fix.
 
 **Cost.** One copy of a body that arrived in one frame.

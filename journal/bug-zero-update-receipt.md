@@ -13,6 +13,7 @@ With a named round, any attempt in it whose update was zero before noise identif
 ## Tests
 
 `a_zero_update_recovers_its_receipt_and_still_joins_later_rounds`.
+The test fails without the fix.
 
 ## Cost
 
