@@ -39,6 +39,9 @@ const FAILURES_PER_PREFIX_HOLDER: u32 = 3;
 /// A transfer turns to the aggregators after this many failures for each cache.
 const FAILURES_PER_CACHE: u32 = 4;
 
+/// A slow failure of a cache counts once for each such interval, so one timeout of 30 s is its last.
+const CACHE_FAILURE_SECONDS: u64 = 7;
+
 /// After caches have passed on this many errors, each aggregator is asked once: the origin may be one unready
 /// node. In a total outage, most requests still go to the caches.
 const MAX_ORIGIN_FAILURE_COUNT: u32 = 8;
@@ -331,7 +334,8 @@ impl Cursor {
         let is_at_cache = self.is_at_cache(limits);
         if is_at_cache && matches!(error.code(), None | Some(ErrorCode::NotFound)) {
             self.cache_index = self.cache_index % limits.cache_count + 1;
-            self.cache_failure_count = self.cache_failure_count.saturating_add(1);
+            self.cache_failure_count =
+                (self.cache_failure_count).saturating_add(self.weigh_cache_failure());
             return self.schedule_retry(&error.to_string(), retry_after, limits);
         }
         if is_at_cache || self.origin_failure_count >= MAX_ORIGIN_FAILURE_COUNT {
@@ -346,6 +350,15 @@ impl Cursor {
             return Err(self.explain_failure(ClientError::Reply(error).into()));
         }
         self.schedule_retry(&error.to_string(), retry_after, limits)
+    }
+
+    /// A download that has advanced was not silent, however long it took.
+    fn weigh_cache_failure(&self) -> u32 {
+        if self.transferred_bytes > 0 && self.failure_count == 0 {
+            return 1;
+        }
+        let duration = (self.start_time.and_then(|time| time.elapsed().ok())).unwrap_or_default();
+        (duration.as_secs() / CACHE_FAILURE_SECONDS).clamp(1, FAILURES_PER_CACHE.into()) as u32
     }
 
     /// Records an [absence claim](RequestError::is_absence_claim), and returns whether it is final.

@@ -16,7 +16,14 @@ from flwr.serverapp.strategy import FedAdam, FedAvgM
 from flwr.supercore.run import Run
 
 import onesum
-from onesum.flower import OnesumStrategy, OnesumWorkflow, _strategy, _workflow, name_tensors
+from onesum.flower import (
+    OnesumStrategy,
+    OnesumWorkflow,
+    _averager,
+    _strategy,
+    _workflow,
+    name_tensors,
+)
 from onesum.flower._tensors import build_array_record, read_baseline
 from onesum.flower._update import UpdateEncoder
 
@@ -25,13 +32,14 @@ MODEL = {name: np.float32([value]) for name, value in {"query": 1, "key": 2, "va
 pytestmark = pytest.mark.usefixtures("set_task_identity")
 
 
-def mock_averager(monkeypatch, module, tensors, failure_count=0):
+def mock_averager(monkeypatch, module, tensors, failure_count=0, straggler_count=0):
     failure = MagicMock(has_error=lambda: True, has_content=lambda: False)
     averager = MagicMock()
     averager().run_round.return_value = SimpleNamespace(
         tensors=tensors,
         total_weight=2**32,
         member_count=1_000,
+        straggler_count=straggler_count,
         metrics={},
         replies=[failure] * failure_count,
     )
@@ -94,6 +102,19 @@ def test_failures_count_against_all_members(
     mock_averager(monkeypatch, _workflow, {"0": np.float32([0.25])}, failure_count)
     assert run_workflow(strategy, [np.float32([0])]) == [0.25 * is_applied]
     assert ("the strategy discarded" in caplog.text) != is_applied
+
+
+@pytest.mark.parametrize(("straggler_count", "is_applied"), [(110, True), (111, False)])
+def test_stragglers_count_against_the_completion_rate(monkeypatch, straggler_count, is_applied):
+    mock_averager(monkeypatch, _workflow, {"0": np.float32([0.25])}, 1, straggler_count)
+    strategy = legacy_strategy.FaultTolerantFedAvg(min_completion_rate_fit=0.9)
+    assert run_workflow(strategy, [np.float32([0])]) == [0.25 * is_applied]
+
+
+@pytest.mark.parametrize(("member_count", "expected"), [(4, 0), (5, 4), (7, 2), (20, 0)])
+def test_no_late_member_or_unselected_node_is_a_straggler(member_count, expected):
+    replies = [MagicMock(has_content=lambda: True)] * 5 + [MagicMock(has_content=lambda: False)]
+    assert _averager.count_stragglers(10, replies, member_count) == expected
 
 
 def test_a_model_whose_names_differ_from_the_schema_has_no_baseline():

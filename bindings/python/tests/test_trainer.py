@@ -132,6 +132,18 @@ def test_the_manual_s_device_joins_a_round_after_a_restore(
     assert is_member(client, restored)
 
 
+@pytest.mark.usefixtures("run_trainer")
+def test_the_manual_s_device_pauses_between_failed_requests(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    join_round = runpy.run_path(str(tmp_path / "trainer.py"))["join_round"]
+    client, sleep = MagicMock(), MagicMock()
+    client.fetch_result.side_effect = [onesum.UnavailableError("HTTP status 403"), "result"]
+    monkeypatch.setitem(join_round.__globals__, "time", MagicMock(sleep=sleep))
+    assert join_round(client, None, 1, None) == "result"
+    sleep.assert_called_once()
+
+
 def test_the_trainer_passes_a_round_whose_files_are_lost(
     run_trainer: Trainer, tmp_path: Path
 ) -> None:

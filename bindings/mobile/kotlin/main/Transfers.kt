@@ -8,8 +8,14 @@ import java.io.IOException
 import java.io.InputStream
 import java.io.InterruptedIOException
 import java.io.OutputStream
+import kotlin.random.Random
 
 private const val COPY_BUFFER_BYTES = 64 * 1024
+
+private const val MIN_ROUND_POLL_MS = 1_000L
+
+/** Bounds one sleep, since a round can close early. */
+private const val MAX_ROUND_POLL_MS = 60_000L
 
 /** A blocking HTTP client. It must not follow redirects or decompress bodies. */
 fun interface HttpStack {
@@ -21,6 +27,31 @@ fun interface HttpStack {
 /** Blocks until a round is open. Close the result after use. */
 @Throws(OnesumException::class, InterruptedException::class)
 fun Participant.awaitRound(stack: HttpStack): OpenRound = (runTransfer(stack, findRound()) as Step.RoundFound).round
+
+/**
+ * Call it at the upload time of [selection]. If an outage has postponed that round, it blocks until the same time within it.
+ * If that round has closed, it returns a later one. Close the result after use.
+ */
+@Throws(OnesumException::class, InterruptedException::class)
+fun Participant.awaitRound(stack: HttpStack, selection: Selection): OpenRound {
+    val reserve = selection.deadlineIn - selection.uploadIn
+    var isPostponed = false
+    while (true) {
+        val round = awaitRound(stack)
+        val isEarlier = round.getNumber() < selection.round
+        val delayMs =
+            when {
+                isEarlier -> round.getRemainingTime().toMillis() + Random.nextLong(MIN_ROUND_POLL_MS, 3 * MIN_ROUND_POLL_MS)
+                isPostponed && round.getNumber() == selection.round -> (round.getRemainingTime() - reserve).toMillis()
+                else -> 0
+            }
+        if (delayMs < MIN_ROUND_POLL_MS) return round
+        round.close()
+        Thread.sleep(if (isEarlier) minOf(delayMs, MAX_ROUND_POLL_MS) else delayMs)
+        // The round's clock may be stopped, so its own delay is not repeated.
+        isPostponed = isEarlier
+    }
+}
 
 /** Downloads and verifies the model of a [Step.Selected]. Close the result after use. */
 @Throws(OnesumException::class, InterruptedException::class)

@@ -67,6 +67,8 @@ class UrlConnectionStack @JvmOverloads constructor(
         connection.instanceFollowRedirects = false
         connection.useCaches = false
         connection.setRequestProperty("Accept-Encoding", "identity")
+        // After a reply that precedes the body, nginx announces keep-alive and closes. The next body would be lost in that connection.
+        if (request.method == "PUT") connection.setRequestProperty("Connection", "close")
         request.headers.forEach { (name, value) -> connection.setRequestProperty(name, value) }
         request.bodyPath?.let { sendBody(connection, File(it), writeStartNanos) }
 

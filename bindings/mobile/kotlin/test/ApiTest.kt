@@ -27,6 +27,7 @@ import onesum.HttpStack
 import onesum.OnesumException
 import onesum.Participant
 import onesum.ReplyBody
+import onesum.Selection
 import onesum.Step
 import onesum.TensorSet
 import onesum.UrlConnectionStack
@@ -42,6 +43,8 @@ fun main(arguments: Array<String>) {
         testFailuresEndWithTheirCause()
         testInterruptStopsTransfer()
         testSilentServerEndsUploadByTimeoutOrInterrupt()
+        testUploadDoesNotKeepItsConnection()
+        testPostponedRoundIsAwaited()
         testReplyIsBounded()
         testTruncatedDownloadIsKeptAndAppendedTo()
     }
@@ -115,6 +118,33 @@ private class ApiTests(val directory: File) {
             }
             assertFailsWith<InterruptedException> { send(Duration.ofDays(1)) }
         }
+
+    fun testUploadDoesNotKeepItsConnection() =
+        ServerSocket(0, 1, InetAddress.getLoopbackAddress()).use { server ->
+            thread {
+                server.accept().use { socket ->
+                    val reader = socket.getInputStream().bufferedReader()
+                    val head = generateSequence(reader::readLine).takeWhile(String::isNotEmpty).joinToString("\n")
+                    reader.read()
+                    socket.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: ${head.length}\r\n\r\n$head".toByteArray())
+                }
+            }
+            val body = directory.resolve("body").apply { writeBytes(ByteArray(1)) }
+            val upload = request.copy(method = "PUT", url = "http://127.0.0.1:${server.localPort}/", bodyPath = body.path)
+            val (head) = assertIs<ReplyBody.InMemory>(UrlConnectionStack(participant.getTask()).send(upload).body)
+            assertContains(head.decodeToString(), "Connection: close")
+        }
+
+    fun testPostponedRoundIsAwaited() {
+        val number = participant.awaitRound(roundStack).use { it.getNumber() }
+        val selection = Selection(number, null, Duration.ZERO, Duration.ofDays(1), Duration.ofDays(1))
+        assertEquals(number, participant.awaitRound(roundStack, selection).use { it.getNumber() })
+        assertEquals(number, participant.awaitRound(roundStack, selection.copy(round = number - 1u)).use { it.getNumber() })
+
+        var requestCount = 0
+        val stack = HttpStack { if (++requestCount == 2) throw InterruptedException() else roundStack.send(it) }
+        assertFailsWith<InterruptedException> { participant.awaitRound(stack, selection.copy(round = number + 1u)) }
+    }
 
     fun testReplyIsBounded() {
         val endlessBody = object : InputStream() { override fun read() = 0 }

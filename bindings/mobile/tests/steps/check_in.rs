@@ -1,6 +1,6 @@
 //! The check-in and the model's download, with a cache that fails.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use onesum_mobile::Step;
 use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
@@ -83,4 +83,30 @@ fn unready_origin_of_a_cache_is_bypassed_with_one_request_to_each_aggregator() {
     direct_urls.sort();
     assert_eq!(direct_urls.len(), app.config.urls.len());
     assert!((direct_urls.iter().zip(&app.config.urls)).all(|(url, base)| url.starts_with(base)));
+}
+
+#[test]
+fn silent_cache_is_left_after_one_timeout() {
+    let mut app = App::create();
+    app.config.download_urls = vec![CACHE_URL.into()];
+    let first = expect_request(app.launch().check_in(Duration::ZERO, 1));
+    let now = SystemTime::now();
+    // A start in the future counts as no elapsed time, however slow this test is.
+    for (start_time, is_at_cache) in [
+        (now + Duration::from_secs(3_600), true),
+        (now - Duration::from_secs(30), false),
+    ] {
+        let (mut request, mut cursor) = (
+            first.clone(),
+            first.id.parse::<serde_json::Value>().unwrap(),
+        );
+        cursor["start_time"] = serde_json::to_value(start_time).unwrap();
+        request.id = cursor.to_string();
+        assert_eq!(
+            expect_request(app.fail(&request))
+                .url
+                .starts_with(CACHE_URL),
+            is_at_cache
+        );
+    }
 }

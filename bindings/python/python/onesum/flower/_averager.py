@@ -40,6 +40,7 @@ class Average:
     member_count: int
     metrics: dict[str, float]
     replies: list[Message]
+    straggler_count: int
 
 
 class Averager:
@@ -106,7 +107,10 @@ class Averager:
             logger.warning("the model is unchanged after %r, which has no mean", result)
             return None
         tensors = add_baseline(mean.tensors, baseline)
-        return Average(tensors, mean.total_weight, result.member_count, mean.metrics, replies)
+        straggler_count = count_stragglers(len(message_ids), replies, result.member_count)
+        return Average(
+            tensors, mean.total_weight, result.member_count, mean.metrics, replies, straggler_count
+        )
 
     def _fetch_schedule(self) -> Schedule:
         schedule = retry_during_outage(self._client.fetch_schedule, self._schedule_timeout_seconds)
@@ -154,6 +158,15 @@ class Averager:
                 self._round_number,
             )
         return replies
+
+
+def count_stragglers(message_count: int, replies: Sequence[Message], member_count: int) -> int:
+    """Counts the nodes that neither replied nor became members."""
+    late_member_count = member_count - sum(reply.has_content() for reply in replies)
+    # The round selects only some nodes then, and a silent one may be among the others.
+    if late_member_count < 0:
+        return 0
+    return max(0, message_count - len(replies) - late_member_count)
 
 
 def hash_common_model(messages: Sequence[Message], run_config: Mapping[str, object]) -> str:

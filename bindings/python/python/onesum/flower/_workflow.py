@@ -111,4 +111,5 @@ def merge_failures(mean: Average, strategy: Strategy) -> list[Exception]:
     min_rate = getattr(strategy, "completion_rate_fit", None)
     if min_rate is None:
         return failures[: math.ceil(len(failures) / mean.member_count)]
+    failures += [TimeoutError("the node missed the deadline")] * mean.straggler_count
     return failures if mean.member_count / (mean.member_count + len(failures)) < min_rate else []
