@@ -35,7 +35,8 @@ But it already can, by announcing a round without time left. A caller that has l
 
 A phone counts such refusals only up to 18 failures. A body of under 1 MiB then spent the send budget instead, so it too is probed once refusals have cost 1 MiB.
 
-**Cost.** With default settings, an overloaded `submit` lasts as long as its round.
+**Cost.** With default settings, an overloaded `submit` lasts as long as its round, up to an hour. The first version had no such bound. A model's review found that an aggregator refuses for overload
+before it checks its readiness, so an outage could hold a call without end. `an_endless_overload_ends_an_upload_after_an_hour_and_the_outage_timeout` covers that.
 
 **Tests.** `an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes`, `an_overloaded_upload_fails_after_a_lowered_timeout_or_a_later_outage` and
 `overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit` failed before the fix.

@@ -30,6 +30,9 @@ const MAX_FAILURES_PER_BACKOFF: u32 = 3;
 /// Half of the default `max_failure_count`, and enough for [`MAX_BACKOFF`].
 const MAX_OVERLOAD_FAILURE_COUNT: u32 = 18;
 
+/// About an hour at [`MAX_BACKOFF`]. An outage can keep a round open and its aggregators overloaded.
+const MAX_OVERLOAD_COUNT: u32 = 400;
+
 /// What a send that broke off is taken to have lost in flight. It bounds the number of tiny advances.
 const LOST_BYTES_PER_SEND: u64 = 64 << 10;
 
@@ -304,7 +307,9 @@ impl Cursor {
     /// transfer lasts until its close, unless the app has lowered `max_failure_count`.
     pub(crate) fn record_overloaded_upload(&mut self) {
         self.overload_count = self.overload_count.saturating_add(1);
-        self.failure_count = self.failure_count.min(MAX_OVERLOAD_FAILURE_COUNT - 1);
+        if self.overload_count <= MAX_OVERLOAD_COUNT {
+            self.failure_count = self.failure_count.min(MAX_OVERLOAD_FAILURE_COUNT - 1);
+        }
     }
 
     /// Counts an error, unless it is a final refusal of the aggregators, which ends the transfer.

@@ -395,6 +395,16 @@ fn overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit() {
     assert_error!(refuse_repeatedly(&app), Unavailable, "18 requests");
     app.config.max_failure_count = 36;
     let upload = refuse_repeatedly(&app).unwrap();
+    let mut step = Ok(Step::Send {
+        request: HttpRequest {
+            id: (upload.id).replace("\"overload_count\":50", "\"overload_count\":400"),
+            ..upload.clone()
+        },
+    });
+    for _ in 0..18 {
+        step = app.reply(&expect_request(step), build_problem(ErrorCode::Overloaded));
+    }
+    assert_error!(step, Unavailable, "36 requests");
     assert_error!(
         app.reply(&upload, build_problem(ErrorCode::RoundClosed)),
         RoundClosed

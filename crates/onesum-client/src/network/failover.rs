@@ -30,6 +30,9 @@ const MAX_OVERLOADS_WITHOUT_PAUSE: u32 = 2;
 const OVERLOAD_PAUSE_STEP: Duration = Duration::from_millis(200);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(2);
 
+/// An outage can keep a round open and its aggregators overloaded, so no close is certain.
+const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(3_600);
+
 /// It doubles with each timeout, so a slow link gets through.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
@@ -44,6 +47,7 @@ pub(super) struct Failover<'a> {
     failing_since: Option<Instant>,
     /// The `overloaded` replies, from any URL, since the last progress.
     overload_count: u32,
+    first_overload_at: Option<Instant>,
     /// No URL is tried before this time.
     paused_until: Instant,
     /// The latest one. It explains any later failure too: a witness halts a reverted service.
@@ -80,6 +84,7 @@ impl<'a> Failover<'a> {
             is_pinned: false,
             failing_since: None,
             overload_count: 0,
+            first_overload_at: None,
             paused_until: Instant::now(),
             rollback: None,
         }
@@ -174,9 +179,13 @@ impl<'a> Failover<'a> {
     }
 
     /// Restarts the retry timeout, unless the caller has lowered it. Only an open round refuses an upload as
-    /// `overloaded`, so its close bounds the wait, and gives the upload a verdict.
+    /// `overloaded`, and its close gives the upload a verdict.
     pub(super) fn record_overloaded_upload(&mut self) {
-        if self.retry_timeout >= DEFAULT_OUTAGE_TIMEOUT {
+        let duration = self
+            .first_overload_at
+            .get_or_insert_with(Instant::now)
+            .elapsed();
+        if self.retry_timeout >= DEFAULT_OUTAGE_TIMEOUT && duration < MAX_OVERLOAD_DURATION {
             self.failing_since = None;
         }
     }

@@ -320,6 +320,18 @@ async fn an_overloaded_upload_fails_after_a_lowered_timeout_or_a_later_outage() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_endless_overload_ends_an_upload_after_an_hour_and_the_outage_timeout() {
+    let (scenario, started_at) = (Scenario::new(), Instant::now());
+    (scenario.mock).inject_always("PUT", Fault::Reject(ErrorCode::Overloaded, Some(30)));
+    let result = timeout(Duration::from_secs(3_900), scenario.try_upload(1)).await;
+    assert_eq!(
+        result.unwrap().unwrap_err().code(),
+        Some(ErrorCode::Overloaded)
+    );
+    assert!(started_at.elapsed() > Duration::from_secs(3_600));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overloaded_service_gets_no_lookups() {
     let scenario = Scenario::new();
     let problem = Problem::new(ErrorCode::Overloaded, "");
