@@ -40,3 +40,11 @@ or three polls of 10 s on a phone.
 **What remains.** The update is used up like any that missed the deadline if the round has a sum after all, because the proxy was repaired in time and the device did not return. So it is if the proxy
 closes the connection before the stack reads the 413.
 `an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_it` is the expected failure.
+
+No fix for the first case was written. These were considered:
+
+| Option | Verdict |
+|---|---|
+| Believe `not_member` | Unsafe: it is unsigned, so a server that did include the update could get it into a second sum |
+| A proof of absence | The API has none, so it changes the protocol |
+| Download the certified member list | Sound, at 10.9 MB for 40,000 members. Phones, which lack the early check, would need a new version of their request id. In a task with models the update is stale anyway once a sum has changed the model. |

@@ -141,8 +141,8 @@ private class ApiTests(val directory: File) {
         assertEquals(number, participant.awaitRound(roundStack, selection).use { it.getNumber() })
         assertEquals(number, participant.awaitRound(roundStack, selection.copy(round = number - 1u)).use { it.getNumber() })
 
-        var requestCount = 0
-        val stack = HttpStack { if (++requestCount == 2) throw InterruptedException() else roundStack.send(it) }
+        // Only a sleep after the reply notices this interrupt.
+        val stack = HttpStack { roundStack.send(it).also { Thread.currentThread().interrupt() } }
         assertFailsWith<InterruptedException> { participant.awaitRound(stack, selection.copy(round = number + 1u)) }
     }
 
