@@ -42,3 +42,6 @@ Forking in parallel was not tried: that queue also limits the load on the suites
 | `repair_copies_the_certificates_that_a_restored_ledger_lacks` | By reading | A staging file counted as a copy, so the test could kill its writer | Only complete files count |
 | The Flower deployment, and the storage tests that restart etcd | By reading | Their ports came from binding port 0, so another test could get one while its server was down | Reserved ports. The storage tests no longer repeat a failed start. |
 | The `service` and `cli` suites together | By reading | Most tests reserved two of the 128 blocks of ports, and used one | A workspace reserves its block at the first use |
+| `excess_long_polls_are_refused_and_the_others_outlast_the_uploads`, `a_slow_append_does_not_lose_to_the_appends_of_other_nodes` | A request that the test held open timed out, with 20 test threads on four cores | All tests prepared their uploads in Rayon's global pool, where 20 phones waited 18 s behind other tests' cohorts | A few phones are prepared on the test's thread, and cohorts in a pool of their own |
+
+`largest_task_runs_locked_under_the_default_limit` once met the replicas' timeout of 5 s, when it ran nine times slower than in CI. It is unchanged.

@@ -298,6 +298,8 @@ async fn no_process_on_a_recovered_file_copy_of_etcd_moves_a_replica() {
 async fn wait_for_foreign_replicas(service: &mut Service) {
     let url = service.get_url().join("/readyz").unwrap();
     let http = build_http_client(service.cluster.get_trust());
+    // The first starts do not count toward the timeout.
+    service.cluster.start_all().unwrap();
     wait_until_async("the aggregator refuses the replicas", async || {
         service.cluster.start_all().unwrap();
         let Ok(reply) = http.get(url.clone()).send().await else {
