@@ -6,7 +6,7 @@
 
 **Cause.** The confinement's check for replaced directories ended the node first, and did not tell an unmount from a new disk.
 
-**Fix.** Both checks use `Mount::is_below`, so it covers the directories of stores too. A node forgets the identity of an unmounted directory: the unmount ends its Landlock rule, so the same disk also needs a restart when it returns.
+**Fix.** Both checks use `Mount::is_below`, so it covers the directories of stores too. Its first version [had a regression](bug-remounted-disk-stays-denied.md).
 
 **Cost.** To go on without a disk of its own, a node needs a restart by the operator.
 

@@ -149,12 +149,10 @@ impl StorageAdmin {
         }
         // A store that an earlier release removed has no record, and is known only by its index.
         for (name, id) in (stores.list_configured_names().into_iter()).zip((0..).map(StoreId)) {
-            manifest.store_locations.entry(name).or_insert(id);
+            let assigned_id = stores.find_assigned_id(&name);
+            let saved_id = manifest.store_locations.entry(name).or_insert(id);
+            *saved_id = assigned_id.unwrap_or(*saved_id);
         }
-        let identified = (stores.list_handles().into_iter())
-            .filter(|store| stores.has_assigned_id(store.name()))
-            .map(|store| (store.name().to_owned(), store.id()));
-        manifest.store_locations.extend(identified);
         (manifest.store_locations).extend(read_store_locations(&*self.admin.ledger).await?);
         manifest.retention.merge(&previous.retention);
         self.apply_configured_retention(&mut manifest);

@@ -1,10 +1,11 @@
 //! The operator's commands, on stores that are silent, draining or reordered, and on an outdated ledger.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onesum_protocol::RoundNumber;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
-use onesum_storage::{Backend, BlobStore, Ledger, StoreId, StoreSet, Transaction};
+use onesum_storage::{Backend, BackendConfig, BlobStore, Ledger, StoreId, StoreSet, Transaction};
 
 use super::harness::{Cluster, crash};
 use crate::backup::BackupManifest;
@@ -128,4 +129,17 @@ async fn a_backup_expires_nothing_by_a_setting_that_its_configuration_has_raised
     let admin = connect_admin(&cluster, list_backends(&cluster), 3).await;
     let manifest = write_manifest(&admin).await;
     assert!(!manifest.retention.is_expired(RoundNumber::FIRST));
+}
+
+#[tokio::test]
+async fn the_directories_of_another_node_match_a_backup_by_their_number() {
+    let directory = tempfile::tempdir().unwrap();
+    let configs = ["b", "c", "d"].map(|name| BackendConfig::Directory {
+        path: directory.path().join(name),
+    });
+    let blobs = BlobStore::open(&configs, None).unwrap();
+    let mut saved = BTreeMap::from([1, 2, 3].map(|id| (format!("/other/{id}"), StoreId(id))));
+    assert!(blobs.stores().has_configured_stores(&saved));
+    saved.pop_last();
+    assert!(!blobs.stores().has_configured_stores(&saved));
 }

@@ -11,7 +11,7 @@ mod syscall_filter;
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use onesum_fs::{FileIdentity, Mount, read_mount};
 
@@ -37,9 +37,10 @@ pub struct WritableDirectories(Vec<WritableDirectory>);
 #[derive(Debug)]
 struct WritableDirectory {
     path: PathBuf,
-    /// The directory that a rule permits, if any does.
-    identity: Option<FileIdentity>,
-    mount: Option<Mount>,
+    /// The directory, if its modes denied it from the start. A restart would not change that.
+    denied_identity: Option<FileIdentity>,
+    /// The resolved path, and its file system.
+    mount: Option<(PathBuf, Mount)>,
 }
 
 impl WritableDirectories {
@@ -47,15 +48,17 @@ impl WritableDirectories {
     pub fn identify(policy: &AccessPolicy) -> Self {
         let identify = |path: &PathBuf| WritableDirectory {
             path: path.clone(),
-            identity: FileIdentity::from_path(path).ok(),
-            mount: read_mount(path).ok(),
+            denied_identity: FileIdentity::from_path(path)
+                .ok()
+                .filter(|_| is_denied(path)),
+            mount: path.canonicalize().ok().zip(read_mount(path).ok()),
         };
         let hung = policy
             .hung_directories
             .iter()
             .map(|path| WritableDirectory {
                 path: path.clone(),
-                identity: None,
+                denied_identity: None,
                 mount: None,
             });
         Self((policy.writable_directories.iter().map(identify).chain(hung)).collect())
@@ -68,27 +71,28 @@ impl WritableDirectories {
 
     /// Returns a path that now names a directory which the node may not open. A rule belongs to an
     /// inode and cannot be added later, so only a restart permits a replaced directory.
-    pub fn find_replaced_directory(&mut self) -> Option<PathBuf> {
-        (self.0.iter_mut()).find_map(|one| one.detect_replacement().then(|| one.path.clone()))
+    pub fn find_replaced_directory(&self) -> Option<PathBuf> {
+        (self.0.iter()).find_map(|one| one.detect_replacement().then(|| one.path.clone()))
     }
 }
 
 impl WritableDirectory {
-    /// The directory below an unmounted disk is no replacement: a restart would write there.
-    fn detect_replacement(&mut self) -> bool {
-        let is_denied = FileIdentity::from_path(&self.path)
-            .is_ok_and(|current| self.identity.is_none_or(|one| !one.is_same_file(&current)))
-            && File::open(&self.path)
-                .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied);
-        let is_unmounted =
-            |original| read_mount(&self.path).is_ok_and(|current| current.is_below(&original));
-        if is_denied && self.mount.is_some_and(is_unmounted) {
-            // An unmount ends the rule, so the same disk needs a restart too when it returns.
-            self.identity = None;
-            return false;
-        }
-        is_denied
+    /// An unmount ends a rule, so the same disk needs a restart too when it returns. The directory below
+    /// an unmounted disk is no replacement: a restart would write there.
+    fn detect_replacement(&self) -> bool {
+        let is_unmounted = |(target, original): &(PathBuf, Mount)| {
+            self.path.canonicalize().is_ok_and(|path| path == *target)
+                && read_mount(target).is_ok_and(|current| current.is_below(original))
+        };
+        FileIdentity::from_path(&self.path).is_ok_and(|current| {
+            (self.denied_identity).is_none_or(|one| !one.is_same_file(&current))
+        }) && is_denied(&self.path)
+            && !self.mount.as_ref().is_some_and(is_unmounted)
     }
+}
+
+fn is_denied(path: &Path) -> bool {
+    File::open(path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
 }
 
 /// Restricts the calling thread, and the threads and programs that it starts later, permanently.

@@ -328,7 +328,12 @@ impl StoreSet {
 
     /// Returns whether [`Self::assign_id`] has named the path or URL `name`.
     pub fn has_assigned_id(&self, name: &str) -> bool {
-        self.0.assigned_ids.lock().contains_key(name)
+        self.find_assigned_id(name).is_some()
+    }
+
+    /// Returns the id that [`Self::assign_id`] has given to the path or URL `name`.
+    pub fn find_assigned_id(&self, name: &str) -> Option<StoreId> {
+        self.0.assigned_ids.lock().get(name).copied()
     }
 
     /// Returns whether [`Self::assign_id`] has named a configured store.
@@ -338,13 +343,14 @@ impl StoreSet {
     }
 
     /// Returns whether `ids` has each configured store. A directory's path differs between nodes, so it
-    /// also matches any directory whose id is its index.
+    /// also matches if `ids` has at least as many directories.
     pub fn has_configured_stores(&self, ids: &BTreeMap<String, StoreId>) -> bool {
-        (self.0.configured.iter().zip((0..=u16::MAX).map(StoreId))).all(|(backend, id)| {
-            let has_directory_at_index =
-                || (ids.iter()).any(|(name, &other)| other == id && name.starts_with('/'));
+        let directories = ids.iter().filter(|(name, _)| name.starts_with('/'));
+        let saved_count = BTreeSet::from_iter(directories.map(|(_, id)| id)).len();
+        let has_directories = saved_count >= self.list_configured_directories().len();
+        self.0.configured.iter().all(|backend| {
             ids.contains_key(&backend.get_name())
-                || (backend.get_path().is_some() && has_directory_at_index())
+                || (backend.get_path().is_some() && has_directories)
         })
     }
 
