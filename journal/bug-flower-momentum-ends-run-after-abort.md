@@ -5,7 +5,7 @@
 **Symptom and cause.** Round 2 was published, and the run ended with an `AssertionError`. Flower creates the momentum only in round 1.
 
 **Fix.** `OnesumWorkflow` starts a missing momentum at zero, which gives the step of a first round. Passing the count of means as `server_round` would have renamed a subclass's checkpoints.
-A `FedAvgM` inside a wrapper still fails, as it does without onesum.
+The first version missed a `FedAvgM` inside a wrapper, as a model-run test showed.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each tensor gets the type that its index had in the previous model, if the mean has a tensor of that type and shape. Without that condition, an initial model of integer zeros would round every mean.
 
-**Cost.** In such a list an integer tensor is the strategy's rounded result, which under a server optimizer is not the mean.
+**Cost.** It first [rounded the optimizer's step](bug-flower-frozen-list-stops-counter.md) for an integer tensor.
 
 **Test.** `test_a_list_with_a_frozen_tensor_keeps_its_types` replaces the expected failure. It runs both APIs, and failed before the fix.

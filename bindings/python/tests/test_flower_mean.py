@@ -214,11 +214,31 @@ def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_baseline():
         read_list_baseline(np.float32([5, 6]), head)
 
 
-def test_server_momentum_starts_with_the_first_mean_after_an_abort(monkeypatch):
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_server_momentum_starts_with_the_first_mean_after_an_abort(monkeypatch, is_wrapped):
     model = [np.float32([0])]
     strategy = legacy_strategy.FedAvgM(
         initial_parameters=ndarrays_to_parameters(model), server_momentum=0.5
     )
+    if is_wrapped:
+        strategy = SimpleNamespace(aggregate_fit=strategy.aggregate_fit)
     mock_averager(monkeypatch, _workflow, {"0": np.float32([1])})
     assert run_workflow(strategy, model, server_round=2) == [1]
     assert run_workflow(strategy, model, server_round=3) == [1.5]
+
+
+def test_counters_in_a_list_with_a_frozen_tensor_take_their_means(monkeypatch):
+    mock_averager(monkeypatch, _workflow, {"1": np.int64([50]), "0": np.int64([40])})
+    model, strategy = [np.float32([1]), np.int64([0]), np.int64([0])], legacy_strategy.FedAvg()
+    optimized = ndarrays_to_parameters([model[0], np.float64([0.1]), np.float64([0.1])])
+    strategy.aggregate_fit = lambda *_: (optimized, {})
+    assert run_workflow(strategy, model) == [1, 40, 50]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_a_counter_takes_its_mean_beside_a_frozen_one_of_its_shape(monkeypatch):
+    mock_averager(monkeypatch, _workflow, {"0": np.int64([40])})
+    model, strategy = [np.int64([7]), np.int64([0])], legacy_strategy.FedAvg()
+    optimized = ndarrays_to_parameters([model[0], np.float64([0.1])])
+    strategy.aggregate_fit = lambda *_: (optimized, {})
+    assert run_workflow(strategy, model) == [7, 40]

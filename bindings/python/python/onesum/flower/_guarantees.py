@@ -59,14 +59,14 @@ REFUSAL_REASONS = {
 
 def check_strategy(strategy: object) -> None:
     """Raises ValueError if `strategy` is, or holds, one that cannot work on a published mean."""
-    for value_type in set(walk_referenced_types(strategy)):
+    for value_type in set(map(type, walk_referenced_objects(strategy))):
         for classes, reason in REFUSAL_REASONS.items():
             if issubclass(value_type, classes):
                 raise ValueError(f"{value_type.__name__} {reason}")  # noqa: TRY004 (it is a Strategy)
 
 
-def walk_referenced_types(root: object) -> Iterator[type]:
-    """Yields the type of `root` and of each object in its attributes and containers, at any depth."""
+def walk_referenced_objects(root: object) -> Iterator[Any]:
+    """Yields `root` and each object in its attributes and containers, at any depth."""
     # It keeps each object alive, so that no other gets its id.
     pending, visited = [root], {}
     while pending:
@@ -75,7 +75,7 @@ def walk_referenced_types(root: object) -> Iterator[type]:
         is_scope = issubclass(type(value), type | ModuleType | FunctionType | FrameType)
         if not is_scope and id(value) not in visited:
             visited[id(value)] = value
-            yield type(value)
+            yield value
             pending += (item for item in list_referents(value) if type(item) not in SCALAR_TYPES)
 
 

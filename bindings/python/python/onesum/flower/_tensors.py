@@ -77,13 +77,13 @@ def is_tensor_list(names: Collection[str]) -> bool:
 
 def check_list_indexes(model: Tensors, reply_length: int) -> None:
     """Raises if a reply of `reply_length` tensors could be of others than the first in `model`."""
-    layouts = [(model[name].dtype.name, model[name].shape) for name in sorted(model, key=int)]
+    layouts = [get_layout(model[name]) for name in sorted(model, key=int)]
     for index in range(reply_length, len(layouts)):
         if layouts[index] == layouts[reply_length - 1]:
             raise ValueError(
                 f"the train message is a longer list than the schema, whose last tensor could have "
                 f"index {reply_length - 1} or {index} in it; a clip_norm limits that tensor's "
-                "change, so send the schema's tensors first and give the others another shape"
+                "change, so name the tensors, omit the others, or send them last in another shape"
             )
 
 
@@ -139,10 +139,22 @@ def restore_list_types(model: Tensors, mean: Tensors, previous_types: Sequence[s
     """Gives each tensor its previous type, if `mean` has a tensor of that type and shape."""
     if len(model) != len(previous_types):
         return model
-    layouts = {(tensor.dtype.name, tensor.shape) for tensor in mean.values()}
+    layouts = {get_layout(tensor) for tensor in mean.values()}
     restored = dict(model)
     for (name, tensor), type_name in zip(model.items(), previous_types, strict=True):
         if (type_name, tensor.shape) in layouts:
             must_round = (tensor.dtype.kind, np.dtype(type_name).kind) == ("f", "i")
             restored[name] = np.asarray(np.rint(tensor) if must_round else tensor, type_name)
+    if is_tensor_list(mean):
+        means = [mean[name] for name in sorted(mean, key=int)]
+        for layout in layouts:
+            names = [name for name, tensor in restored.items() if get_layout(tensor) == layout]
+            tensors = [tensor for tensor in means if get_layout(tensor) == layout]
+            # Counters can be paired in order unless a frozen one has their layout.
+            if tensors[0].dtype.kind == "i" and len(names) == len(tensors):
+                restored.update(zip(names, tensors, strict=True))
     return restored
+
+
+def get_layout(tensor: NDArray[Any]) -> tuple[str, tuple[int, ...]]:
+    return tensor.dtype.name, tensor.shape

@@ -15,7 +15,7 @@ from flwr.serverapp import Grid
 
 from onesum import Client, Schema
 from onesum.flower._averager import Average, Averager, average_metrics
-from onesum.flower._guarantees import check_strategy
+from onesum.flower._guarantees import check_strategy, walk_referenced_objects
 from onesum.flower._tensors import name_tensors, restore_types, widen_types
 from onesum.flower._update import FIT_METRICS_RECORD_KEY
 
@@ -80,9 +80,7 @@ class OnesumWorkflow:
         result = FitRes(
             Status(Code.OK, ""), ndarrays_to_parameters(tensors), mean.total_weight, metrics
         )
-        if isinstance(context.strategy, FedAvgM) and context.strategy.momentum_vector is None:
-            # Flower creates it only in round 1, which may have been aborted.
-            context.strategy.momentum_vector = [np.zeros_like(tensor) for tensor in tensors]
+        initialize_momentum(context.strategy)
         new_parameters, metrics = context.strategy.aggregate_fit(
             server_round, [(tasks[0][0], result)], [*merge_failures(mean, context.strategy)]
         )
@@ -99,6 +97,18 @@ class OnesumWorkflow:
                 ndarrays_to_parameters(tensors), keep_input=True
             )
             context.history.add_metrics_distributed_fit(server_round, metrics)
+
+
+def initialize_momentum(strategy: Strategy) -> None:
+    """Flower creates that of a `FedAvgM` only in round 1, which may have been aborted."""
+    for value in list(walk_referenced_objects(strategy)):
+        if (
+            issubclass(type(value), FedAvgM)
+            and value.momentum_vector is None
+            and value.initial_parameters is not None
+        ):
+            tensors = parameters_to_ndarrays(value.initial_parameters)
+            value.momentum_vector = [np.zeros_like(tensor) for tensor in tensors]
 
 
 def merge_failures(mean: Average, strategy: Strategy) -> list[Exception]:
