@@ -15,7 +15,7 @@ use crate::admin::{Admin, fetch_later_epoch};
 use crate::config::{AggregatorConfig, WallClock};
 use crate::error::{AggregatorError, LedgerMismatch, Result};
 use crate::ledger::{
-    Clock, CommandHistory, DecisionVersion, Decisions, Head, build_ledger_start,
+    Clock, CommandHistory, DecisionVersion, Decisions, Head, StoredEndpoints, build_ledger_start,
     has_uncounted_merge, merge_decisions, read_decisions, read_latest_version, read_ratchet_id,
     read_shards, set_uncounted_merge, write_command,
 };
@@ -43,9 +43,12 @@ impl Admin {
         let (unused_key, unused_clock) = (SigningKey::generate(), Arc::new(Duration::default));
         let admin = LedgerAdmin::new(ledger, quorum, trust, unused_key, unused_clock);
         let has_ratchet = read_ratchet_id(&*self.ledger).await?.is_some();
-        let states = admin.quorum.to_observer().probe_replicas().await;
+        let states = match admin.probe_until_answered().await {
+            Some(states) => states,
+            None => admin.quorum.to_observer().probe_replicas().await,
+        };
         let earlier = (states.iter()).filter(|state| **state == Err(ReplicaError::OtherLedger));
-        if has_ratchet && earlier.count() >= QUORUM_SIZE {
+        if has_ratchet && earlier.count() >= QUORUM_SIZE - 1 && !states.iter().any(Result::is_ok) {
             return Err(LedgerMismatch::OtherLedger.into());
         }
         admin.check_states(states).await
@@ -113,6 +116,13 @@ impl LedgerAdmin {
 
     /// Like [`Self::check_ledger`], and also fails if no holder of the latest mark may have answered.
     pub(crate) async fn require_current_ledger(&self) -> Result<()> {
+        let states = self.probe_until_answered().await;
+        self.check_states(states.ok_or(AggregatorError::LedgerUnchecked)?)
+            .await
+    }
+
+    /// Returns the first of several probes that fewer than a quorum of replicas miss.
+    async fn probe_until_answered(&self) -> Option<Vec<Result<ReplicaState, ReplicaError>>> {
         /// The timeout of one probe is short for a busy replica.
         const PROBE_COUNT: usize = 5;
         for _ in 0..PROBE_COUNT {
@@ -120,15 +130,25 @@ impl LedgerAdmin {
             let unreachable =
                 (states.iter()).filter(|state| matches!(state, Err(ReplicaError::Link(_))));
             if unreachable.count() < QUORUM_SIZE {
-                return self.check_states(states).await;
+                return Some(states);
             }
         }
-        Err(AggregatorError::LedgerUnchecked)
+        None
     }
 
     async fn check_states(&self, states: Vec<Result<ReplicaState, ReplicaError>>) -> Result<()> {
         if (states.iter()).any(|state| matches!(state, Err(ReplicaError::LaterEpoch(_)))) {
             return Err(LedgerMismatch::LostEpoch.into());
+        }
+        // A file copy of etcd has the marks' id. An intact ledger has closed each round with an outcome.
+        let urls = self.ledger.list_endpoints();
+        if !urls.is_empty()
+            && let Some(head) = self.read_head().await?
+            && (states.iter().flatten()).any(|state| state.next_round > head.open_round())
+            && let stored = StoredEndpoints::read(&*self.ledger).await?
+            && !urls.iter().any(|url| stored.contains(url))
+        {
+            return Err(LedgerMismatch::OtherEndpoints.into());
         }
         let marks = ((0..).zip(states))
             .filter_map(|(index, state)| Some((index, state.ok()?.ledger_mark)))

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use onesum_aggregator::ReplicaInspection;
 use onesum_launcher::{LauncherConfig, StateFile, StoredState};
+use onesum_protocol::REPLICA_COUNT;
 use tokio::time::{Instant, sleep};
+use url::Url;
 
 use crate::ledger_connection::{LedgerConnection, POLL_INTERVAL};
 use crate::{ClusterError, Deployment, Node, Role, files, layout, manifest, ports};
@@ -30,8 +32,13 @@ impl Deployment {
                 && (local_replicas.get(usize::from(index)))
                     .is_none_or(|node| ports::check_ports(node).is_err())
         };
-        self.wait_for_replies(connection, must_answer, INSPECTION_TIMEOUT)
-            .await
+        self.wait_for_replies(
+            connection,
+            self.list_replica_urls()?,
+            must_answer,
+            INSPECTION_TIMEOUT,
+        )
+        .await
     }
 
     /// Lists the replicas by index, or none if they are on separate hosts.
@@ -47,10 +54,11 @@ impl Deployment {
     async fn wait_for_replies(
         &self,
         connection: &LedgerConnection,
+        urls: [Url; REPLICA_COUNT],
         must_answer: impl Fn(&u8) -> bool + Copy,
         timeout: Duration,
     ) -> Result<ReplicaInspection, ClusterError> {
-        let (urls, deadline) = (self.list_replica_urls()?, Instant::now() + timeout);
+        let deadline = Instant::now() + timeout;
         loop {
             let inspection = connection.admin.inspect_replicas(&urls, &connection.tls);
             let inspection = inspection.await.map_err(Box::new)?;
@@ -74,13 +82,20 @@ impl Deployment {
         absent_replica: Option<u8>,
         inspection: &mut ReplicaInspection,
     ) -> Result<(), ClusterError> {
-        let mut processes = Vec::new();
-        for (index, node) in (0..).zip(self.list_local_replicas()?) {
+        let (mut processes, mut urls) = (Vec::new(), self.list_replica_urls()?);
+        for ((index, node), url) in (0..).zip(self.list_local_replicas()?).zip(&mut urls) {
             if Some(index) != absent_replica
                 && ports::check_ports(&node).is_ok()
                 && self.has_original_state(&node)
             {
-                processes.push((index, self.start_node(program, &node)?));
+                // A proxy in `enclave_urls` may be stopped too.
+                *url = node.url.clone();
+                match self.start_node(program, &node) {
+                    Ok(process) => processes.push((index, process)),
+                    Err(error) => {
+                        tracing::warn!(replica_index = index, %error, "the recovery omits the certificate of a stopped replica")
+                    }
+                }
             }
         }
         if !processes.is_empty() {
@@ -91,7 +106,7 @@ impl Deployment {
                         .any(|(own_index, process)| own_index == index && !process.has_exited())
             };
             *inspection = self
-                .wait_for_replies(connection, must_answer, START_TIMEOUT)
+                .wait_for_replies(connection, urls, must_answer, START_TIMEOUT)
                 .await?;
         }
         Ok(())

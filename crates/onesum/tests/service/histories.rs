@@ -131,9 +131,20 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     finish_empty_round(&service, 1).await;
     stop_nodes(&mut service);
     erase_ledger_and_certificates(&mut service);
+    // The port of a stopped aggregator stands for a stopped proxy.
+    let path = "task/aggregator-0/config.toml";
+    let text = service.workspace.read_text(path);
+    service.edit_aggregator_config(AGGREGATORS[0], |config| {
+        for url in &mut config.enclave_urls {
+            url.set_port(service.get_url().port()).unwrap();
+        }
+    });
     let output = service.workspace.expect_success("recover task");
     assert!(output.contains("The rounds from 2 up"), "{output}");
-    wait_for_epoch(&mut service, 1).await;
+    // The original `enclave_urls` are outside the first recovery's scope.
+    service.workspace.write_file(path, text);
+    service.workspace.expect_success("recover task");
+    wait_for_epoch(&mut service, 2).await;
     service.expect_abort(1, AbortReason::TooFewMembers).await;
 }
 

@@ -254,6 +254,10 @@ async fn without_a_record_of_endpoints_etcd_is_admitted_and_its_file_copy_is_not
         service.expect_abort(1, AbortReason::TooFewMembers).await,
         10
     );
+    for command in ["close 1", "backup backup"] {
+        let command = format!("{command} --config task/aggregator-1/config.toml");
+        (service.workspace).expect_failure(&command, 1, "it may be a copy");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
