@@ -82,6 +82,12 @@ pub enum AggregatorError {
         "the sum or member list of round {0} was lost with the stores; only a backup can hold it"
     )]
     ResultLost(RoundNumber),
+
+    /// No store has a result, and the ledger may be too old to show that it has expired.
+    #[error(
+        "no store has the result of round {0}, and this node has not finished checking the ledger"
+    )]
+    ResultMissing(RoundNumber),
     #[error("the sum and member list of round {0} have expired")]
     ResultExpired(RoundNumber),
     #[error("a store of the archive did not answer, and the others hold nothing under {0}")]

@@ -22,6 +22,7 @@ use super::certificates::find_latest_certificate;
 use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{Head, LedgerView, Retention};
+use crate::lifecycle::Lifecycle;
 
 const CACHED_OUTCOME_COUNT: u64 = 256;
 
@@ -40,6 +41,7 @@ pub(crate) struct Archive {
     blobs: BlobStore,
     task: Task,
     view: Arc<LedgerView>,
+    lifecycle: Arc<Lifecycle>,
     outcomes: Cache<RoundNumber, Arc<VerifiedOutcome>>,
     recent_files: Cache<Digest, Bytes>,
     old_files: Cache<Digest, OldFileSlot>,
@@ -70,11 +72,18 @@ impl AsRef<[u8]> for OldFile {
 
 impl Archive {
     /// At most `old_file_count` files of old rounds are in memory, half of them in the cache.
-    pub fn new(blobs: BlobStore, task: Task, view: Arc<LedgerView>, old_file_count: u64) -> Self {
+    pub fn new(
+        blobs: BlobStore,
+        task: Task,
+        view: Arc<LedgerView>,
+        lifecycle: Arc<Lifecycle>,
+        old_file_count: u64,
+    ) -> Self {
         Self {
             blobs,
             task,
             view,
+            lifecycle,
             outcomes: configure_cache(CACHED_OUTCOME_COUNT).build(),
             // A sum and a member list for each recent round, and for the one being finalized.
             recent_files: configure_cache(2 * (RECENT_ROUND_COUNT + 1)).build(),
@@ -245,7 +254,10 @@ impl Archive {
         if retention.is_expired(round) || self.has_expired_in_gap(retention, round).await? {
             return Ok(AggregatorError::ResultExpired(round));
         }
-        Ok(AggregatorError::ResultLost(round))
+        Ok(match self.lifecycle.is_started() {
+            true => AggregatorError::ResultLost(round),
+            false => AggregatorError::ResultMissing(round),
+        })
     }
 
     /// Whether the outcome with which `round` expired is in a gap. A recovery on an old ledger has lost

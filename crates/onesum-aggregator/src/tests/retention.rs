@@ -8,6 +8,7 @@ use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryLedger
 use onesum_storage::{BlobStore, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
+use super::halts::wait_for_reason;
 use super::harness::*;
 use crate::backup::BackupManifest;
 use crate::ledger::{Retention, keys};
@@ -141,6 +142,24 @@ async fn a_deleted_result_stays_expired_after_a_raise_and_the_loss_of_the_ledger
         "known issue: an expired round is reported as lost"
     );
     assert_eq!(code, Some(ErrorCode::ResultExpired));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_on_an_unadopted_snapshot_calls_no_expired_result_lost() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.retained_rounds = 1;
+    let node = cluster.start_node().await;
+    finish_rounds(&cluster, &node, 1).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    cluster.close_round().await;
+    wait_for_deletion(&cluster, "results/1").await;
+    crash(node).await;
+
+    cluster.ledger = snapshot;
+    let node = cluster.spawn_node().await;
+    wait_for_reason(&node, "onesum restore").await;
+    let reply = node.get(&api::build_members_path(RoundNumber(1))).await;
+    assert_eq!(get_code(reply), Some(ErrorCode::Unavailable));
 }
 
 #[tokio::test(flavor = "multi_thread")]
