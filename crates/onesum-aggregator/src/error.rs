@@ -135,7 +135,7 @@ pub enum AggregatorError {
         reason: String,
     },
     #[error(
-        "{0} has had another disk, and no store of the archive has all files of round {1}; mount the disk that has them or restore a backup, or pass --accept-lost-results"
+        "{0} may have had another disk, and no store of the archive has all files of round {1}; mount the disk that has them or restore a backup, or pass --accept-lost-results"
     )]
     DiskMissing(StoreId, RoundNumber),
     #[error("the ledger is empty; start an aggregator first")]
@@ -239,6 +239,10 @@ pub enum StoreMismatch {
         "a store's path does not name the directory that the task has used; mount that, or correct `stores`; if it was emptied or is gone for good, run `onesum restore --take-over-stores`"
     )]
     OtherDirectory,
+    #[error(
+        "a store has moved, and `stores` names its former location; copy `stores` from another aggregator or, to return to this location, run `onesum restore --take-over-stores`"
+    )]
+    Moved,
     #[error(
         "`onesum remove-store` removed it, which the ledger has lost; restore a later backup, or list the current stores in `stores`, or use it again with --take-over-stores"
     )]

@@ -201,7 +201,8 @@ impl StorageAdmin {
     }
 
     /// Fails if store `id` is in the archive, and that lacks the certificate or the retained result of a
-    /// round from before a change of the store's disk. An empty disk may be a missing mount.
+    /// round from before a change of the store's disk. An empty disk may be a missing mount. An earlier
+    /// copy of the disk shows no change, so an archive of one store must lack nothing.
     async fn check_disk(&self, id: StoreId, lost_results: LostResults) -> Result<()> {
         let (ids, archive_length) = self.blobs.stores().list_ids();
         if lost_results == LostResults::Accept || !ids[..archive_length].contains(&id) {
@@ -227,7 +228,10 @@ impl StorageAdmin {
                 && (stored.contains(round) || head.retention.is_expired(*round)))
         };
         match finished.filter(is_incomplete).min() {
-            Some(round) if self.binder.has_changed_disk(&head, id, round).await? => {
+            Some(round)
+                if self.blobs.stores().archive_count() == 1
+                    || self.binder.has_changed_disk(&head, id, round).await? =>
+            {
                 Err(AggregatorError::DiskMissing(id, round))
             }
             _ => Ok(()),

@@ -32,6 +32,7 @@ use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
 use super::loss::{CheckpointLoss, has_absent_checkpoint};
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
+use crate::blobs::build_result_name;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::lease::record_progress;
@@ -153,7 +154,8 @@ impl OutcomeBuilder {
     ) -> Result<bool> {
         let is_requested = has_abort_request(&*self.ledger, log.round()).await?;
         let store = &self.adder.store;
-        let is_absent = (self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
+        let is_absent = ((self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
+            && (is_requested || self.has_last_member_list(head).await?))
             || (has_superseded_checkpoint(store, log).await).unwrap_or(false);
         let binder = StoreBinder {
             task: round.task().clone(),
@@ -167,6 +169,16 @@ impl OutcomeBuilder {
                 || (binder.has_kept_disks(head, log.round()).await?
                     && has_absent_checkpoint(store, log).await
                     && binder.has_kept_disks(head, log.round()).await?)))
+    }
+
+    /// Whether the archive has the member list of the last outcome, if any. An earlier copy of a
+    /// disk lacks it, although it has the disk's binding.
+    async fn has_last_member_list(&self, head: &Head) -> Result<bool> {
+        let Some(outcome) = head.last_certificate().map(|last| &last.statement) else {
+            return Ok(true);
+        };
+        let name = build_result_name(outcome.round(), outcome.list_digest);
+        Ok(self.blobs.list(&name.directory).await?.contains(&name))
     }
 
     /// Stores the final watermark of `log` at a quorum, after which no other member can get a

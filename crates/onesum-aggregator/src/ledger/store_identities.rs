@@ -37,7 +37,7 @@ impl StoreIdentity {
     }
 }
 
-/// The blob by which nodes on several hosts recognize one directory.
+/// The blob by which nodes on several hosts recognize one directory, or a store that has moved.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryToken {
     pub digest: [u8; 32],
@@ -124,8 +124,12 @@ impl<T: PerStore> StoredRecord<T> {
 
     /// Builds the transaction that replaces the record, unless that has changed.
     pub fn build_change(&self, value: &T) -> Transaction {
-        require_unchanged(Transaction::new(), &self.key, &self.record)
-            .put(&self.key, value.to_bytes())
+        self.put_change(Transaction::new(), value)
+    }
+
+    /// Adds [`Self::build_change`] to `transaction`.
+    pub fn put_change(&self, transaction: Transaction, value: &T) -> Transaction {
+        require_unchanged(transaction, &self.key, &self.record).put(&self.key, value.to_bytes())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_fs::FileIdentity;
-use onesum_protocol::{Document, Task};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Task};
 use onesum_runtime::run_blocking;
 use onesum_storage::{
     BlobName, CommitStatus, DiskMarker, Ledger, LedgerId, StoreAccess, StoreHandle, StoreId,
@@ -15,6 +15,8 @@ use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
 use super::disks::DISK_CHANGE_DIRECTORY;
+use super::moves::MoveToken;
+use crate::blobs::build_outcome_directory;
 use crate::error::{Result, StoreMismatch};
 use crate::ledger::{
     StoreIdentity, StoredDiskChange, StoredIdentity, StoredToken, read_store_locations,
@@ -53,6 +55,9 @@ pub(super) struct Inspection {
     has_lost_binding: bool,
     /// Whether the store is new, and listed instead of a recorded one.
     is_replacement: bool,
+    /// See [`StoreBinder::holds_other_task`].
+    holds_other_task: bool,
+    move_token: MoveToken,
     /// See [`StoreBinder::find_missing_token`].
     pub missing_token: Option<StoredToken>,
     pub disk: DiskInspection,
@@ -69,6 +74,9 @@ pub(super) struct DiskInspection {
 
 impl Inspection {
     pub fn check_match(&self) -> Result<(), StoreMismatch> {
+        if self.holds_other_task {
+            return Err(StoreMismatch::OtherTask);
+        }
         (self.expected).check_store(&self.stored, &self.location, self.identity.value())?;
         if self.is_replacement {
             return Err(StoreMismatch::OtherStore);
@@ -79,6 +87,9 @@ impl Inspection {
         let is_shared = self.is_bucket && (is_etcd || self.identity.value().is_none());
         if (is_shared && self.has_other_epoch()) || self.may_belong_to_drill {
             return Err(StoreMismatch::OtherLedger);
+        }
+        if self.move_token == MoveToken::Elsewhere {
+            return Err(StoreMismatch::Moved);
         }
         // The first token must not go to a missing mount either.
         if (self.missing_token.as_ref())
@@ -128,6 +139,13 @@ impl Inspection {
         })
     }
 
+    /// Whether the store is bound, and the ledger has found it only at other locations.
+    fn has_moved(&self) -> bool {
+        !self.stored.is_empty()
+            && (self.identity.value())
+                .is_some_and(|known| !known.locations.contains(&self.location))
+    }
+
     /// Whether [`StoreBinder::bind_store`] has nothing to write.
     pub fn is_bound(&self) -> bool {
         let get_directory_id = |one: &StoreBinding| one.directory_ids.map(|(store, _)| store);
@@ -138,6 +156,7 @@ impl Inspection {
         self.check_match().is_ok()
             && self.is_recorded()
             && !self.disk.is_changed
+            && self.move_token == MoveToken::Current
             && self.names.len() == 1
             && self.stored.iter().any(is_current)
     }
@@ -194,12 +213,15 @@ impl StoreBinder {
                 !locations.is_empty() && !locations.contains_key(&location)
             }
         };
+        let is_new = stored.is_empty() && identity.value().is_none();
         Ok(Inspection {
             may_belong_to_drill,
             has_lost_binding,
-            is_replacement: stored.is_empty()
-                && identity.value().is_none()
-                && self.would_replace_store(store.id()).await?,
+            is_replacement: is_new && self.would_replace_store(store.id()).await?,
+            holds_other_task: is_new && self.holds_other_task(store).await?,
+            move_token: self
+                .inspect_move_token(store, identity.value(), &location)
+                .await?,
             missing_token: self.find_missing_token(store).await?,
             disk: self.inspect_disk(store, has_lost_binding).await?,
             names,
@@ -209,6 +231,24 @@ impl StoreBinder {
             identity,
             is_bucket: store.is_bucket(),
         })
+    }
+
+    /// Whether `store` has a first certificate, and only from other replicas than this task's. A release
+    /// before 0.4 writes no binding.
+    async fn holds_other_task(&self, store: &StoreHandle) -> Result<bool> {
+        let mut certificates = Vec::new();
+        for name in store
+            .list(&build_outcome_directory(RoundNumber::FIRST))
+            .await?
+        {
+            let content = store.get(&name).await?;
+            certificates
+                .extend(content.and_then(|one| Certificate::<Outcome>::from_bytes(&one).ok()));
+        }
+        Ok(
+            !certificates.is_empty()
+                && !certificates.iter().any(|one| one.has_votes_of(&self.task)),
+        )
     }
 
     /// Gives `store` the id in its binding, from the next [`StoreSet::apply_changes`] on. Returns
@@ -271,8 +311,10 @@ impl StoreBinder {
         store: &StoreHandle,
         inspection: &Inspection,
     ) -> Result<()> {
-        // This comes first, since the binding hides that the store was empty.
-        if inspection.disk.is_changed {
+        // This comes first, since the binding hides that the store was empty. A copy may lack checkpoints too.
+        let needs_move_token =
+            inspection.has_moved() || inspection.move_token != MoveToken::Current;
+        if inspection.disk.is_changed || needs_move_token {
             self.record_disk_change(store, &inspection.disk).await?;
         }
         let first_location = &inspection.expected.first_location;
@@ -287,12 +329,17 @@ impl StoreBinder {
             // Of two ledgers that bind an empty store at once, at least one sees the other's write.
             return Ok(store.delete(&own_name).await?);
         }
-        if !inspection.is_recorded() {
+        if !inspection.is_recorded() || needs_move_token {
             let mut identity = (inspection.identity.value().cloned())
                 .filter(|identity| identity.first_location == *first_location)
                 .unwrap_or_else(|| StoreIdentity::new(first_location.clone()));
             identity.locations.insert(inspection.location.clone());
-            let change = inspection.identity.build_change(&identity);
+            let mut change = inspection.identity.build_change(&identity);
+            if needs_move_token {
+                change = self
+                    .write_move_token(store, &inspection.location, change)
+                    .await?;
+            }
             if self.ledger.commit(change).await? == CommitStatus::Conflict {
                 return Ok(());
             }

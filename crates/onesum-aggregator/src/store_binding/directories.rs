@@ -10,7 +10,7 @@ use super::binder::StoreBinder;
 use crate::error::Result;
 use crate::ledger::{DirectoryToken, StoredToken};
 
-const TOKEN_DIRECTORY: &str = "tokens";
+pub(super) const TOKEN_DIRECTORY: &str = "tokens";
 
 impl StoreBinder {
     /// Whether `store` is a directory, and the ledger lets nodes on several hosts name it.

@@ -11,6 +11,7 @@ mod count;
 mod directories;
 mod disks;
 mod monitor;
+mod moves;
 
 pub(crate) use binder::{StoreBinder, assign_directory_ids};
 pub use commands::ForeignStores;

@@ -135,7 +135,12 @@ impl StoreMonitor {
         if let Err(mismatch) = inspection.check_match() {
             let was_written = is_started && store.access() == Some(StoreAccess::Full);
             self.refuse_store(store, inspection.select_access(), mismatch);
-            if was_written && mismatch == StoreMismatch::OtherDirectory {
+            if was_written
+                && matches!(
+                    mismatch,
+                    StoreMismatch::OtherDirectory | StoreMismatch::Moved
+                )
+            {
                 // Since the last check, checkpoints may have gone where no other node finds them.
                 let record_change = || binder.record_disk_change(store, &inspection.disk);
                 self.failures.retry_step(STEP, record_change).await?;

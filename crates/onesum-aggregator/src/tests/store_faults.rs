@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, TestNode, crash, get_code};
 use crate::ledger::keys;
+use crate::store_binding::{ForeignStores, StoreBinder};
 use crate::{Admin, AggregatorError};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -252,46 +253,70 @@ async fn a_round_whose_checkpoint_every_store_lacks_ends_without_an_operator() {
     assert!(closed_at.elapsed() >= cluster.settings.round_duration);
 }
 
+/// Fills `round`, and requires it to wait while the stores have the content of `disks`.
+async fn assert_round_waits_for_disks(
+    cluster: &mut Cluster,
+    disks: &mut [Vec<(BlobName, Bytes)>; 3],
+    round: RoundNumber,
+) {
+    let round_duration = cluster.settings.round_duration;
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    cluster.close_round().await;
+    swap_disks(cluster, disks).await;
+
+    cluster.settings.round_duration = Duration::from_secs(1);
+    let node = cluster.start_node().await;
+    // Each failed attempt reads the abort request.
+    let attempt_count = Arc::new(AtomicUsize::new(0));
+    let counter = attempt_count.clone();
+    node.faults.inject_always(Fault::FailBefore, move |call| {
+        counter.fetch_add(call.matches(CallKind::Get, "/abort").into(), Relaxed);
+        false
+    });
+    let wait_for_attempts = async || {
+        let expected_count = attempt_count.load(Relaxed) + 2;
+        wait_for_value(async || {
+            assert_eq!(cluster.read_head().await.pending_round(), round);
+            (attempt_count.load(Relaxed) >= expected_count).then_some(())
+        })
+        .await;
+    };
+    wait_for_attempts().await;
+    tokio::time::sleep(cluster.settings.round_duration).await;
+    wait_for_attempts().await;
+    crash(node).await;
+
+    swap_disks(cluster, disks).await;
+    cluster.settings.round_duration = round_duration;
+    let node = cluster.start_node().await;
+    cluster.assert_published(&node, &phones).await;
+    crash(node).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_is_not_aborted_while_its_checkpoints_are_on_unmounted_disks() {
-    let mut cluster = Cluster::new(2);
-    let (mut disks, round_duration) = (Default::default(), cluster.settings.round_duration);
+    let (mut cluster, mut disks) = (Cluster::new(2), Default::default());
     // The second time, the mount points have the bindings from the first.
     for round in (1..=2).map(RoundNumber) {
-        let node = cluster.start_node().await;
-        let phones = cluster.fill_round(&node, 1_000).await;
-        crash(node).await;
-        cluster.close_round().await;
-        swap_disks(&cluster, &mut disks).await;
-
-        cluster.settings.round_duration = Duration::from_secs(1);
-        let node = cluster.start_node().await;
-        // Each failed attempt reads the abort request.
-        let attempt_count = Arc::new(AtomicUsize::new(0));
-        let counter = attempt_count.clone();
-        node.faults.inject_always(Fault::FailBefore, move |call| {
-            counter.fetch_add(call.matches(CallKind::Get, "/abort").into(), Relaxed);
-            false
-        });
-        let wait_for_attempts = async || {
-            let expected_count = attempt_count.load(Relaxed) + 2;
-            wait_for_value(async || {
-                assert_eq!(cluster.read_head().await.pending_round(), round);
-                (attempt_count.load(Relaxed) >= expected_count).then_some(())
-            })
-            .await;
-        };
-        wait_for_attempts().await;
-        tokio::time::sleep(cluster.settings.round_duration).await;
-        wait_for_attempts().await;
-        crash(node).await;
-
-        swap_disks(&cluster, &mut disks).await;
-        cluster.settings.round_duration = round_duration;
-        let node = cluster.start_node().await;
-        cluster.assert_published(&node, &phones).await;
-        crash(node).await;
+        assert_round_waits_for_disks(&mut cluster, &mut disks, round).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_is_not_aborted_while_the_stores_run_on_earlier_copies_of_their_disks() {
+    let (mut cluster, mut disks) = (Cluster::new(2), Default::default());
+    let node = cluster.start_node().await;
+    wait_for_store_records(&cluster, keys::STORE_IDENTITY_PREFIX).await;
+    crash(node).await;
+    swap_disks(&cluster, &mut disks).await;
+    swap_disks(&cluster, &mut disks.clone()).await;
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.fetch_outcome(&node, RoundNumber(1)).await;
+    crash(node).await;
+    assert_round_waits_for_disks(&mut cluster, &mut disks, RoundNumber(2)).await;
 }
 
 /// Returns how often `step` has failed on `node`.
@@ -400,9 +425,9 @@ async fn a_node_with_fewer_or_more_stores_or_a_smaller_archive_stays_unready() {
     assert_eq!(stores[3].list("").await.unwrap(), []);
 }
 
-async fn wait_for_identities(cluster: &Cluster) {
+async fn wait_for_store_records(cluster: &Cluster, key_prefix: &str) {
     wait_for_value(async || {
-        let records = cluster.ledger.scan(keys::STORE_IDENTITY_PREFIX, "").await;
+        let records = cluster.ledger.scan(key_prefix, "").await;
         (records.unwrap().len() == cluster.stores.len()).then_some(())
     })
     .await;
@@ -412,7 +437,7 @@ async fn wait_for_identities(cluster: &Cluster) {
 async fn an_empty_store_in_a_reordered_list_replaces_no_recorded_one() {
     let cluster = Cluster::new(2);
     let _node = cluster.start_node().await;
-    wait_for_identities(&cluster).await;
+    wait_for_store_records(&cluster, keys::STORE_IDENTITY_PREFIX).await;
     let [_, second, third] = cluster.stores.clone();
     let stores = [second, MemoryBackend::new("new"), third];
     let node = spawn_on_stores(&cluster, &stores, 3, &FaultInjector::new()).await;
@@ -423,6 +448,56 @@ async fn an_empty_store_in_a_reordered_list_replaces_no_recorded_one() {
         (count_step_failures(&node, "check stores").await > failure_count).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_that_have_moved_are_not_used_at_their_former_locations() {
+    let cluster = Cluster::new(2);
+    let former = cluster.start_node().await;
+    wait_for_store_records(&cluster, keys::STORE_IDENTITY_PREFIX).await;
+    let copies = ["d", "e", "f"].map(MemoryBackend::new);
+    for (store, copy) in cluster.stores.iter().zip(&copies) {
+        for name in store.list("").await.unwrap() {
+            copy.put(&name, store.get(&name).await.unwrap())
+                .await
+                .unwrap();
+        }
+    }
+    let start_on_copies = async || {
+        let node = spawn_on_stores(&cluster, &copies, 3, &FaultInjector::new()).await;
+        wait_for_value(async || node.get("/readyz").await.ok()).await;
+        node
+    };
+    let wait_for_refusal = async |node: &TestNode| {
+        wait_for_value(async || {
+            (node.get("/readyz").await.err()).filter(|problem| problem.detail.contains("has moved"))
+        })
+        .await;
+    };
+    let moved = start_on_copies().await;
+    wait_for_refusal(&former).await;
+    wait_for_store_records(&cluster, keys::DIRECTORY_PREFIX).await;
+    crash(former).await;
+    crash(moved).await;
+
+    // Only at the latest location is an empty store a replaced disk.
+    (cluster.stores.iter().chain(&copies)).for_each(MemoryBackend::clear);
+    let former = cluster.spawn_node().await;
+    wait_for_refusal(&former).await;
+    crash(start_on_copies().await).await;
+
+    let binder = StoreBinder {
+        task: cluster.trust().task.clone(),
+        ledger: Arc::new(cluster.ledger.clone()),
+        stores: cluster
+            .open_dependencies(&FaultInjector::new())
+            .blobs
+            .stores()
+            .clone(),
+    };
+    binder.bind_stores(ForeignStores::TakeOver).await.unwrap();
+    wait_for_value(async || former.get("/readyz").await.ok()).await;
+    wait_for_refusal(&spawn_on_stores(&cluster, &copies, 3, &FaultInjector::new()).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,7 +24,7 @@ pub struct RemovalArguments {
     /// The store's name in `onesum status`, such as store-3
     #[arg(value_name = "STORE")]
     id: StoreId,
-    /// Remove it even if it has had another disk, and the archive lacks earlier rounds
+    /// Remove it even if it may have had another disk, and the archive lacks earlier rounds
     #[arg(long)]
     accept_lost_results: bool,
     #[command(flatten)]

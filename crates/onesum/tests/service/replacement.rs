@@ -29,13 +29,19 @@ async fn the_only_store_is_not_removed_while_its_mount_is_missing() {
     service.cluster.load_added_nodes().unwrap();
     service.kill_nodes(&AGGREGATORS);
     service.kill_nodes(&["store-0"]);
-    empty_directory(&service.cluster.get_data_directory("store-0"));
+    // An earlier copy of the disk has its binding.
+    let directory = service.cluster.get_data_directory("store-0");
+    fs::remove_dir_all(directory.join("results")).unwrap();
     for name in ["store-0", "store-1"] {
         start_store(&mut service, name).await;
     }
+    let (command, reason) = ("remove-store store-0", "may have had another disk");
+    service.expect_operator_failure(command, reason);
 
-    // The first refusal precedes the aggregators' record of the disk change.
-    let (command, reason) = ("remove-store store-0", "has had another disk");
+    // This refusal precedes the aggregators' record of the disk change.
+    service.kill_nodes(&["store-0"]);
+    empty_directory(&directory);
+    start_store(&mut service, "store-0").await;
     service.expect_operator_failure(command, reason);
     service.start_nodes().await;
     service.expect_operator_failure(command, reason);

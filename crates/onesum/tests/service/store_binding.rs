@@ -83,6 +83,20 @@ async fn a_second_task_is_refused_the_store_of_the_first() {
     wait_until_unready(&second, 0, "another task").await;
     second.expect_operator_failure("restore --take-over-stores", "another task");
     abort_empty_round(&first, 1).await;
+
+    // A release before 0.4 writes no binding.
+    let store = first.workspace.resolve("store");
+    onesum_testing::wait_until("the certificate is stored", || {
+        let entries = fs::read_dir(store.join("outcomes/0/1"))
+            .into_iter()
+            .flatten();
+        entries
+            .flatten()
+            .any(|entry| !entry.file_name().to_string_lossy().starts_with('.'))
+    });
+    first.kill_nodes(&AGGREGATORS);
+    fs::remove_dir_all(store.join("binding")).unwrap();
+    second.expect_operator_failure("restore", "another task");
 }
 
 #[tokio::test(flavor = "multi_thread")]
