@@ -249,7 +249,8 @@ impl StoreSet {
     }
 
     /// Gives each configured backend its assigned id, or else that of the same `added` store, or else
-    /// its index. One whose id another has taken, or had until its removal, gets an unused id.
+    /// its index. One whose id another has taken, had until its removal, or exceeds at a lower index, gets an
+    /// unused id.
     fn identify_configured_backends(
         &self,
         added: &BTreeMap<StoreId, Arc<dyn Backend>>,
@@ -275,10 +276,18 @@ impl StoreSet {
                     (id.0 == index && (backend.get_path().is_none() || name.contains("://")))
                         || (is_new_list && !added.contains_key(id))
                 });
-            let index_id =
-                Some(StoreId(index)).filter(|id| !(removed.contains(id) && is_other_store));
-            let unused_ids = ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId))
-                .filter(|id| !added.contains_key(id) && !removed.contains(id));
+            // An empty store must not precede, and so displace from the archive, one that is listed before it.
+            let previous_id = (self.0.configured[..index.into()].iter())
+                .filter_map(|previous| known_ids.get(&previous.get_name()))
+                .max();
+            let index_id = Some(StoreId(index)).filter(|id| match removed.contains(id) {
+                true => !is_other_store,
+                false => Some(id) > previous_id,
+            });
+            let unused_ids =
+                ((0..=u16::MAX).skip(self.0.configured.len()).map(StoreId)).filter(|id| {
+                    Some(id) > previous_id && !added.contains_key(id) && !removed.contains(id)
+                });
             let id = (known_id.copied().or(index_id).into_iter().chain(unused_ids))
                 .find(|id| !backends.contains_key(id));
             backends.extend(id.map(|id| (id, backend.clone())));
@@ -462,5 +471,20 @@ impl Members {
     pub fn find_replica(&self, id: StoreId) -> Option<Arc<Replica>> {
         let mut replicas = self.replicas.iter();
         replicas.find(|replica| replica.id == id).cloned()
+    }
+}
+
+#[cfg(all(test, feature = "testing"))]
+mod tests {
+    use super::*;
+    use crate::testing::MemoryBackend;
+
+    #[tokio::test]
+    async fn an_unknown_store_displaces_no_earlier_entry_from_the_archive() {
+        let backends = ["bound", "empty"].map(|name| Arc::new(MemoryBackend::new(name)) as _);
+        let stores = StoreSet::from_backends(backends.into(), 1, |_, _| unreachable!()).unwrap();
+        stores.assign_id(&stores.list_configured_names()[0], StoreId(3));
+        stores.apply_changes(&StoreChanges::default()).unwrap();
+        assert_eq!(stores.list_ids(), (vec![StoreId(3), StoreId(4)], 1));
     }
 }
