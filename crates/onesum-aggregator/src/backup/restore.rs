@@ -93,7 +93,10 @@ impl StorageAdmin {
         self.binder.remove_unlisted_stores(&removed_ids).await?;
         let replaced_ids = match foreign_stores {
             ForeignStores::Refuse => BTreeSet::new(),
-            ForeignStores::TakeOver => self.binder.list_replaced_stores().await?,
+            ForeignStores::TakeOver => {
+                self.check_new_stores().await?;
+                self.binder.list_replaced_stores().await?
+            }
         };
         // A failed take-over must leave those stores to the ledger, which `self.blobs` follows.
         let select_blobs = || {
@@ -140,6 +143,26 @@ impl StorageAdmin {
             is_ledger_adopted,
             has_unused_store_changes,
         })
+    }
+
+    /// Requires each new entry of `stores` to take a write, since a take-over that fails later is not undone.
+    async fn check_new_stores(&self) -> Result<()> {
+        let stores = self.blobs.stores();
+        let mut names = stores.list_configured_names();
+        names.retain(|name| !stores.has_assigned_id(name));
+        let is_new = |id| {
+            self.find_store_name(id)
+                .is_some_and(|name| names.contains(&name))
+        };
+        for backend in stores.check_backends(is_new).await {
+            if let Some(reason) = backend.error {
+                return Err(AggregatorError::Config(format!(
+                    "the new store {} takes no write ({reason}); start it, or correct `stores`",
+                    backend.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Gives the ledger the backup's epochs, and the latest certificates of the backup and the stores.

@@ -165,8 +165,14 @@ impl StoreMonitor {
             sleep(ARCHIVE_CHECK_INTERVAL).await;
             return Ok(NextStep::Recheck);
         } else if is_recorded && inspection.is_bound() {
-            let mut listings = vec![(BINDING_DIRECTORY, inspection.names)];
-            listings.extend((inspection.disk.names).map(|names| (DISK_CHANGE_DIRECTORY, names)));
+            // A disk that another node has bound has the same binding, but also its first change.
+            let listings = vec![
+                (BINDING_DIRECTORY, inspection.names),
+                (
+                    DISK_CHANGE_DIRECTORY,
+                    inspection.disk.names.unwrap_or_default(),
+                ),
+            ];
             return Ok(NextStep::WaitForChange(listings));
         }
         if !is_started {

@@ -20,7 +20,7 @@ use super::halts::wait_for_reason;
 use super::harness::{Cluster, TestNode, crash, get_code};
 use crate::ledger::keys;
 use crate::store_binding::{ForeignStores, StoreBinder};
-use crate::{Admin, AggregatorError};
+use crate::{Admin, AggregatorError, LostRevocations, StorageAdmin};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_of_a_checkpoint_take_no_further_space() {
@@ -498,6 +498,44 @@ async fn stores_that_have_moved_are_not_used_at_their_former_locations() {
     binder.bind_stores(ForeignStores::TakeOver).await.unwrap();
     wait_for_value(async || former.get("/readyz").await.ok()).await;
     wait_for_refusal(&spawn_on_stores(&cluster, &copies, 3, &FaultInjector::new()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_notices_the_first_disk_change_that_another_has_recorded() {
+    let (cluster, mut disks) = (Cluster::new(2), Default::default());
+    let node = cluster.start_node().await;
+    wait_for_store_records(&cluster, keys::STORE_IDENTITY_PREFIX).await;
+    crash(node).await;
+    let node = cluster.start_node().await;
+    let listings =
+        (node.faults).inject_always(Fault::FailBefore, |call| call.kind == CallKind::ListBlobs);
+    swap_disks(&cluster, &mut disks).await;
+    let _other = cluster.start_node().await;
+    wait_for_value(async || (cluster.count_blobs("binding").await == 3).then_some(())).await;
+
+    let read = node.faults.inject_once(Fault::FailAfter, |call| {
+        call.matches(CallKind::Get, keys::DISK_CHANGE_PREFIX)
+    });
+    listings.release().await;
+    wait_for_value(async || (read.get_trigger_count() > 0).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_take_over_binds_no_store_if_a_new_one_takes_no_write() {
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    crash(cluster.start_node().await).await;
+    faults.inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
+    let [first, second, third] = ["d", "e", "f"].map(|name| Arc::new(MemoryBackend::new(name)));
+    let mut dependencies = cluster.open_dependencies(&FaultInjector::new());
+    dependencies.blobs =
+        BlobStore::from_backends(vec![first.clone(), second, faults.wrap_backend(third)]).unwrap();
+    let settings = cluster.settings.clone();
+    let (trust, key) = (settings.trust, settings.receipt_key);
+    let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100);
+    let restore = admin.restore_storage(None, LostRevocations::Refuse, ForeignStores::TakeOver);
+    assert!(restore.await.is_err());
+    assert_eq!(first.list("binding").await.unwrap(), []);
+    cluster.start_node().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

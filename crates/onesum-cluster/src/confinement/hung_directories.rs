@@ -1,14 +1,18 @@
 //! Finds the store directories whose mounts do not answer, on which the confinement would block.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::{AccessPolicy, restrict_thread};
+use super::{AccessPolicy, WritableDirectories, restrict_thread};
 use crate::{ClusterError, files};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A directory has recovered after this many consecutive probes that each answer within [`RECOVERY_INTERVAL`].
+const RECOVERY_PROBE_COUNT: usize = 5;
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl AccessPolicy {
     /// Withdraws the access to each store directory whose file system does not answer within 5 s.
@@ -38,12 +42,30 @@ impl AccessPolicy {
     }
 }
 
-/// Returns once the file system of `path` has answered, also with an error.
+impl WritableDirectories {
+    /// Whether a directory without a rule is still so slow that a restart might exclude it again.
+    pub fn has_slow_directory(&self) -> bool {
+        let is_slow = |path: &Path| {
+            thread::sleep(RECOVERY_INTERVAL);
+            let start_time = Instant::now();
+            query_file_system(path);
+            start_time.elapsed() > RECOVERY_INTERVAL
+        };
+        (self.0.iter().filter(|one| one.identity.is_none()))
+            .any(|one| (0..RECOVERY_PROBE_COUNT).any(|_| is_slow(&one.path)))
+    }
+}
+
 fn probe_directory(path: PathBuf) -> Result<(), ClusterError> {
-    // A thread that hangs outlives the node's confinement. These two calls need no access right.
+    // A thread that hangs outlives the node's confinement. The query needs no access right.
     let _checked_by_the_node = restrict_thread(&AccessPolicy::default())?;
-    let _ = rustix::fs::stat(&path);
-    // A network file system may answer the first from its cache.
-    let _ = rustix::fs::statfs(&path);
+    query_file_system(&path);
     Ok(())
+}
+
+/// Returns once the file system of `path` has answered, also with an error.
+fn query_file_system(path: &Path) {
+    let _ = rustix::fs::stat(path);
+    // A network file system may answer the first from its cache.
+    let _ = rustix::fs::statfs(path);
 }

@@ -139,6 +139,11 @@ async fn watch_directories(
     serving: impl Future<Output = anyhow::Result<ExitCode>>,
 ) -> anyhow::Result<ExitCode> {
     let watch_directory = |mut directories: WritableDirectories| async move {
+        let mut is_slow = true;
+        while is_slow {
+            let check = move || (directories.has_slow_directory(), directories);
+            (is_slow, directories) = tokio::task::spawn_blocking(check).await?;
+        }
         loop {
             tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
             let check = move || (directories.find_replaced_directory(), directories);
