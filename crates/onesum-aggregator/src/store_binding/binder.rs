@@ -14,8 +14,6 @@ use onesum_storage::{
 use tokio::time::timeout;
 
 use super::binding::{DirectoryId, StoreBinding, StoreOwner};
-use super::disks::DISK_CHANGE_DIRECTORY;
-use super::moves::MoveToken;
 use crate::blobs::build_outcome_directory;
 use crate::error::{Result, StoreMismatch};
 use crate::ledger::{
@@ -24,6 +22,9 @@ use crate::ledger::{
 
 /// The directory of a store's binding. It holds several only while one replaces another.
 pub(super) const BINDING_DIRECTORY: &str = "binding";
+
+/// Holds the store's copies of the ledger's records of its disk changes.
+pub(super) const DISK_CHANGE_DIRECTORY: &str = "disk-changes";
 
 /// Holds a blob for each path or URL that has been compared with an added store's.
 const ALIAS_DIRECTORY: &str = "aliases";
@@ -70,6 +71,17 @@ pub(super) struct DiskInspection {
     /// Whether the disk has changed since the ledger's record, or else since the store was bound.
     pub is_changed: bool,
     pub last_change: StoredDiskChange,
+}
+
+/// Whether a store has the token of its latest move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MoveToken {
+    /// It has, or it has never moved.
+    Current,
+    /// It lacks the token at the latest location, as after the replacement of its disk.
+    Lost,
+    /// It lacks the token at any other location.
+    Elsewhere,
 }
 
 impl Inspection {

@@ -7,11 +7,9 @@
 use onesum_protocol::{Document, RoundNumber};
 use onesum_storage::{StoreHandle, StoreId};
 
-use super::binder::{DiskInspection, StoreBinder};
+use super::binder::{DISK_CHANGE_DIRECTORY, DiskInspection, StoreBinder};
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{DiskChange, Head, StoredDiskChange};
-
-pub(super) const DISK_CHANGE_DIRECTORY: &str = "disk-changes";
 
 impl StoreBinder {
     pub(super) async fn inspect_disk(

@@ -9,8 +9,7 @@ use onesum_storage::{BlobName, StoreAccess, StoreHandle, StoreId, Transaction};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::binder::{BINDING_DIRECTORY, StoreBinder};
-use super::disks::DISK_CHANGE_DIRECTORY;
+use super::binder::{BINDING_DIRECTORY, DISK_CHANGE_DIRECTORY, StoreBinder};
 use crate::error::{AggregatorError, Result, StoreMismatch};
 use crate::ledger::{Head, LedgerView, assign_recorded_ids};
 use crate::lifecycle::Lifecycle;

@@ -5,21 +5,10 @@
 
 use onesum_storage::{StoreHandle, Transaction};
 
-use super::binder::StoreBinder;
+use super::binder::{MoveToken, StoreBinder};
 use super::directories::TOKEN_DIRECTORY;
 use crate::error::{AggregatorError, Result};
 use crate::ledger::{DirectoryToken, Head, StoreIdentity, StoredToken};
-
-/// Whether a store has the token of its latest move.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum MoveToken {
-    /// It has, or it has never moved.
-    Current,
-    /// It lacks the token at the latest location, as after the replacement of its disk.
-    Lost,
-    /// It lacks the token at any other location.
-    Elsewhere,
-}
 
 impl StoreBinder {
     pub(super) async fn inspect_move_token(
