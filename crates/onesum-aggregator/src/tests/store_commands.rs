@@ -40,6 +40,7 @@ async fn a_repair_does_not_wait_for_a_silent_store_in_each_directory() {
     let mut backends = list_backends(&cluster);
     backends[0] = faults.wrap_backend(backends[0].clone());
     let admin = connect_admin(&cluster, backends, 3).await;
+    (admin.binder.bind_stores(ForeignStores::Refuse).await).unwrap();
     // A round after a recovery follows a thousand directories of certificates.
     (admin.blobs.put("results/1000001", "sum".into()).await).unwrap();
     let listing = faults.inject_always(Fault::BlockBefore, |call| {

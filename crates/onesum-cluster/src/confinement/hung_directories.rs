@@ -51,7 +51,7 @@ impl WritableDirectories {
             query_file_system(path);
             start_time.elapsed() > RECOVERY_INTERVAL
         };
-        (self.0.iter().filter(|one| one.identity.is_none()))
+        (self.0.iter().filter(|one| one.mount.is_none()))
             .any(|one| (0..RECOVERY_PROBE_COUNT).any(|_| is_slow(&one.path)))
     }
 }
