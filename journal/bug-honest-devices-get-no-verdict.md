@@ -37,7 +37,7 @@ A phone counts such refusals only up to 18 failures. A body of under 1 MiB then 
 
 **Cost.** With default settings, an overloaded `submit` lasts as long as its round, up to an hour. The first version had no such bound. A model's review found that an aggregator refuses for overload
 before it checks its readiness, so an outage could hold a call without end. `an_endless_overload_ends_an_upload_after_an_hour_and_the_outage_timeout` covers that.
-Such a call still lasts 65 minutes instead of five. An aggregator could check its readiness first, which was not tried.
+The aggregator now [reports the outage](bug-overloaded-upload-outlasts-outage.md) too.
 
 **Tests.** `an_upload_gets_a_verdict_after_an_overload_of_over_five_minutes`, `an_overloaded_upload_fails_after_a_lowered_timeout_or_a_later_outage` and
 `overloaded_upload_lasts_until_its_verdict_unless_the_app_lowers_the_limit` failed before the fix.

@@ -179,9 +179,14 @@ impl Submissions {
             }
         }
         let announced = self.announcements.get(round).ok_or(Unready::NotAnnounced)?;
-        self.check_member_memory(round)?;
         // This precedes the entry's signatures, which would be most of the cost of a refusal.
-        let arrival = self.check_admission(round, entry.device_id())?;
+        let arrival = (self.check_member_memory(round))
+            .and_then(|()| self.check_admission(round, entry.device_id()));
+        if arrival.is_err() {
+            // A device retries `overloaded` until the round closes, which an outage prevents.
+            self.readiness.check_readiness()?;
+        }
+        let arrival = arrival?;
         let round_with_model = announced.round.clone().with_model(model);
         let valid_entry = (round_with_model.validate_entry(entry)).map_err(Problem::from)?;
         if let Some(receipt) = self.check_revocation(round, entry, budget).await? {

@@ -55,3 +55,29 @@ async fn late_verdicts_refuse_only_new_uploads_and_before_their_body() {
     }
     cluster.assert_receipt(refused, &node.upload(refused).await.unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unready_node_with_a_full_window_reports_the_outage() {
+    let cluster = Cluster::new(100);
+    let node = cluster.start_node().await;
+    let round = cluster.fetch_open_round(&node).await;
+    let phones = cluster.prepare_phones(&round, MIN_WINDOW_SIZE + 1);
+    let (refused, admitted) = phones.split_first().unwrap();
+    let _blocked = node.faults.inject_always(Fault::BlockBefore, is_append);
+    for phone in admitted {
+        let _stream = send_prefix(&node, phone, phone.body.len()).await;
+        wait_for_prefix(&node, phone, phone.body.len() - 1).await;
+    }
+    wait_until_async("the node has a limit", async || {
+        fetch_upload_limit(&node).await == MIN_WINDOW_SIZE
+    })
+    .await;
+
+    (cluster.enclave.replicas.iter()).for_each(|replica| replica.stop());
+    wait_until_async("the node is unready", async || {
+        node.get("/readyz").await.is_err()
+    })
+    .await;
+    let refusal = node.upload(refused).await;
+    assert_eq!(get_code(refusal), Some(ErrorCode::Unavailable));
+}
