@@ -16,6 +16,7 @@ If nodes have different names for an emptied store, it waits for the node with t
 A new token for each emptied store: the mount point would get it, and the returning disk would be refused.
 
 **Test.** `stores_that_have_moved_are_not_used_at_their_former_locations` in the aggregator's `tests/store_faults.rs`.
+The fault campaign reaches each store through several proxies, so its stores now have tokens. It waited for their repair and failed, and now skips them as it does the bindings.
 
 ## What remains
 

@@ -37,8 +37,9 @@ impl Injector {
         let mut paths: BTreeSet<_> = files.map(|(path, _)| path).collect();
         // Other names are staging files.
         paths.retain(|path| path.file_name().is_some_and(|name| name.len() == 64));
-        // Each store has its own binding and records of disk changes, which are never copied.
-        paths.retain(|path| !path.starts_with("binding") && !path.starts_with("disk-changes"));
+        // These records identify one store or disk, and so are never copied.
+        let own_directories = ["binding", "disk-changes", "tokens"];
+        paths.retain(|path| !own_directories.iter().any(|name| path.starts_with(name)));
         let archive_copy_count = self.archive_store_count.unwrap_or(directories.len());
         let repair = self.wait_until("the stores' repair", async || {
             paths.retain(|path| {
