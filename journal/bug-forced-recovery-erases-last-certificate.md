@@ -9,7 +9,7 @@ but only if that ledger was not empty and was in the replicas' epoch, and only i
 On one host the command starts the stopped replicas for that read. It starts none whose state is a copy, since that would start empty and could change the host's memory of the original.
 
 A model-run test of that fix found that `recover` then failed if the nodes' user could not execute the program, or if `enclave_urls` named stopped proxies.
-It now leaves out, with a warning, a replica that it cannot start, and asks the others at their own addresses.
+It now leaves out, with a warning, [a replica that it cannot start](bug-recovery-omits-unstartable-replicas.md), and asks the others at their own addresses.
 
 **Cost.** A start of those replicas. Their marks still prevent no recovery.
 

@@ -10,7 +10,7 @@
 The same transaction rewrites the count of stores, so running nodes inspect theirs at once. An empty store gets the token again only at the latest location. No format changed: directories with etcd already had that record.
 
 **Cost.** One more read of the ledger in each inspection of a store with several locations. The first node on a copy displaces the original, also if the copy is outdated; `restore --take-over-stores` undoes that.
-If nodes have different names for an emptied store, it waits for the node with the latest name, or for that command.
+If nodes have different names for an emptied store, it waits for the node with the latest name, or for that command, [also if no node has that name any more](bug-store-moved-back-cannot-be-replaced.md).
 
 **Rejected.** Refusing the new location while the original answers: a confined node cannot open it. A change of the disk alone: both nodes stay ready.
 A new token for each emptied store: the mount point would get it, and the returning disk would be refused.

@@ -10,6 +10,6 @@
 
 **Cost.** One listing before a store's first binding.
 
-**Limit.** It does not recognize a store without that certificate, such as one of a task in its first round. A listing of all certificates can exceed a check's timeout, which would block an upgrade.
+**Limit.** It does not recognize [a store without that certificate](bug-new-task-binds-store-without-certificate.md), such as one of a task in its first round. A listing of all certificates can exceed a check's timeout, which would block an upgrade.
 
 **Test.** The end of `store_binding::a_second_task_is_refused_the_store_of_the_first`.

@@ -11,6 +11,6 @@ An absent checkpoint aborts a round after its duration only if the archive has t
 
 **Cost.** A task with one store that has ever lost a round needs the option for each removal.
 
-**Limit.** A copy from after the last outcome looks exactly like a disk whose checkpoints were deleted, so that round is still aborted.
+**Limit.** A copy from after the last outcome looks exactly like a disk whose checkpoints were deleted, so that round is [still aborted](bug-recent-disk-copy-aborts-round.md).
 
 **Tests.** `replacement::the_only_store_is_not_removed_while_its_mount_is_missing`, and `a_round_is_not_aborted_while_the_stores_run_on_earlier_copies_of_their_disks` in the aggregator's `tests/store_faults.rs`.
