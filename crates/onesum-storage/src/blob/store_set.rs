@@ -277,8 +277,10 @@ impl StoreSet {
                         || (is_new_list && !added.contains_key(id))
                 });
             // An empty store must not precede, and so displace from the archive, one that is listed before it.
+            // A store in `added` may be listed anywhere, also before the unbound ones of a release before 0.4.
             let previous_id = (self.0.configured[..index.into()].iter())
                 .filter_map(|previous| known_ids.get(&previous.get_name()))
+                .filter(|id| !added.contains_key(id))
                 .max();
             let index_id = Some(StoreId(index)).filter(|id| match removed.contains(id) {
                 true => !is_other_store,
@@ -486,5 +488,19 @@ mod tests {
         stores.assign_id(&stores.list_configured_names()[0], StoreId(3));
         stores.apply_changes(&StoreChanges::default()).unwrap();
         assert_eq!(stores.list_ids(), (vec![StoreId(3), StoreId(4)], 1));
+    }
+
+    #[tokio::test]
+    async fn an_added_store_at_a_removed_index_renumbers_no_later_entry() {
+        let open_url = |_, url: &str| Ok(Arc::new(MemoryBackend::new(url)) as _);
+        let backends = ["added", "b", "c"].map(|name| Arc::new(MemoryBackend::new(name)) as _);
+        let stores = StoreSet::from_backends(backends.into(), 3, open_url).unwrap();
+        let changes = StoreChanges {
+            added: [(StoreId(3), "added".into())].into(),
+            removed: [StoreId(0)].into(),
+            draining: None,
+        };
+        stores.apply_changes(&changes).unwrap();
+        assert_eq!(stores.list_ids().0, [1, 2, 3].map(StoreId));
     }
 }
