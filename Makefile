@@ -44,8 +44,9 @@ build-tests:
 CARGO_TEST := cargo test --workspace --all-features --locked --no-fail-fast
 test-rust: test-service test-other-suites test-doc
 
+# One thread forks every test's nodes. More tests at once lengthen both its queue and each fork, until rounds time out.
 test-service: build-tests
-	$(CARGO_TEST) --test service
+	$(CARGO_TEST) --test service -- --test-threads $$(($$(nproc) < 8 ? $$(nproc) : 8))
 
 test-other-suites: build-tests
 	suites="$$(scripts/list-test-suites)" && $(CARGO_TEST) --lib --bins $$(echo "$$suites" | sed '/^service$$/d; s/^/--test=/')

@@ -187,6 +187,9 @@ async fn a_revoke_command_without_devices_is_not_lost_with_the_ledger() {
 #[tokio::test(flavor = "multi_thread")]
 async fn another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_marked_one() {
     let mut cluster = Cluster::new(1);
+    // A store's first binding needs the listing that fails below.
+    let binder = connect_storage_admin(&cluster).binder;
+    binder.bind_stores(ForeignStores::Refuse).await.unwrap();
     let replicas = cluster.enclave.replicas.clone();
     replicas.iter().for_each(|replica| replica.set_paused(true));
     let node = cluster.spawn_node().await;
