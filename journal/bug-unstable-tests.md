@@ -32,7 +32,7 @@ At a load of 300 to 500, 14 tests waited 180 s in vain for an epoch or a halt. N
 *started* 15 to 90 s apart, the last ones around the timeout. One thread forks the nodes of all 32 concurrent tests in turn, and the wait
 started its test's 7 to 13 nodes itself. Even a plain run of CI showed 7 s for each. The wait now begins once the nodes have been started.
 
-Later, a test of a migration failed in a run with such slow starts. The suite now runs eight tests at once, which also makes it faster.
+The suite now also runs only eight tests at once. With ten it took 351 s, against 1,178 s with 32, on a machine with other load.
 Forking in parallel was not tried: that queue also limits the load on the suites that run beside this one, some against deadlines.
 
 ## Other races
@@ -43,6 +43,7 @@ Forking in parallel was not tried: that queue also limits the load on the suites
 | `repair_copies_the_certificates_that_a_restored_ledger_lacks` | By reading | A staging file counted as a copy, so the test could kill its writer | Only complete files count |
 | The Flower deployment, and the storage tests that restart etcd | By reading | Their ports came from binding port 0, so another test could get one while its server was down | Reserved ports. The storage tests no longer repeat a failed start. |
 | `another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_marked_one` | A timeout in 9 of 12 runs; in none of 24 afterwards | Its fault raced the stores' first binding, which had begun to need the same listing | The stores are bound first |
+| `open_round_on_sqlite_goes_on_and_is_published` | Once, `migrate` found an aggregator that had not been started. The first guess, before the log was read, was a slow start | Probably another test's fork held the listener that had probed the port. 26 more runs passed | A probe binds without listening |
 | The `service` and `cli` suites together | By reading | Most tests reserved two of the 128 blocks of ports, and used one | A workspace reserves its block at the first use |
 | `excess_long_polls_are_refused_and_the_others_outlast_the_uploads`, `a_slow_append_does_not_lose_to_the_appends_of_other_nodes` | A request that the test held open timed out, with 20 test threads on four cores | All tests prepared their uploads in Rayon's global pool, where 20 phones waited 18 s behind other tests' cohorts | A few phones are prepared on the test's thread, and cohorts in a pool of their own |
 

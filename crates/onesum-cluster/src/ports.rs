@@ -1,9 +1,12 @@
 //! Checks that ports are free, and reserves blocks of them for temporary deployments.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::io;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+
+use tokio::net::TcpSocket;
 
 use crate::{ClusterError, Node};
 
@@ -63,14 +66,14 @@ impl PortReservation {
         let name = SocketAddr::from_abstract_name(format!("onesum-ports-{base_port}")).ok()?;
         let lock = UnixDatagram::bind_addr(&name).ok()?;
         (base_port..base_port + Self::PORT_COUNT)
-            .all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
+            .all(|port| bind_probe((Ipv4Addr::LOCALHOST, port).into()).is_ok())
             .then_some(lock)
     }
 }
 
 pub(crate) fn check_ports(node: &Node) -> Result<(), ClusterError> {
     for &address in &node.listen {
-        TcpListener::bind(address).map_err(|cause| ClusterError::PortUnavailable {
+        bind_probe(address).map_err(|cause| ClusterError::PortUnavailable {
             node: node.name.clone(),
             address,
             cause,
@@ -79,9 +82,33 @@ pub(crate) fn check_ports(node: &Node) -> Result<(), ClusterError> {
     Ok(())
 }
 
+/// Fails if a node could not listen at `address`. The socket does not listen, since the child of a
+/// concurrent fork holds it until its `exec`, and would then look like a running node.
+fn bind_probe(address: std::net::SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address.is_ipv4() {
+        true => TcpSocket::new_v4()?,
+        false => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    #[test]
+    fn a_probe_that_stays_open_neither_answers_nor_excludes_a_node() {
+        let reservation = PortReservation::acquire().unwrap();
+        let address = (Ipv4Addr::LOCALHOST, reservation.base_port).into();
+        let _probe = bind_probe(address).unwrap();
+        assert!(TcpStream::connect(address).is_err());
+        let _node = TcpListener::bind(address).unwrap();
+        assert!(bind_probe(address).is_err());
+    }
 
     #[test]
     fn reservations_do_not_overlap() {
