@@ -6,7 +6,7 @@
 
 **Cause.** An unbound store got an id above those of all earlier entries. The stores of 0.3.0 are all unbound.
 
-**Fix.** An entry that the ledger knows as added does not count for that rule.
+**Fix.** An entry that the ledger knows as added does not count for that rule, [unless](bug-snapshot-lets-empty-store-displace-archive.md) another store has the id of the index.
 
 **Cost.** None.
 

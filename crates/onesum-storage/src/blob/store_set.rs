@@ -278,9 +278,10 @@ impl StoreSet {
                 });
             // An empty store must not precede, and so displace from the archive, one that is listed before it.
             // A store in `added` may be listed anywhere, also before the unbound ones of a release before 0.4.
+            let is_index_taken = known_ids.values().any(|id| id.0 == index);
             let previous_id = (self.0.configured[..index.into()].iter())
                 .filter_map(|previous| known_ids.get(&previous.get_name()))
-                .filter(|id| !added.contains_key(id))
+                .filter(|id| is_index_taken || !added.contains_key(id))
                 .max();
             let index_id = Some(StoreId(index)).filter(|id| match removed.contains(id) {
                 true => !is_other_store,
@@ -502,5 +503,17 @@ mod tests {
         };
         stores.apply_changes(&changes).unwrap();
         assert_eq!(stores.list_ids().0, [1, 2, 3].map(StoreId));
+    }
+
+    #[tokio::test]
+    async fn an_unknown_store_at_a_taken_index_displaces_no_added_store() {
+        let open_url = |_, url: &str| Ok(Arc::new(MemoryBackend::new(url)) as _);
+        let backends = ["added", "empty"].map(|name| Arc::new(MemoryBackend::new(name)) as _);
+        let stores = StoreSet::from_backends(backends.into(), 1, open_url).unwrap();
+        stores.assign_id("unlisted", StoreId(1));
+        let mut changes = StoreChanges::default();
+        changes.added.insert(StoreId(2), "added".into());
+        stores.apply_changes(&changes).unwrap();
+        assert_eq!(stores.list_ids().0, [2, 3].map(StoreId));
     }
 }
