@@ -74,7 +74,12 @@ class UrlConnectionStack @JvmOverloads constructor(
 
         val status = connection.responseCode
         val body = if (status < 400) connection.inputStream else connection.errorStream
-        return (body ?: ByteArray(0).inputStream()).use { readReply(request, status, connection::getHeaderField, it) }
+        return (body ?: ByteArray(0).inputStream()).use {
+            val reply = readReply(request, status, connection::getHeaderField, it)
+            // The JVM keeps the connection unless the reply repeats `Connection: close`.
+            if (request.method == "PUT") connection.disconnect()
+            reply
+        }
     }
 
     private fun sendBody(connection: HttpURLConnection, file: File, writeStartNanos: AtomicReference<Long?>) {

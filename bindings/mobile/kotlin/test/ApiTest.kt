@@ -15,6 +15,7 @@ import java.net.SocketTimeoutException
 import java.nio.ByteBuffer
 import java.nio.ByteOrder
 import java.time.Duration
+import java.util.concurrent.CompletableFuture
 import kotlin.concurrent.thread
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
@@ -121,8 +122,8 @@ private class ApiTests(val directory: File) {
 
     fun testUploadDoesNotKeepItsConnection() =
         ServerSocket(0, 1, InetAddress.getLoopbackAddress()).use { server ->
-            thread {
-                server.accept().use { socket ->
+            val accepted = CompletableFuture.supplyAsync {
+                server.accept().also { socket ->
                     val reader = socket.getInputStream().bufferedReader()
                     val head = generateSequence(reader::readLine).takeWhile(String::isNotEmpty).joinToString("\n")
                     reader.read()
@@ -133,6 +134,8 @@ private class ApiTests(val directory: File) {
             val upload = request.copy(method = "PUT", url = "http://127.0.0.1:${server.localPort}/", bodyPath = body.path)
             val (head) = assertIs<ReplyBody.InMemory>(UrlConnectionStack(participant.getTask()).send(upload).body)
             assertContains(head.decodeToString(), "Connection: close")
+            // The JVM closes a kept connection after 5 s.
+            accepted.get().apply { soTimeout = 2_000 }.use { assertEquals(-1, it.getInputStream().read()) }
         }
 
     fun testPostponedRoundIsAwaited() {
