@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_aggregator::{Admin, AggregatorConfig};
+use onesum_admin::Admin;
+use onesum_aggregator::AggregatorConfig;
 use onesum_client::ClientOptions;
 use onesum_cluster::{Cluster, InitOptions, Role, layout, read_toml};
 use onesum_protocol::RoundNumber;

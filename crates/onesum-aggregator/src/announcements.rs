@@ -9,15 +9,15 @@ use onesum_protocol::{
     Announcement, DESCRIPTOR_LOOKAHEAD, EnclaveIdentity, Round, RoundNumber, Trust,
 };
 use onesum_quorum::Quorum;
+use onesum_state::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
+use onesum_state::retry::FailureLog;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::lease::{Lease, record_progress};
-use crate::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
 use crate::probes::ReplicaProbe;
-use crate::retry::FailureLog;
 
 /// A verified announcement.
 pub(crate) struct AnnouncedRound {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use onesum_protocol::api::{CheckInReply, UpcomingRound};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest};
+use onesum_state::WallClock;
+use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
-use crate::config::WallClock;
-use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Unready;
 use crate::readiness::Readiness;
 use crate::request_error::RequestResult;

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use onesum_protocol::{Digest, Entry, QUORUM_SIZE};
 use onesum_quorum::Quorum;
+use onesum_state::ledger::{Head, LedgerView, UnconfirmedStart};
+use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_storage::{CommitStatus, Ledger};
 
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView, UnconfirmedStart};
 use crate::probes::{ReplicaProbe, ReplicaReport};
-use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 /// This many replicas include a member of every quorum, and one that is not faulty.
 const INTERSECTING_COUNT: usize = QUORUM_SIZE - 1;

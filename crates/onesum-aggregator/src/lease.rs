@@ -12,13 +12,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_state::ledger::{Duty, Head, LedgerView, ProcessId};
+use onesum_state::retry::FailureLog;
 use onesum_storage::{Ledger, Version};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Result;
 use crate::jitter::Jitter;
-use crate::ledger::{Duty, Head, LedgerView, ProcessId};
-use crate::retry::FailureLog;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 

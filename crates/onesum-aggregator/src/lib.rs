@@ -23,15 +23,11 @@
 //! | `commit` | The running sum, checkpoints, the log, watermarks and receipts. |
 //! | `results` | Finished rounds, and the devices that wait for one. |
 //! | `lease` | Lets one node at a time do a duty. |
-//! | `ledger` | The ledger's records, and this process's view of them. |
 //!
 //! I/O, randomness and the wall clock come from [`Dependencies`], and time from Tokio's clock, so a simulation can
 //! run an [`Aggregator`] deterministically. `docs/architecture.md` gives the argument for each promise.
 
-mod admin;
 mod announcements;
-mod backup;
-mod blobs;
 mod check_in;
 mod commit;
 mod config;
@@ -42,16 +38,11 @@ mod http;
 mod ingest;
 mod jitter;
 mod lease;
-mod ledger;
-mod ledger_admin;
 mod ledger_checks;
-mod ledger_file;
 mod lifecycle;
 mod maintenance;
 mod memory;
-mod metered;
 mod metrics;
-mod migration;
 mod model_files;
 mod models;
 mod parts;
@@ -61,29 +52,23 @@ mod recovery;
 mod request_error;
 mod results;
 mod retention;
-mod retry;
 mod round;
 mod service;
 mod status;
-mod storage_admin;
-mod store_binding;
+mod store_monitor;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]
 mod tests;
 
-pub use admin::Admin;
-pub use backup::{BackupReport, RestoreReport, ResultRetention};
 pub use config::{
-    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, Dependencies,
-    INITIAL_MAX_CONNECTIONS, MemoryLimit, Settings, StagingConfig, WallClock,
+    AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS,
+    MemoryLimit, Settings, StagingConfig,
 };
 pub use error::{AggregatorError, LedgerMismatch, StoreMismatch};
-pub use ledger_admin::LedgerAdmin;
 pub use memory::MemoryBudget;
-pub use metered::CallMetrics;
-pub use migration::{LedgerSnapshot, StoredProgress};
-pub use recovery::{LostRevocations, ReplicaInspection};
+pub use onesum_state::metered::CallMetrics;
+pub use onesum_state::{Dependencies, WallClock};
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
-pub use storage_admin::{LostResults, RepairMode, StorageAdmin};
-pub use store_binding::ForeignStores;
+#[cfg(any(test, feature = "testing"))]
+pub use testing::RoundControl;

@@ -96,3 +96,20 @@ impl From<Unready> for RequestError {
         Self::new(ErrorCode::Unavailable, reason)
     }
 }
+
+/// Makes readiness name a missing ledger file, until there is one.
+pub(crate) async fn report_missing_file(
+    ledger: &dyn onesum_storage::Ledger,
+    lifecycle: &Lifecycle,
+) {
+    while ledger.get_path().is_some()
+        && matches!(
+            ledger.read_id().await,
+            Err(onesum_storage::LedgerError::Missing(_))
+        )
+    {
+        *lifecycle.ledger_mismatch.lock() = Some(LedgerMismatch::MissingFile);
+        tokio::time::sleep(onesum_state::retry::RETRY_INTERVAL).await;
+    }
+    *lifecycle.ledger_mismatch.lock() = None;
+}

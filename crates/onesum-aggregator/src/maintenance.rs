@@ -8,24 +8,24 @@ use std::time::Duration;
 use futures::StreamExt;
 use onesum_protocol::{RoundNumber, Task};
 use onesum_quorum::Quorum;
+use onesum_state::blobs::{
+    CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
+    build_round_directory, list_outcome_groups, locate_checkpoint, needs_repair, parse_round,
+};
+use onesum_state::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
+use onesum_state::retry::FailureLog;
 use onesum_storage::{
-    BlobError, BlobName, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
+    BlobError, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
 };
 use prometheus::IntCounter;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::blobs::{
-    CHECKPOINTS, RESULTS, build_outcome_directory, build_outcome_group_directory,
-    build_round_directory, list_outcome_groups, locate_checkpoint, parse_round,
-};
 use crate::error::Result;
 use crate::finalize::archive_and_relay_outcome;
 use crate::jitter::Jitter;
 use crate::lease::Lease;
-use crate::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
 use crate::results::Archive;
-use crate::retry::FailureLog;
 
 /// The longest time between two passes of maintenance. A pass also follows each outcome.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(15);
@@ -301,10 +301,4 @@ impl Maintenance {
         let is_obsolete = |name: &_| parse_round(name).as_ref().is_some_and(is_expired);
         Ok(self.checkpoints.delete_where(RESULTS, is_obsolete).await?)
     }
-}
-
-/// A store that cannot delete still lists the results that the others have deleted.
-pub(crate) fn needs_repair(head: &Head, name: &BlobName) -> bool {
-    !name.directory.starts_with(RESULTS)
-        || parse_round(name).is_none_or(|round| !head.get_recorded_retention().is_expired(round))
 }

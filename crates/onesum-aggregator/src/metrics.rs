@@ -2,7 +2,7 @@
 
 use onesum_protocol::REPLICA_COUNT;
 use onesum_protocol::api::{ErrorCode, RefusalReason};
-use prometheus::core::Collector;
+pub(crate) use onesum_state::metered::register;
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
 };
@@ -137,15 +137,4 @@ impl Metrics {
             .encode_to_string(&families)
             .expect("every family has a name and a sample")
     }
-}
-
-pub(crate) fn register<M: Collector + Clone + 'static>(
-    registry: &Registry,
-    metric: prometheus::Result<M>,
-) -> M {
-    let metric = metric.expect("metric names are valid constants");
-    registry
-        .register(Box::new(metric.clone()))
-        .expect("each metric is registered once");
-    metric
 }

@@ -15,6 +15,9 @@ use futures::{FutureExt, Stream, TryStreamExt};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber};
 use onesum_runtime::run_blocking;
+use onesum_state::blobs::{RESULTS, build_round_directory};
+use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::BlobStore;
 use onesum_tensors::ModelFile;
 use onesum_transport::ConnectionHandle;
@@ -22,13 +25,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::blobs::{RESULTS, build_round_directory};
 use crate::error::AggregatorError;
-use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Unready;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::{DownloadPins, start_long_response};
-use crate::retry::RETRY_INTERVAL;
 
 /// The downloads of models that no check-in offers, such as a restarted trainer's. Each reads a store.
 const MAX_UNCACHED_DOWNLOADS: usize = 2;

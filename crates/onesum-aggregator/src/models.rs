@@ -7,21 +7,19 @@ use bytes::Bytes;
 use futures::Stream;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{AssignmentError, ModelAssignment, ModelDigest, RoundNumber, Signed, Trust};
+use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::recovery::LedgerMarks;
+use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
 use onesum_storage::Ledger;
 use onesum_transport::ConnectionHandle;
 use tokio::time::Instant;
 
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::model_files::ModelFiles;
 use crate::readiness::Readiness;
-use crate::recovery::LedgerMarks;
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};
 use crate::results::Archive;
-
-/// How many rounds after the open one can have a model. They are part of every head.
-pub(crate) const MAX_LEAD_ROUND_COUNT: u64 = 64;
 
 pub(crate) struct Models {
     pub trust: Trust,

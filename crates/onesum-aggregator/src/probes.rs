@@ -7,15 +7,15 @@ use std::time::Duration;
 use onesum_protocol::api::{ReplicaStatus, StoreStatus};
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
+use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_storage::{Ledger, StoreId, StoreSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::Lifecycle;
-use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 

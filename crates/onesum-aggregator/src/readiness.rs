@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
 use onesum_quorum::{Refusal, ReplicaError};
+use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
 use crate::error::LedgerMismatch;
-use crate::ledger::{Head, LedgerView};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::request_error::{RequestResult, StorageBudget};

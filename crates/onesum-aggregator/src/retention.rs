@@ -1,11 +1,11 @@
 //! Keeps this node's `retained_rounds` in the ledger's retention record.
 
+use onesum_state::ledger::LedgerView;
+use onesum_state::retry::FailureLog;
 use onesum_storage::{CommitStatus, Ledger, Transaction};
 
 use crate::config::Settings;
 use crate::error::Result;
-use crate::ledger::LedgerView;
-use crate::retry::FailureLog;
 
 pub(crate) struct RetentionWriter<'a> {
     pub settings: &'a Settings,

@@ -2,20 +2,39 @@
 
 use std::time::Duration;
 
+use onesum_admin::Admin;
 use onesum_protocol::RoundNumber;
+use onesum_state::ledger::{Clock, Head};
 use onesum_storage::CommitStatus;
 
-use crate::admin::Admin;
 use crate::error::AggregatorError;
-use crate::ledger::{Clock, Head};
 use crate::round::get_deadline_ms;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-impl Admin {
+/// Moves the clock of the open round.
+#[allow(async_fn_in_trait, reason = "only `Admin` implements it")]
+pub trait RoundControl {
     /// Moves the clock of `round`, if it is open, forward to `remaining` before its deadline. The
     /// nodes then extend or close the round themselves.
-    pub async fn set_remaining_time(
+    async fn set_remaining_time(
+        &self,
+        round: RoundNumber,
+        remaining: Duration,
+    ) -> Result<(), AggregatorError>;
+
+    /// Passes the deadline of `round` and each extension of it, until the nodes have closed it.
+    async fn pass_deadlines(&self, round: RoundNumber) -> Result<(), AggregatorError>;
+
+    /// Sets the open round's clock, unless `compute_elapsed_ms` returns `None`.
+    async fn set_elapsed_ms(
+        &self,
+        compute_elapsed_ms: impl Fn(&Head) -> Option<u64>,
+    ) -> Result<(), AggregatorError>;
+}
+
+impl RoundControl for Admin {
+    async fn set_remaining_time(
         &self,
         round: RoundNumber,
         remaining: Duration,
@@ -28,8 +47,7 @@ impl Admin {
         .await
     }
 
-    /// Passes the deadline of `round` and each extension of it, until the nodes have closed it.
-    pub async fn pass_deadlines(&self, round: RoundNumber) -> Result<(), AggregatorError> {
+    async fn pass_deadlines(&self, round: RoundNumber) -> Result<(), AggregatorError> {
         while self.read_open_round().await? == round {
             self.set_remaining_time(round, Duration::ZERO).await?;
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -37,8 +55,7 @@ impl Admin {
         Ok(())
     }
 
-    /// Sets the open round's clock, unless `compute_elapsed_ms` returns `None`.
-    pub(crate) async fn set_elapsed_ms(
+    async fn set_elapsed_ms(
         &self,
         compute_elapsed_ms: impl Fn(&Head) -> Option<u64>,
     ) -> Result<(), AggregatorError> {

@@ -8,7 +8,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use onesum_aggregator::{Admin, AggregatorConfig, AggregatorError};
+use onesum_admin::Admin;
+use onesum_aggregator::{AggregatorConfig, AggregatorError};
 use onesum_storage::{LedgerConfig, LedgerError, open_ledger};
 use onesum_transport::ClientTls;
 use onesum_transport::pki::CertificateUsage;

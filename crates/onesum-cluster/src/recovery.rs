@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use onesum_aggregator::{Admin, AggregatorError, ReplicaInspection};
+use onesum_admin::{Admin, ReplicaInspection};
+use onesum_aggregator::AggregatorError;
 use onesum_protocol::{
     Certificate, Document, EpochChain, OWNER_THRESHOLD, Outcome, REPLICA_COUNT, SigningKey, Task,
 };

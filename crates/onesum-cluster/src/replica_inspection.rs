@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use onesum_aggregator::ReplicaInspection;
+use onesum_admin::ReplicaInspection;
 use onesum_launcher::{LauncherConfig, StateFile, StoredState};
 use onesum_protocol::REPLICA_COUNT;
 use tokio::time::{Instant, sleep};

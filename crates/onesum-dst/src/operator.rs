@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use http::Request;
-use onesum_aggregator::LostRevocations;
+use onesum_admin::LostRevocations;
 use onesum_client::Transport;
 use onesum_protocol::{DeviceId, RoundNumber};
 use tokio::time::{sleep, timeout};

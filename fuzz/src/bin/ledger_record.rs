@@ -3,12 +3,12 @@
 #![no_main]
 
 // The records are private to the aggregator, so the target compiles their modules.
-#[path = "../../../crates/onesum-aggregator/src/ledger/decisions.rs"]
+#[path = "../../../crates/onesum-state/src/ledger/decisions.rs"]
 #[allow(dead_code)]
 mod decisions;
-#[path = "../../../crates/onesum-aggregator/src/ledger/migration.rs"]
+#[path = "../../../crates/onesum-state/src/ledger/migration.rs"]
 mod migration;
-#[path = "../../../crates/onesum-aggregator/src/ledger/records.rs"]
+#[path = "../../../crates/onesum-state/src/ledger/records.rs"]
 #[allow(dead_code)]
 mod records;
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use onesum_protocol::{DeviceId, Entry};
+use onesum_state::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Revocations, RoundLog};
+use onesum_state::retry::FailureLog;
 use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
 
 use super::progress::CommitProgress;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Revocations, RoundLog};
-use crate::retry::FailureLog;
 
 /// How the attempt to append a batch ended. No transaction of the attempt can apply afterwards.
 pub(super) enum AppendResult {

@@ -10,6 +10,8 @@ use onesum_crypto::parallel::{BatchAdder, BatchVerdicts};
 use onesum_crypto::{RoundParameters, UploadError};
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_runtime::run_blocking;
+use onesum_state::ledger::{LedgerView, RoundLog};
+use onesum_state::retry::FailureLog;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -17,8 +19,6 @@ use super::pacing::Pacing;
 use super::queue::{CommitQueue, ProvenBody, QueuedUpload};
 use crate::announcements::Announcements;
 use crate::error::Result;
-use crate::ledger::{LedgerView, RoundLog};
-use crate::retry::FailureLog;
 
 /// One batch can be checked while another is persisted.
 pub(crate) const BATCH_SUM_COUNT: usize = 2;

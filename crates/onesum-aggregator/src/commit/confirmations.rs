@@ -5,8 +5,7 @@
 //! the watermark in reply to a request that began after all of them had acknowledged it.
 
 use onesum_protocol::{QUORUM_SIZE, REPLICA_COUNT};
-
-use crate::ledger::Extent;
+use onesum_state::ledger::Extent;
 
 /// How much of a log each replica's last reply covered. `None` is less than every extent.
 pub(super) type ReplicaExtents = [Option<Extent>; REPLICA_COUNT];

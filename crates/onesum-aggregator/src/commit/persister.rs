@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use onesum_protocol::Entry;
 use onesum_quorum::Exclusion;
+use onesum_state::ledger::{Batch, Extent, NewMembers, RoundLog};
+use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,9 +19,7 @@ use super::progress::Stage;
 use super::queue::{CommitQueue, QueuedUpload, Reply};
 use super::running_sum::{RunningSum, StoredSum, SupersededCheckpoint};
 use crate::error::Result;
-use crate::ledger::{Batch, Extent, NewMembers, RoundLog};
 use crate::metrics::Metrics;
-use crate::retry::RETRY_INTERVAL;
 
 /// How often the view's age is sampled during an append.
 const AGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use onesum_state::ledger::{Extent, Head, LedgerView, ProcessId, RoundLog};
+use onesum_state::retry::FailureLog;
 use onesum_storage::Ledger;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::jitter::Jitter;
-use crate::ledger::{Extent, Head, LedgerView, ProcessId, RoundLog};
-use crate::retry::FailureLog;
 
 /// The shortest time between two watermarks of a node, unless the commit interval is shorter.
 const MIN_WATERMARK_INTERVAL: Duration = Duration::from_millis(100);

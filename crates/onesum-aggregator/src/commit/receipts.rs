@@ -12,11 +12,11 @@ use onesum_protocol::{
     DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
 use onesum_quorum::Exclusion;
+use onesum_state::ledger::{Extent, Head, LedgerView, RoundLog};
 use tokio::time::Instant;
 
 use super::watermarks::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Extent, Head, LedgerView, RoundLog};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::results::Archive;
 

@@ -10,12 +10,12 @@ use onesum_crypto::RoundParameters;
 use onesum_crypto::parallel::BatchAdder;
 use onesum_protocol::{Digest, RoundNumber};
 use onesum_runtime::run_blocking;
+use onesum_state::blobs::build_checkpoint_directory;
+use onesum_state::ledger::{Checkpoint, ProcessId};
 use onesum_storage::{BlobBuffer, CheckpointStore, StoreChanges, WrittenCheckpoint};
 use tokio::time::Instant;
 
-use crate::blobs::build_checkpoint_directory;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Checkpoint, ProcessId};
 
 type Sum = onesum_crypto::RunningSum;
 

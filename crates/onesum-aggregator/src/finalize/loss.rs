@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
+use onesum_state::blobs::locate_checkpoint;
+use onesum_state::ledger::RoundLog;
 use onesum_storage::{BlobError, CheckpointStore};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::blobs::locate_checkpoint;
-use crate::ledger::RoundLog;
 
 /// How long reads must fail before the operator's request aborts a round. It outlasts a store's restart.
 const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -19,19 +19,19 @@ use futures::{StreamExt, stream};
 use onesum_crypto::parallel::{add_checkpoint_range, add_to_range_sum};
 use onesum_crypto::{CheckpointRange, RangeSum, RunningSum};
 use onesum_protocol::{Digest, Round};
+use onesum_state::blobs::{build_range_directory, locate_checkpoint, locate_range_sum};
+use onesum_state::ledger::{
+    Checkpoint, Head, LedgerView, ProcessId, RangeRecord, RoundLog, read_range_records,
+};
+use onesum_state::retry::FailureLog;
 use onesum_storage::{CheckpointStore, Ledger};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 use super::checkpoints::{CONCURRENT_READ_COUNT, add_checkpoints, describe_error, fold_reads};
 use crate::announcements::Announcements;
-use crate::blobs::{build_range_directory, locate_checkpoint, locate_range_sum};
 use crate::error::Result;
 use crate::lease::Lease;
-use crate::ledger::{
-    Checkpoint, Head, LedgerView, ProcessId, RangeRecord, RoundLog, read_range_records,
-};
-use crate::retry::FailureLog;
 
 /// A node reads about as many bytes as this many checkpoints have. With no more than that, the
 /// finalizer reads them whole.

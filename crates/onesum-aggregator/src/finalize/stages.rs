@@ -25,6 +25,9 @@ use onesum_protocol::{
 };
 use onesum_quorum::{Quorum, QuorumError, SharedMembers};
 use onesum_runtime::run_blocking;
+use onesum_state::blobs::build_result_name;
+use onesum_state::ledger::{Head, LedgerView, RoundLog, has_abort_request};
+use onesum_state::store_binding::StoreBinder;
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, timeout};
 
@@ -32,13 +35,10 @@ use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
 use super::loss::{CheckpointLoss, has_absent_checkpoint};
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
-use crate::blobs::build_result_name;
 use crate::commit::{Coverage, Watermarks};
 use crate::error::{AggregatorError, Result};
 use crate::lease::record_progress;
-use crate::ledger::{Head, LedgerView, RoundLog, has_abort_request};
 use crate::results::{Archive, store_refusals};
-use crate::store_binding::StoreBinder;
 
 /// After this time without a quorum for the final watermark, an attempt fails.
 const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);

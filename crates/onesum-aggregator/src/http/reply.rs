@@ -11,12 +11,12 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use onesum_protocol::api::{ErrorCode, TASKS_PATH};
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber, UrlKey};
+use onesum_state::retry::FailureLog;
 use onesum_transport::read_body;
 use prometheus::IntCounterVec;
 
 use crate::jitter::Jitter;
 use crate::request_error::{RequestError, RequestResult};
-use crate::retry::FailureLog;
 
 pub(super) const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 

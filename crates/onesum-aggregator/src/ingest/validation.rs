@@ -13,6 +13,8 @@ use onesum_protocol::{
     ValidEntry, ValidationQuery,
 };
 use onesum_quorum::{Quorum, QuorumError};
+use onesum_state::metered::{CallMeter, CallMetrics};
+use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use parking_lot::Mutex;
 use prometheus::IntCounterVec;
 use tokio::time::sleep;
@@ -20,8 +22,6 @@ use tokio_util::task::AbortOnDropHandle;
 use zeroize::Zeroizing;
 
 use super::staging::{IndexedReply, SharedQuery, StartedQuery};
-use crate::metered::{CallMeter, CallMetrics};
-use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 const CHALLENGE_SEED_CONTEXT: &str = "onesum v3 aggregator challenge seed";
 

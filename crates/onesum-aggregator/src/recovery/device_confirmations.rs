@@ -7,11 +7,11 @@ use std::sync::Arc;
 use onesum_protocol::api::{ErrorCode, Problem};
 use onesum_protocol::{DeviceConfirmation, DeviceId, Digest, EntryError, Task};
 use onesum_runtime::run_blocking;
+use onesum_state::ledger::{Head, LedgerView, Revocations};
 use onesum_storage::{CommitStatus, Ledger};
 use parking_lot::Mutex;
 
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView, Revocations};
 use crate::request_error::{RequestError, RequestResult};
 
 /// Bounds a record to 32 KiB.

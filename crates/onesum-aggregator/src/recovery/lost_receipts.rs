@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, LAST_RECEIPT_HEADER};
 use onesum_protocol::{Hashable, Receipt, ReceiptStatement, Trust, Witness};
+use onesum_state::ledger::LedgerView;
+use onesum_state::recovery::History;
+use onesum_state::recovery::LedgerMarks;
 use tokio::time::Instant;
 
-use super::history::History;
-use super::marks::LedgerMarks;
 use crate::error::{AggregatorError, Result};
-use crate::ledger::LedgerView;
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult};

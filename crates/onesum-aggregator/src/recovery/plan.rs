@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use onesum_protocol::RoundNumber;
 use onesum_quorum::{Exclusion, SharedMembers, Watermark};
-
-use crate::ledger::matches_watermark;
+use onesum_state::ledger::matches_watermark;
 
 /// How far a ledger has got, or must get.
 #[derive(Clone, Debug, PartialEq, Eq)]

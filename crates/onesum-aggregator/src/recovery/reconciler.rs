@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
+use onesum_state::ledger::{Clock, Head, LedgerView};
+use onesum_state::recovery::{HeldMarks, LedgerMarks, NewEndpoints};
+use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::marks::{HeldMarks, LedgerMarks, NewEndpoints};
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
 use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Clock, Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
 use crate::probes::{ReplicaProbe, ReplicaReport};
 use crate::results::Archive;
-use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 /// The shortest time between two comparisons for one kind of request. It bounds the replicas' load.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);

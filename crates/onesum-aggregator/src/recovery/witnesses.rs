@@ -6,17 +6,17 @@ use std::time::Duration;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{EpochChain, Hashable, Trust, Witness};
 use onesum_runtime::run_blocking;
+use onesum_state::ledger::{Head, LedgerView, ProcessId};
+use onesum_state::recovery::LedgerMarks;
+use onesum_state::recovery::{History, is_halted_by};
+use onesum_state::retry::FailureLog;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use super::history::{History, is_halted_by};
-use super::marks::LedgerMarks;
 use crate::announcements::Announcements;
 use crate::error::Result;
-use crate::ledger::{Head, LedgerView, ProcessId};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult};
-use crate::retry::FailureLog;
 
 /// A store that was down when the aggregators started may hold the only copy of a certificate.
 const STORE_SCAN_INTERVAL: Duration = Duration::from_secs(20);

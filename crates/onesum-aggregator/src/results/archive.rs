@@ -15,13 +15,15 @@ use onesum_protocol::{
 };
 use onesum_quorum::SharedMembers;
 use onesum_runtime::run_blocking;
+use onesum_state::blobs::{
+    RESULTS, build_outcome_directory, build_result_name, build_round_directory,
+};
+use onesum_state::certificates::find_latest_certificate;
+use onesum_state::ledger::{Head, LedgerView, Retention};
 use onesum_storage::{BlobError, BlobName, BlobStore};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
-use super::certificates::find_latest_certificate;
-use crate::blobs::{RESULTS, build_outcome_directory, build_result_name, build_round_directory};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, LedgerView, Retention};
 use crate::lifecycle::Lifecycle;
 
 const CACHED_OUTCOME_COUNT: u64 = 256;

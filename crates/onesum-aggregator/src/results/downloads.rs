@@ -7,13 +7,13 @@ use bytes::Bytes;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DeviceId, Digest, InclusionProof, RoundNumber, Verdict, VerifiedOutcome};
 use onesum_runtime::unwrap_joined;
+use onesum_state::ledger::{Head, LedgerView};
 use onesum_transport::ConnectionHandle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::archive::{Archive, is_recent};
 use super::pins::DownloadPins;
-use crate::ledger::{Head, LedgerView};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::request_error::{RequestError, RequestResult, apply_storage_timeout};

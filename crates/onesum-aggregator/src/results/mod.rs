@@ -1,15 +1,11 @@
 //! Finished rounds: their archive, their downloads, and the devices that wait for them.
 
 mod archive;
-mod certificates;
 mod downloads;
 mod pins;
 mod refusals;
 
 pub(crate) use archive::{Archive, MAX_DECODED_LIST_COUNT, MAX_LOADED_OLD_FILES};
-pub(crate) use certificates::{
-    find_latest_certificate, read_certificates, read_latest_certificate,
-};
 pub(crate) use downloads::{Downloads, start_long_response};
 pub(crate) use pins::{DownloadPins, MAX_PINNED_ROUND_COUNT};
 pub(crate) use refusals::{RefusalReader, store_refusals};

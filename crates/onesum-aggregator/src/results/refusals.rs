@@ -8,12 +8,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::api::RefusedUpload;
 use onesum_protocol::{Document, RoundNumber};
+use onesum_state::blobs::{RESULTS, build_round_directory};
+use onesum_state::ledger::{Head, LedgerView, RoundLog, read_refusals};
 use onesum_storage::{BlobName, BlobStore, Ledger, Listing};
 use tokio::sync::Mutex;
 
-use crate::blobs::{RESULTS, build_round_directory};
 use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, LedgerView, RoundLog, read_refusals};
 
 /// Bounds the ledger's copy, so that a fleet of faulty devices cannot fill the ledger.
 const MAX_RECORDED_REFUSAL_COUNT: usize = 4_096;

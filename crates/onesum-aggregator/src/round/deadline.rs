@@ -4,8 +4,7 @@
 //! device is never taken back. All times are milliseconds of intake time.
 
 use onesum_protocol::RoundNumber;
-
-use crate::ledger::{Clock, NodeRecord};
+use onesum_state::ledger::{Clock, NodeRecord};
 
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
 pub(super) const RETURN_MS: u64 = 10_000;

@@ -3,7 +3,7 @@
 //! A round that opens after its grid point starts with that lag as its intake time, up to a fifth of
 //! its duration. The wall clock decides nothing else, so a wrong one costs a round at most that fifth.
 
-use crate::ledger::Clock;
+use onesum_state::ledger::Clock;
 
 /// The largest part of a round's duration that has elapsed when it opens.
 const MAX_HEAD_START_DIVISOR: u64 = 5;

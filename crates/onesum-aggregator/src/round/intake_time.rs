@@ -10,9 +10,8 @@
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
+use onesum_state::ledger::Clock;
 use tokio::time::Instant;
-
-use crate::ledger::Clock;
 
 /// A longer gap between two observations was a pause or an outage, and is not intake time.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);

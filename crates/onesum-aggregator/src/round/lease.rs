@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
+use onesum_state::ledger::{Clock, ProcessId};
 use tokio::time::Instant;
-
-use crate::ledger::{Clock, ProcessId};
 
 /// The leader writes the clock this long after the poll that showed its last write: twice a second.
 const RENEWAL_DELAY: Duration = Duration::from_millis(400);

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
+use onesum_state::ledger::{Clock, NodeRecord, ProcessId};
 use tokio::time::Instant;
 
 use super::deadline::{compute_deadline_ms, find_last_loss_ms};
 use super::grid::{compute_head_start_ms, compute_phase_ms};
 use super::intake_time::IntakeTime;
 use super::lease::{LeaseObserver, LeaseState};
-use crate::ledger::{Clock, NodeRecord, ProcessId};
 
 /// The longest time from the deadline to the close, if some node does not report its flush.
 pub(super) const FLUSH_TIMEOUT_MS: u64 = 600;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_state::ledger::{Head, LedgerView};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::deadline::compute_deadline_ms;
 use super::intake_time::IntakeTime;
-use crate::ledger::{Head, LedgerView};
 
 /// How long a request waits for the close or the extension that follows a deadline. It outlasts the
 /// failure of a leader, and a client waits longer for a silent node.

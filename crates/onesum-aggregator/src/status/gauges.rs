@@ -1,10 +1,10 @@
 //! The metrics that are read from the node's state when they are scraped.
 
 use onesum_protocol::api::Status;
+use onesum_state::ledger::{Head, ProcessId};
 use prometheus::{Gauge, Opts, Registry};
 
 use crate::ingest::{Admission, Staging};
-use crate::ledger::{Head, ProcessId};
 use crate::memory::MemoryBudget;
 use crate::metrics::register;
 

@@ -1,9 +1,9 @@
 //! Samples the open round's member count, for the status page's chart.
 
+use onesum_state::ledger::LedgerView;
 use parking_lot::Mutex;
 
 use crate::error::Result;
-use crate::ledger::LedgerView;
 
 /// Samples of the member count per round duration.
 const SAMPLE_COUNT: u64 = 120;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use onesum_protocol::api::{OpenRoundStatus, OutcomeStatus, Status};
 use onesum_protocol::{ModelDigest, RoundNumber, Task};
+use onesum_state::ledger::{Head, LedgerView, ProcessId};
 use tokio::time::timeout;
 
 use super::gauges::collect_gauges;
@@ -14,7 +15,6 @@ use super::member_history::MemberHistory;
 use super::shared_reply::SharedReply;
 use crate::confirmation::DELAY_REASON;
 use crate::ingest::{Admission, Staging};
-use crate::ledger::{Head, LedgerView, ProcessId};
 use crate::lifecycle::Unready;
 use crate::memory::MemoryBudget;
 use crate::metrics::Metrics;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_quorum::testing::TestReplicas;
+use onesum_state::ledger::keys;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash};
 use crate::announcements::Announcements;
-use crate::ledger::keys;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_leader_reads_announcements_from_the_ledger() {

@@ -3,6 +3,7 @@
 //! Each step is tried with a failure before and after its effect, an effect that applies late, a
 //! crash before and after it, and a pause that ends only when another node has finished the round.
 
+use crate::testing::RoundControl;
 use std::sync::OnceLock;
 
 use std::time::Duration;

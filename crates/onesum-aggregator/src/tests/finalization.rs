@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use onesum_protocol::{RoundNumber, api};
+use onesum_state::blobs::locate_checkpoint;
+use onesum_state::ledger::Duty;
 use onesum_storage::Backend;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{apply_timeout, wait_for_value};
@@ -11,8 +13,6 @@ use tokio::time::sleep;
 
 use super::harness::{Cluster, Phone, TestNode, crash, is_outcome_write};
 use crate::Aggregator;
-use crate::blobs::locate_checkpoint;
-use crate::ledger::Duty;
 
 /// Returns a leader without a checkpoint, five nodes with one each, and the members.
 async fn fill_round_at_five_nodes(cluster: &Cluster) -> (TestNode, Vec<TestNode>, Vec<Phone>) {

@@ -1,17 +1,17 @@
 //! Seeded mutation of every record and blob that an aggregator decodes.
 
+use onesum_admin::BackupManifest;
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
+use onesum_state::ledger::{
+    Batch, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
+    NodeRecord, ProcessId, RoundLog, build_epoch_start, keys, load_epochs,
+};
 use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{Ledger, Transaction};
 
 use crate::AggregatorError;
-use crate::backup::BackupManifest;
-use crate::ledger::{
-    Batch, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
-    NodeRecord, ProcessId, RoundLog, build_epoch_start, keys, load_epochs,
-};
 
 const MUTANT_COUNT: usize = 3_000;
 const ROUND: RoundNumber = RoundNumber::FIRST;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
+use onesum_state::blobs::build_outcome_directory;
 use onesum_storage::testing::{FaultInjector, MemoryBackend};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash};
 use super::witnesses::{post_witness, witness_outcome};
-use crate::blobs::build_outcome_directory;
 
 /// Waits until `node` is unready for `expected_reason`, and fails if it becomes ready.
 pub async fn wait_for_reason(node: &TestNode, expected_reason: &str) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, RoundNumber};
+use onesum_state::ledger::Duty;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_testing::{wait_for_value, wait_until_async};
 use parking_lot::Mutex;
@@ -13,7 +14,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, get_code, is_outcome_write};
 use crate::lease::record_progress;
-use crate::ledger::Duty;
 use crate::parts::Parts;
 
 /// Waits until the leader has written the clock `tick_count` more times, at least 0.5 s apart.

@@ -1,6 +1,7 @@
 //! Promises that the README's known issues break. Each test panics at its promise's assertion.
 
 use futures::future::join_all;
+use onesum_admin::LostRevocations;
 use onesum_crypto::ClippedUpdate;
 use onesum_crypto::testing::{Part, prepare_altered_upload};
 use onesum_protocol::testing::sign_custom_upload;
@@ -9,7 +10,6 @@ use onesum_quorum::testing::TestReplicas;
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, Phone, TestNode, crash};
-use crate::LostRevocations;
 
 /// Returns whether the final answer to the upload of `phone` is a receipt.
 async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
+use onesum_admin::{LostRevocations, ResultRetention, StorageAdmin};
 use onesum_protocol::{AbortReason, DeviceId, Document, ModelDigest, RoundNumber, SigningKey};
+use onesum_state::blobs::build_outcome_directory;
+use onesum_state::ledger::Head;
+use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
+use onesum_state::store_binding::{ForeignStores, StoreBinder};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
 use onesum_storage::{Ledger, StoreId, Transaction};
 use onesum_testing::wait_until_async;
@@ -10,11 +15,7 @@ use onesum_testing::wait_until_async;
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, crash};
 use super::witnesses::witness_outcome;
-use crate::blobs::build_outcome_directory;
-use crate::ledger::Head;
-use crate::models::MAX_LEAD_ROUND_COUNT;
-use crate::store_binding::{ForeignStores, StoreBinder};
-use crate::{AggregatorError, LostRevocations, ResultRetention, Settings, StorageAdmin};
+use crate::{AggregatorError, Settings};
 
 /// Activates a new receipt key, and returns the settings of a host that has missed that.
 fn rotate_receipt_key(cluster: &mut Cluster) -> Settings {

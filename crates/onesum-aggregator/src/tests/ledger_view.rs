@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{Document, RoundNumber};
+use onesum_state::ledger::{Clock, LedgerView, keys};
 use onesum_storage::testing::{CallKind, Fault, FaultHandle, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -15,7 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, crash, get_code};
 use crate::AggregatorError;
-use crate::ledger::{Clock, LedgerView, keys};
 use crate::parts::Parts;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;

@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use onesum_protocol::api::{self, CheckInReply, ErrorCode};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_state::blobs::RESULTS;
 use onesum_storage::testing::{CallKind, Fault, MemoryLedger};
 use onesum_testing::wait_until_async;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -10,7 +11,6 @@ use tokio::net::TcpStream;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
 use super::partial_upload::read_reply;
-use crate::blobs::RESULTS;
 
 const FILE: &[u8] = b"a model";
 

@@ -2,6 +2,7 @@
 
 use onesum_protocol::api::{self, CurrentRound, ErrorCode};
 use onesum_protocol::{Document, ModelAssignment, ModelDigest, RoundNumber, Signed};
+use onesum_state::ledger::{RoundModel, keys};
 use onesum_storage::testing::{Call, Fault, FaultInjector};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -10,7 +11,6 @@ use super::harness::{
     Cluster, Phone, TestNode, crash, get_code, is_append, is_outcome_write, send,
 };
 use crate::Aggregator;
-use crate::ledger::{RoundModel, keys};
 use crate::round::get_deadline_ms;
 
 const MODEL: ModelDigest = ModelDigest([1; 32]);

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use futures::stream;
 use onesum_protocol::testing::Fault as UploadFault;
 use onesum_protocol::{Digest, MemberSet, Round, RoundNumber};
+use onesum_state::ledger::{Clock, CoveredPrefix, Extent};
 use onesum_storage::Ledger;
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector};
 use tokio_util::task::AbortOnDropHandle;
@@ -15,7 +16,6 @@ use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
 use crate::commit::BodyLost;
 use crate::ingest::{CompleteUpload, ProvenBody};
-use crate::ledger::{Clock, CoveredPrefix, Extent};
 use crate::parts::Parts;
 
 struct TestCommitter {

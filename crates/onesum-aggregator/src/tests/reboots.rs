@@ -8,12 +8,13 @@ use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{
     AbortReason, DESCRIPTOR_LOOKAHEAD, DeviceConfirmation, Document, ModelDigest, RoundNumber, api,
 };
+use onesum_state::ledger::keys;
 use onesum_storage::Ledger;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
-use crate::ledger::keys;
+use crate::testing::RoundControl;
 
 /// Reboots the first `replica_count` replicas together with `node`, and returns the new node.
 async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -> TestNode {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use onesum_protocol::{Document, MemberList, REPLICA_COUNT, RoundNumber};
+use onesum_state::ledger::keys;
 use onesum_storage::testing::FaultInjector;
 use onesum_storage::{CommitStatus, Ledger};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::Cluster;
-use crate::ledger::keys;
 use crate::parts::Parts;
 
 #[tokio::test(start_paused = true)]

@@ -6,13 +6,13 @@ use onesum_protocol::{
     AbortReason, DeviceId, Digest, Document, InclusionProof, ModelDigest, Receipt, RoundNumber,
     Verdict,
 };
+use onesum_state::blobs::build_outcome_directory;
 use onesum_storage::testing::{CallKind, Fault};
 use onesum_storage::{Backend, BlobName};
 use onesum_testing::{apply_timeout, wait_for_value};
 use reqwest::{StatusCode, header};
 
 use super::harness::{Cluster, TestNode, get_code, send};
-use crate::blobs::build_outcome_directory;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_round_of_999_aborts_and_a_round_of_1000_publishes() {

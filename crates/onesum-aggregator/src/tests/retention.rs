@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
+use onesum_admin::BackupManifest;
+use onesum_admin::{LostRevocations, RepairMode, ResultRetention, StorageAdmin};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{self, ErrorCode};
+use onesum_state::ledger::{Retention, keys};
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{BlobStore, Ledger, Transaction};
 use onesum_testing::wait_for_value;
 
 use super::halts::wait_for_reason;
 use super::harness::*;
-use crate::backup::BackupManifest;
-use crate::ledger::{Retention, keys};
-use crate::{LostRevocations, RepairMode, ResultRetention, StorageAdmin};
 
 async fn finish_rounds(cluster: &Cluster, node: &TestNode, round_count: u64) {
     for round in (1..=round_count).map(RoundNumber) {

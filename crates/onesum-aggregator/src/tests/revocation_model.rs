@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onesum_admin::{ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
 use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber, SigningKey};
 use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
+use onesum_state::ledger::{Clock, build_epoch_start, keys, merge_decisions, read_decisions};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_for_value;
@@ -16,8 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::harness::Cluster;
-use crate::ledger::{Clock, build_epoch_start, keys, merge_decisions, read_decisions};
-use crate::{AggregatorError, ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
+use crate::AggregatorError;
 
 const SEED_COUNT: u64 = 16;
 const STEP_COUNT: usize = 30;
@@ -126,7 +127,7 @@ impl Model {
             let _applied = ledger.commit(change).await.unwrap();
             self.save_snapshot();
             if let Some((directory, saved)) = self.backups.get_mut(backup_index) {
-                let revoked = crate::ledger::read_revoked_devices(&ledger).await;
+                let revoked = onesum_state::ledger::read_revoked_devices(&ledger).await;
                 let digest = self.cluster.trust().task.digest();
                 let fields = (*b"1SBK\x02", digest, 1_u64, revoked.unwrap(), count);
                 let bytes = borsh::to_vec(&fields).unwrap();
@@ -142,10 +143,10 @@ impl Model {
     async fn update_ledger(&self) {
         let (admin, settings) = (self.cluster.connect_admin(), &self.cluster.settings);
         let (trust, duration) = (&settings.trust, settings.round_duration);
-        if let Some(snapshot) = admin.read_snapshot(trust).await.unwrap()
+        if let Some(snapshot) = onesum_migrate::read_snapshot(&admin, trust).await.unwrap()
             && !snapshot.is_migrated
         {
-            let migration = admin.migrate_ledger(&snapshot, trust, duration);
+            let migration = onesum_migrate::migrate_ledger(&admin, &snapshot, trust, duration);
             assert!(migration.await.unwrap().is_some());
         }
         let chain = trust.task.to_chain();

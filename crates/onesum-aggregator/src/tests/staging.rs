@@ -118,7 +118,7 @@ async fn spilled_bodies_are_added_exactly_and_overload_only_delays() {
         .upload_all(&reference.start_node().await, &phones)
         .await;
     let read_digest = async |cluster: &Cluster| {
-        let log = crate::ledger::RoundLog::read(&cluster.ledger, phones[0].round, u32::MAX);
+        let log = onesum_state::ledger::RoundLog::read(&cluster.ledger, phones[0].round, u32::MAX);
         log.await.unwrap().list_checkpoints()[0].digest
     };
     assert_eq!(read_digest(&cluster).await, read_digest(&reference).await);

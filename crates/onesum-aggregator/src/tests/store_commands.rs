@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use onesum_admin::BackupManifest;
+use onesum_admin::{RepairMode, ResultRetention, StorageAdmin};
 use onesum_protocol::RoundNumber;
+use onesum_state::store_binding::ForeignStores;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{Backend, BackendConfig, BlobStore, Ledger, StoreId, StoreSet, Transaction};
 
 use super::harness::{Cluster, crash};
-use crate::backup::BackupManifest;
-use crate::store_binding::ForeignStores;
-use crate::{AggregatorError, RepairMode, ResultRetention, StorageAdmin};
+use crate::AggregatorError;
 
 async fn connect_admin(
     cluster: &Cluster,

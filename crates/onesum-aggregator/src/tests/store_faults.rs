@@ -7,8 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use onesum_admin::{Admin, LostRevocations, StorageAdmin};
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, RoundNumber};
+use onesum_state::ledger::keys;
+use onesum_state::store_binding::{ForeignStores, StoreBinder};
 use onesum_storage::testing::{Call, CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{
     Backend, BackendConfig, BlobName, BlobStore, Ledger, StoreId, StoreSet, Transaction,
@@ -18,9 +21,7 @@ use tokio::time::Instant;
 
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, TestNode, crash, get_code};
-use crate::ledger::keys;
-use crate::store_binding::{ForeignStores, StoreBinder};
-use crate::{Admin, AggregatorError, LostRevocations, StorageAdmin};
+use crate::AggregatorError;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_of_a_checkpoint_take_no_further_space() {

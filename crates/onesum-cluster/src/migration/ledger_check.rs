@@ -3,8 +3,9 @@
 use std::fs::File;
 use std::time::Duration;
 
-use onesum_aggregator::{Admin, LedgerSnapshot};
+use onesum_admin::Admin;
 use onesum_launcher::read_next_round;
+use onesum_migrate::LedgerSnapshot;
 use onesum_protocol::{RoundNumber, Version};
 use tokio::time::sleep;
 
@@ -37,7 +38,9 @@ impl Deployment {
         &self,
         admin: &Admin,
     ) -> Result<Option<LedgerSnapshot>, ClusterError> {
-        let snapshot = admin.read_snapshot(&self.trust).await.map_err(Box::new)?;
+        let snapshot = onesum_migrate::read_snapshot(admin, &self.trust)
+            .await
+            .map_err(Box::new)?;
         // No aggregator's config is here to confirm the key prefix.
         if snapshot.is_none() && self.spec.topology.has_separate_hosts() {
             let key_prefix = self.spec.aggregator.resolve_key_prefix();
@@ -48,7 +51,9 @@ impl Deployment {
             && (earlier.is_version_1 || self.spec.topology.has_separate_hosts())
         {
             sleep(CLOCK_OBSERVATION_TIME).await;
-            let later = admin.read_snapshot(&self.trust).await.map_err(Box::new)?;
+            let later = onesum_migrate::read_snapshot(admin, &self.trust)
+                .await
+                .map_err(Box::new)?;
             if later.is_none_or(|later| later.has_clock_changed(earlier)) {
                 return Err(MigrationError::LedgerInUse.into());
             }

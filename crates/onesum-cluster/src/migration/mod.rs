@@ -16,8 +16,9 @@ mod store_check;
 
 use std::path::{Path, PathBuf};
 
-use onesum_aggregator::{Admin, LedgerSnapshot};
+use onesum_admin::Admin;
 use onesum_launcher::read_enclave_binary;
+use onesum_migrate::LedgerSnapshot;
 use onesum_protocol::{Digest, RoundNumber, Task, TaskParameters, Trust, Version};
 
 use crate::files::{self, Mode};
@@ -278,7 +279,8 @@ impl Deployment {
         let mut migrated_admin = None;
         if let Some(snapshot) = snapshot.filter(|snapshot| !snapshot.is_migrated) {
             let round_duration = self.choose_round_duration(None)?;
-            let migration = admin.migrate_ledger(snapshot, &self.trust, round_duration);
+            let migration =
+                onesum_migrate::migrate_ledger(admin, snapshot, &self.trust, round_duration);
             let admin = migration.await.map_err(Box::new)?;
             migrated_admin = Some(admin.ok_or(MigrationError::LedgerInUse)?);
         }

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use onesum_aggregator::{AggregatorConfig, LedgerSnapshot, StoredProgress};
+use onesum_aggregator::AggregatorConfig;
+use onesum_migrate::{LedgerSnapshot, StoredProgress};
 use onesum_protocol::RoundNumber;
 use onesum_storage::{BackendConfig, BlobStore};
 use onesum_transport::ClientTls;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, process};
 
-use onesum_aggregator::{AggregatorError, ForeignStores, LostRevocations, ResultRetention};
+use onesum_admin::{ForeignStores, LostRevocations, ResultRetention};
+use onesum_aggregator::AggregatorError;
 use onesum_protocol::REPLICA_COUNT;
 use tokio::time::sleep;
 

@@ -171,7 +171,7 @@ impl Simulation {
     ) -> Revert {
         let cluster = &self.cluster;
         injector.wait_for_trigger(snapshot).await;
-        let ledger = cluster.get_admin().read_snapshot(&cluster.trust_file).await;
+        let ledger = onesum_migrate::read_snapshot(&cluster.get_admin(), &cluster.trust_file).await;
         let ledger = ledger
             .ok()
             .flatten()

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use onesum_aggregator::Admin;
+use onesum_admin::Admin;
 use onesum_protocol::RoundNumber;
 
 use crate::output::print_line;

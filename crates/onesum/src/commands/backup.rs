@@ -4,10 +4,8 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use onesum_aggregator::{
-    AggregatorConfig, AggregatorError, BackupReport, ForeignStores, LostRevocations,
-    ResultRetention, StorageAdmin,
-};
+use onesum_admin::{BackupReport, ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
+use onesum_aggregator::{AggregatorConfig, AggregatorError};
 
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use onesum_aggregator::{Admin, AggregatorConfig};
+use onesum_admin::Admin;
+use onesum_aggregator::AggregatorConfig;
 use onesum_protocol::RoundNumber;
 
 use crate::output::print_line;

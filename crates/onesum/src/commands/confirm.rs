@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use onesum_aggregator::LedgerAdmin;
+use onesum_admin::LedgerAdmin;
 
 use crate::output::print_line;
 use crate::runtime;

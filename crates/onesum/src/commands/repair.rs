@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use onesum_aggregator::{Admin, LostResults, RepairMode, StorageAdmin};
+use onesum_admin::{Admin, LostResults, RepairMode, StorageAdmin};
 use onesum_storage::{RepairReport, StoreId};
 
 use crate::output::print_line;

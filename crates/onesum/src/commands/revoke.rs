@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::ArgGroup;
-use onesum_aggregator::{Admin, LedgerAdmin};
+use onesum_admin::{Admin, LedgerAdmin};
 use onesum_client::{read_standard_input, read_text_file};
 use onesum_protocol::DeviceId;
 

@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_aggregator::{AggregatorConfig, AggregatorError, StorageAdmin};
+use onesum_admin::StorageAdmin;
+use onesum_aggregator::{AggregatorConfig, AggregatorError};
 use onesum_cluster::{Backend, read_toml};
 use onesum_protocol::api::{
     build_members_path, build_model_file_path, build_outcome_path, build_refusals_path,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onesum_aggregator::RoundControl;
 use onesum_cluster::Backend;
 use onesum_protocol::Digest;
 use onesum_quorum::QuorumError;

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use onesum_aggregator::{Admin, AggregatorConfig};
+use onesum_admin::Admin;
+use onesum_aggregator::AggregatorConfig;
 use onesum_client::{Client, Wait};
 use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, layout, read_toml};
 use onesum_protocol::api::{STATUS_PATH, Status};

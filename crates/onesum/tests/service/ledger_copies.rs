@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use onesum_aggregator::Admin;
+use onesum_admin::Admin;
 use onesum_cluster::{Backend, Cluster, InitOptions};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::{LedgerConfig, open_ledger};

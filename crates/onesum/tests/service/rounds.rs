@@ -8,6 +8,7 @@ use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use onesum_aggregator::RoundControl;
 use onesum_client::{BodyStream, Client, HttpTransport, RequestError, Transport};
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::{ErrorCode, Problem};

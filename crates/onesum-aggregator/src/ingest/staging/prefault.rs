@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use onesum_state::ledger::LedgerView;
 
 use super::uploads::Staging;
 use crate::error::Result;
-use crate::ledger::LedgerView;
 
 /// Four workers keep up with 1 GB/s at the highest measured cost of a page.
 const MAX_WORKER_COUNT: usize = 4;

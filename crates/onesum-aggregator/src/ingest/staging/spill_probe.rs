@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_runtime::run_blocking;
+use onesum_state::retry::FailureLog;
 use tokio::time::sleep;
 
 use super::uploads::Staging;
 use crate::error::{AggregatorError, Result};
-use crate::retry::FailureLog;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 

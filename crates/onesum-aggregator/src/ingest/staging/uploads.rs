@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use onesum_crypto::{Layout, Validator};
 use onesum_protocol::{DeviceId, Entry, RoundNumber};
+use onesum_state::ledger::LedgerView;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -18,7 +19,6 @@ use super::upload::{OpenUpload, UploadRequest, UploadWriter};
 use super::waiting::{UploadKey, WaitingDevices};
 use crate::config::StagingConfig;
 use crate::error::Result;
-use crate::ledger::LedgerView;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 

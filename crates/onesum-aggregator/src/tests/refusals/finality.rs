@@ -2,11 +2,11 @@
 
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::testing::Fault as UploadFault;
+use onesum_state::ledger::keys;
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_storage::{Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
-use crate::ledger::keys;
 use crate::tests::harness::{Cluster, Phone, TestNode, crash, get_code, is_append, send};
 use crate::tests::validation::{assert_refused, fetch_refusals};
 

@@ -1,0 +1,171 @@
+//! Copies blobs between a backup and the stores, and finds the rounds that the destination lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt};
+use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task, Verdict};
+use onesum_state::blobs::{OUTCOMES, RESULTS, build_result_name, parse_round};
+use onesum_state::error::Result;
+use onesum_state::ledger::Retention;
+use onesum_storage::{BlobError, BlobName, BlobStore};
+
+use super::manifest::BackupManifest;
+
+/// Each copy holds one blob in memory.
+const CONCURRENT_COPY_COUNT: usize = 4;
+
+/// What a backup or a restore copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BackupReport {
+    /// The last round that the backup covers. An unfinished backup may have added parts of later ones.
+    pub last_round: Option<RoundNumber>,
+    /// The blobs of which the destination had no intact copy.
+    pub copied_count: usize,
+    /// The revoked devices.
+    pub revoked_count: usize,
+    /// Listed blobs of which neither the source nor the destination has an intact copy.
+    pub unreadable: Vec<BlobName>,
+    /// The finished rounds that lack their certificate or a retained file, other than `lost_rounds`.
+    pub incomplete_rounds: Vec<Range<RoundNumber>>,
+    /// Those of which every store had lost that file when the backup was written.
+    pub lost_rounds: Vec<Range<RoundNumber>>,
+}
+
+/// What the destination of a copy holds. Each blob has been checked against its digest.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub intact: BTreeSet<BlobName>,
+    pub unreadable: Vec<BlobName>,
+    /// The intact certificates, of any epoch. Their signatures have not been checked.
+    pub certificates: Vec<Certificate<Outcome>>,
+    copied_count: usize,
+}
+
+/// Copies each of `names` of which `destination` has no intact copy. It skips a result that it cannot
+/// read if `has_expired` reports that its round has expired meanwhile.
+pub(super) async fn copy_blobs<F: Future<Output = Result<bool>>>(
+    source: &BlobStore,
+    destination: &BlobStore,
+    names: BTreeSet<BlobName>,
+    has_expired: impl Fn(RoundNumber) -> F,
+) -> Result<Contents> {
+    let copy_blob = async |name: BlobName| {
+        // After any error, including that of a bad sector, the copy is written again.
+        if let Ok(content) = destination.get(&name).await {
+            return Ok::<_, BlobError>((name, Ok((content, false))));
+        }
+        let content = source.get(&name).await;
+        if let Ok(content) = &content {
+            destination.put(&name.directory, content.clone()).await?;
+        }
+        Ok((name, content.map(|content| (content, true))))
+    };
+    let mut copies = (futures::stream::iter(names).map(copy_blob)).buffered(CONCURRENT_COPY_COUNT);
+    let mut contents = Contents::default();
+    while let Some((name, copy)) = copies.try_next().await? {
+        if copy.is_err()
+            && name.directory.starts_with(RESULTS)
+            && let Some(round) = parse_round(&name)
+            && has_expired(round).await?
+        {
+            continue;
+        }
+        let (content, is_copied) = match copy {
+            Err(BlobError::NotFound(_)) => {
+                contents.unreadable.push(name);
+                continue;
+            }
+            copy => copy?,
+        };
+        if name.directory.starts_with(OUTCOMES) {
+            (contents.certificates).push(Certificate::from_bytes(&content)?);
+        }
+        contents.copied_count += usize::from(is_copied);
+        contents.intact.insert(name);
+    }
+    Ok(contents)
+}
+
+impl Contents {
+    /// Lists the rounds before the pending round of `manifest` that lack a file that `retention` keeps or,
+    /// outside a gap, their certificate.
+    pub fn find_incomplete_rounds(
+        &self,
+        task: &Task,
+        manifest: &BackupManifest,
+        retention: &Retention,
+    ) -> BTreeSet<RoundNumber> {
+        let mut incomplete: BTreeSet<_> = self.unreadable.iter().filter_map(parse_round).collect();
+        let mut certified = BTreeSet::new();
+        for outcome in self.list_outcomes(task) {
+            let round = outcome.round();
+            let has_file = |digest| self.intact.contains(&build_result_name(round, digest));
+            let has_files = has_file(outcome.list_digest)
+                && match outcome.verdict {
+                    Verdict::Published { sum_digest, .. } => has_file(sum_digest),
+                    Verdict::Aborted { .. } => true,
+                };
+            certified.insert(round);
+            if !has_files && !retention.is_expired(round) {
+                incomplete.insert(round);
+            }
+        }
+        let finished = (1..).map_while(|age| task.count_back(manifest.pending_round, age));
+        incomplete.extend(finished.filter(|round| !certified.contains(round)));
+        incomplete.retain(|&round| round < manifest.pending_round);
+        incomplete
+    }
+
+    /// Lists the certified rounds that expired with an outcome in a gap, which `retention` does not count.
+    fn find_rounds_expired_in_gap(
+        &self,
+        task: &Task,
+        retention: &Retention,
+    ) -> BTreeSet<RoundNumber> {
+        let outcomes = self.list_outcomes(task);
+        let epochs = BTreeMap::from_iter(outcomes.map(|one| (one.round(), one.task_digest())));
+        let has_expired = |round: &RoundNumber| {
+            (retention.find_expiry_in_gap(task, *round))
+                .is_some_and(|expiry_round| epochs.get(&expiry_round) == epochs.get(round))
+        };
+        epochs.keys().copied().filter(has_expired).collect()
+    }
+
+    pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
+        // After a loss of the ledger, the recorded boundary lags the one by which results were deleted.
+        let retention = (manifest.retention.clone()).advance_to(task, manifest.pending_round);
+        let rounds = &self.find_incomplete_rounds(task, manifest, &retention)
+            - &self.find_rounds_expired_in_gap(task, &retention);
+        let (lost_rounds, incomplete_rounds) =
+            (rounds.into_iter()).partition(|&round| manifest.is_lost(round));
+        let mut unreadable = self.unreadable.clone();
+        unreadable.retain(|name| {
+            !manifest.is_expired(name)
+                && !parse_round(name).is_some_and(|one| manifest.is_lost(one))
+        });
+        BackupReport {
+            last_round: (self.list_outcomes(task).map(Outcome::round))
+                .filter(|&round| round < manifest.pending_round)
+                .max(),
+            copied_count: self.copied_count,
+            revoked_count: manifest.decisions.list_revoked_devices().len(),
+            unreadable,
+            incomplete_rounds: group_rounds(incomplete_rounds),
+            lost_rounds: group_rounds(lost_rounds),
+        }
+    }
+
+    fn list_outcomes(&self, task: &Task) -> impl Iterator<Item = &Outcome> {
+        (self.certificates.iter().map(|one| &one.statement))
+            .filter(|outcome| outcome.belongs_to(task))
+    }
+}
+
+/// Joins consecutive rounds into ranges.
+pub(super) fn group_rounds(rounds: BTreeSet<RoundNumber>) -> Vec<Range<RoundNumber>> {
+    let rounds = Vec::from_iter(rounds);
+    (rounds.chunk_by(|left, right| left.next() == *right))
+        .map(|group| group[0]..group[group.len() - 1].next())
+        .collect()
+}

@@ -1,0 +1,16 @@
+//! `onesum backup` and `onesum restore`.
+//!
+//! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the results
+//! and the published models as blobs, and the ledger's lasting records in a manifest. It holds no
+//! secret and no update.
+
+mod contents;
+mod directory;
+mod manifest;
+mod restore;
+mod write;
+
+pub use contents::BackupReport;
+pub use manifest::BackupManifest;
+pub use restore::RestoreReport;
+pub use write::ResultRetention;

@@ -1,0 +1,122 @@
+//! Where each kind of blob is kept. A blob's name is its directory and its digest.
+
+use onesum_protocol::{Digest, RoundNumber, Task};
+use onesum_storage::{BlobName, CheckpointLocation, Holders};
+
+use crate::ledger::{Checkpoint, Head, ProcessId, RangeRecord};
+
+/// Running sums of rounds without an outcome.
+pub const CHECKPOINTS: &str = "checkpoints";
+/// Sums, member lists and published models, kept for `retained_rounds`.
+pub const RESULTS: &str = "results";
+/// Outcome certificates.
+pub const OUTCOMES: &str = "outcomes";
+
+/// Outcome certificates are kept forever, in groups of this many rounds so that listings stay short.
+pub const OUTCOME_GROUP_SIZE: u64 = 1_000;
+
+/// Names the directory of `round` under [`CHECKPOINTS`] or [`RESULTS`].
+pub fn build_round_directory(kind: &str, round: RoundNumber) -> String {
+    format!("{kind}/{round}")
+}
+
+/// Reads the round back from the name of a blob under [`build_round_directory`] or
+/// [`build_outcome_directory`].
+pub fn parse_round(name: &BlobName) -> Option<RoundNumber> {
+    let round_index = 1 + usize::from(name.directory.starts_with(OUTCOMES));
+    name.directory.split('/').nth(round_index)?.parse().ok()
+}
+
+/// No two attempts share a directory, so deleting one never removes an equal sum of another.
+pub fn build_checkpoint_directory(round: RoundNumber, process: ProcessId, attempt: u64) -> String {
+    format!(
+        "{}/{process}-{attempt}",
+        build_round_directory(CHECKPOINTS, round)
+    )
+}
+
+/// Reads the attempt back from the name of a checkpoint, if `process` wrote it.
+pub fn parse_attempt(name: &BlobName, process: ProcessId) -> Option<u64> {
+    let (writer, attempt) = name.directory.rsplit('/').next()?.rsplit_once('-')?;
+    attempt
+        .parse()
+        .ok()
+        .filter(|_| writer == process.to_string())
+}
+
+pub fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> CheckpointLocation {
+    let name = BlobName {
+        directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),
+        digest: checkpoint.digest.0,
+    };
+    let holders = Holders(checkpoint.holder_ids);
+    CheckpointLocation { name, holders }
+}
+
+/// Names the directory of the sum of one range of all checkpoints of `round`.
+pub fn build_range_directory(round: RoundNumber, range_index: usize) -> String {
+    format!(
+        "{}/range-{range_index}",
+        build_round_directory(CHECKPOINTS, round)
+    )
+}
+
+pub fn locate_range_sum(
+    round: RoundNumber,
+    range_index: usize,
+    record: RangeRecord,
+) -> CheckpointLocation {
+    let name = BlobName {
+        directory: build_range_directory(round, range_index),
+        digest: record.digest.0,
+    };
+    let holders = Holders(record.holder_ids);
+    CheckpointLocation { name, holders }
+}
+
+pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
+    BlobName {
+        directory: build_round_directory(RESULTS, round),
+        digest: digest.0,
+    }
+}
+
+pub fn build_outcome_group_directory(group_index: u64) -> String {
+    format!("{OUTCOMES}/{group_index}")
+}
+
+pub fn build_outcome_directory(round: RoundNumber) -> String {
+    format!(
+        "{}/{round}",
+        build_outcome_group_directory(round.0 / OUTCOME_GROUP_SIZE)
+    )
+}
+
+/// Lists the groups of certificates up to that of `pending_round`, except those inside a gap in
+/// which no epoch begins.
+pub fn list_outcome_groups(task: &Task, pending_round: RoundNumber) -> Vec<u64> {
+    let epoch_groups: Vec<_> = (task.to_chain().0.iter())
+        .map(|link| link.epoch.parameters.first_round.0 / OUTCOME_GROUP_SIZE)
+        .collect();
+    let is_skipped = |group: &u64| {
+        let first_round = RoundNumber(group * OUTCOME_GROUP_SIZE);
+        (task.find_gap(first_round))
+            .is_some_and(|epoch| first_round.advance_by(OUTCOME_GROUP_SIZE) <= epoch.gap().end)
+    };
+    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
+    groups
+        .filter(|group| !is_skipped(group) || epoch_groups.contains(group))
+        .collect()
+}
+
+/// Lists the directories of finished rounds' blobs. Each has a short listing.
+pub fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Item = String> {
+    let groups = 0..=pending_round.0 / OUTCOME_GROUP_SIZE;
+    std::iter::once(RESULTS.to_owned()).chain(groups.map(build_outcome_group_directory))
+}
+
+/// A store that cannot delete still lists the results that the others have deleted.
+pub fn needs_repair(head: &Head, name: &BlobName) -> bool {
+    !name.directory.starts_with(RESULTS)
+        || parse_round(name).is_none_or(|round| !head.get_recorded_retention().is_expired(round))
+}

@@ -1,0 +1,109 @@
+//! The ledger's epoch: the chain, the change to a new epoch, and the evidence that demands one.
+
+use onesum_protocol::{Document, Statement, Task, Trust, Witness};
+use onesum_storage::{Ledger, Transaction};
+
+use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
+use super::keys;
+use super::records::Clock;
+use super::versioned::{Versioned, read_epoch_chain};
+use crate::error::Result;
+
+/// Returns `trust` at the ledger's epoch.
+pub async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Trust> {
+    Ok(trust.with_epochs(&read_epoch_chain(ledger).await?)?)
+}
+
+/// Builds the transaction that drops every unfinished round of `head`, and opens the first round of
+/// the epoch `task`. It fails every later write of a process in the old epoch. `head` is `None` for
+/// an empty ledger. The evidence of a halt becomes the pending witness, for the new epoch to check.
+pub fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) -> Transaction {
+    build_witnessed_epoch_start(head, None, task, clock)
+}
+
+/// Like [`build_epoch_start`], and adds `witness` to the pending witness.
+pub fn build_witnessed_epoch_start(
+    head: Option<&Head>,
+    witness: Option<Witness>,
+    task: &Task,
+    clock: Clock,
+) -> Transaction {
+    let schedule = head.map(|head| head.schedule.clone());
+    let mut unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
+    // No replica or device accepts an outcome of an epoch that the chain of `task` lacks.
+    let last_certificate = head.and_then(Head::last_certificate);
+    if last_certificate.is_some_and(|last| !last.statement.belongs_to(task)) {
+        unchanged = unchanged.delete(keys::OUTCOME);
+    }
+    if let Some(head) = head {
+        unchanged = head.require_same_witnesses(unchanged);
+        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
+        let mut lineage = head.get_lineage();
+        unchanged = match std::mem::take(&mut lineage.generation) {
+            0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
+            _ => head.put_lineage(unchanged, &lineage),
+        };
+    }
+    let witnesses = head
+        .and_then(Head::merge_witnesses)
+        .into_iter()
+        .chain(witness);
+    if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
+        unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
+    }
+    let prefixes = [
+        keys::ROUND_PREFIX,
+        keys::LOST_PREFIX,
+        keys::MODEL_PREFIX,
+        keys::NODE_PREFIX,
+        keys::REPLICA_PREFIX,
+        keys::CONFIRMATION_PREFIX,
+    ];
+    (prefixes.into_iter())
+        .fold(
+            put_schedule(delete_leases(unchanged), build_first_schedule(task), clock),
+            Transaction::delete_prefix,
+        )
+        .delete(keys::ROLLBACK)
+        .put(keys::EPOCHS, task.to_chain().to_bytes())
+}
+
+/// Builds the transaction that halts the epoch of `head`, and adds `witness` to the evidence.
+pub fn build_halt(head: &Head, witness: &Witness) -> Transaction {
+    build_witness_merge(head, keys::ROLLBACK, &head.rollback, witness)
+}
+
+impl Head {
+    /// Merges the evidence of the halt and the pending witness.
+    pub fn merge_witnesses(&self) -> Option<Witness> {
+        (self.rollback.iter().chain(&self.pending_witness))
+            .map(|record| record.value.clone())
+            .reduce(|first, second| first.merge(&second))
+    }
+
+    /// Builds the transaction that adds `witness` to the pending witness.
+    pub fn build_pending_witness(&self, witness: &Witness) -> Transaction {
+        build_witness_merge(self, keys::PENDING_WITNESS, &self.pending_witness, witness)
+    }
+
+    /// Builds the transaction that deletes the pending witness, unless that has changed.
+    pub fn build_pending_witness_deletion(&self) -> Transaction {
+        (self.require_same_witnesses(self.require_open_round())).delete(keys::PENDING_WITNESS)
+    }
+
+    fn require_same_witnesses(&self, transaction: Transaction) -> Transaction {
+        let transaction = require_unchanged(transaction, keys::ROLLBACK, &self.rollback);
+        require_unchanged(transaction, keys::PENDING_WITNESS, &self.pending_witness)
+    }
+}
+
+fn build_witness_merge(
+    head: &Head,
+    key: &str,
+    record: &Option<Versioned<Witness>>,
+    witness: &Witness,
+) -> Transaction {
+    let merged = record.as_ref().map(|record| record.value.merge(witness));
+    require_unchanged(head.require_open_round(), key, record)
+        .put(key, merged.as_ref().unwrap_or(witness).to_bytes())
+}

@@ -1,0 +1,458 @@
+//! One snapshot of the records under `head/`, and the transactions that are conditional on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use onesum_protocol::{
+    Certificate, DESCRIPTOR_LOOKAHEAD, Digest, Document, Hashable, ModelDigest, Outcome,
+    RoundNumber, Task, Witness,
+};
+use onesum_storage::{
+    Ledger, MAX_TRANSACTION_OPERATIONS, Record, StoreChanges, Transaction, Version,
+};
+use tokio::time::Instant;
+
+use super::keys;
+use super::migration::{
+    ClockV1, ClockV2, EarlierSchedule, LineageV1, LineageV2, NodeRecordV1, ScheduleV1,
+};
+use super::records::{
+    Clock, Duty, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
+};
+use super::replica_records::{RatchetRecord, UnconfirmedStart};
+use super::retention::Retention;
+use super::stores::{StoreCount, StoreRecord};
+use super::versioned::{Versioned, decode_migrated, read_epoch_chain};
+use crate::error::{AggregatorError, Result};
+
+/// How many records of lost rounds and models an outcome deletes. A restore can leave more, which
+/// the next outcomes delete.
+const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
+
+#[derive(Clone, Debug)]
+pub struct Head {
+    pub schedule: Versioned<Schedule>,
+    /// Whether the schedule has the current format version. Only [`Self::read_any_release`] accepts another.
+    pub is_migrated: bool,
+    pub clock: Versioned<Clock>,
+    /// The nodes that have recently taken uploads, by name.
+    pub nodes: BTreeMap<String, NodeRecord>,
+    /// The duties that have a record. The leader holds the others.
+    pub leases: BTreeMap<Duty, Versioned<LeaseRecord>>,
+    pub stores: Option<Versioned<StoreRecord>>,
+    pub store_count: Option<Versioned<StoreCount>>,
+    retention_record: Option<Versioned<Retention>>,
+    /// The record's value, advanced to the pending round.
+    pub retention: Retention,
+    /// The rounds whose log a restore has left without members that a watermark covers.
+    pub lost_rounds: BTreeSet<RoundNumber>,
+    /// The models that the trainer assigned to unfinished rounds. None of them changes.
+    pub models: BTreeMap<RoundNumber, Versioned<RoundModel>>,
+    pub last_outcome: Option<Versioned<Certificate<Outcome>>>,
+    pub revocations_version: Option<Version>,
+    /// No later batch adds a device that was revoked before this version.
+    pub revocation_fence: Option<Version>,
+    pub lineage: Option<Versioned<Lineage>>,
+    /// Evidence that the replicas were rolled back. It halts the epoch.
+    pub rollback: Option<Versioned<Witness>>,
+    /// Certificates that have yet to be compared with the replicas. They pause the epoch.
+    pub pending_witness: Option<Versioned<Witness>>,
+    pub ratchet: Option<Versioned<RatchetRecord>>,
+    pub unconfirmed_start: Option<Versioned<UnconfirmedStart>>,
+    /// The epoch's first round, unless this is epoch 0.
+    pub epoch_start: Option<RoundNumber>,
+    /// The bytes of one upload, on which the deadline after a restart depends.
+    pub upload_size: usize,
+    /// The snapshot holds every write that had finished by this time, and possibly later ones.
+    pub read_at: Instant,
+}
+
+impl Head {
+    /// Reads the head of the ledger of `task`, or `None` if the ledger is empty.
+    pub async fn read(ledger: &dyn Ledger, task: &Task) -> Result<Option<Self>> {
+        Self::read_any_release(ledger, task)
+            .await
+            .and_then(require_migration)
+    }
+
+    /// Like [`Self::read`], but also accepts a ledger that awaits `onesum migrate`.
+    pub async fn read_any_release(ledger: &dyn Ledger, task: &Task) -> Result<Option<Self>> {
+        let read_at = Instant::now();
+        let records = ledger.scan(keys::HEAD_PREFIX, "").await?;
+        Self::decode_any_release(ledger, task, &records.iter().collect::<Vec<_>>(), read_at).await
+    }
+
+    /// Like [`Self::read`], for all `records` under `head/`. It reads `ledger` only to explain an error.
+    pub async fn decode(
+        ledger: &dyn Ledger,
+        task: &Task,
+        records: &[&Record],
+        read_at: Instant,
+    ) -> Result<Option<Self>> {
+        (Self::decode_any_release(ledger, task, records, read_at).await).and_then(require_migration)
+    }
+
+    async fn decode_any_release(
+        ledger: &dyn Ledger,
+        task: &Task,
+        records: &[&Record],
+        read_at: Instant,
+    ) -> Result<Option<Self>> {
+        let find = |key: &str| records.iter().copied().find(|record| record.key == key);
+        let list_under = |prefix: &'static str| {
+            (records.iter().copied())
+                .filter_map(move |record| Some((record.key.strip_prefix(prefix)?, record)))
+        };
+        let Some((schedule, clock)) = find(keys::SCHEDULE).zip(find(keys::CLOCK)) else {
+            return Ok(None);
+        };
+        let is_migrated = Schedule::from_bytes(&schedule.value).is_ok();
+        let schedule = decode_migrated::<EarlierSchedule<4>, Schedule>(schedule)
+            .or_else(|_| decode_migrated::<EarlierSchedule<3>, _>(schedule))
+            .or_else(|_| decode_migrated::<EarlierSchedule<2>, _>(schedule))
+            .or_else(|_| decode_migrated::<ScheduleV1, _>(schedule))?;
+        if schedule.value.task_digest != task.digest() {
+            return Err(explain_task_mismatch(ledger, schedule.value.task_digest, task).await?);
+        }
+        let nodes = list_under(keys::NODE_PREFIX).map(|(name, record)| {
+            Ok((
+                name.to_owned(),
+                decode_migrated::<NodeRecordV1, _>(record)?.value,
+            ))
+        });
+        let models = list_under(keys::MODEL_PREFIX)
+            .filter_map(|(round, record)| Some((round.parse().ok()?, record)))
+            .map(|(round, record)| Ok((round, Versioned::decode(record)?)));
+        let leases = (Duty::ALL.into_iter())
+            .filter_map(|duty| Some((duty, find(keys::get_lease_key(duty))?)))
+            .map(|(duty, record)| Ok((duty, Versioned::decode(record)?)));
+        let mut head = Self {
+            schedule,
+            is_migrated,
+            clock: decode_migrated::<ClockV2, _>(clock)
+                .or_else(|_| decode_migrated::<ClockV1, _>(clock))?,
+            nodes: nodes.collect::<Result<_>>()?,
+            leases: leases.collect::<Result<_>>()?,
+            stores: find(keys::STORES).map(Versioned::decode).transpose()?,
+            store_count: find(keys::STORE_COUNT).map(Versioned::decode).transpose()?,
+            retention_record: find(keys::RETENTION).map(Versioned::decode).transpose()?,
+            retention: Retention::default(),
+            lost_rounds: list_under(keys::LOST_PREFIX)
+                .filter_map(|(round, _)| round.parse().ok())
+                .collect(),
+            models: models.collect::<Result<_>>()?,
+            last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
+            revocation_fence: find(keys::REVOCATION_FENCE).map(|record| record.version),
+            revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
+            lineage: find(keys::LINEAGE)
+                .map(|record| {
+                    decode_migrated::<LineageV2, _>(record)
+                        .or_else(|_| decode_migrated::<LineageV1, _>(record))
+                })
+                .transpose()?,
+            rollback: find(keys::ROLLBACK).map(Versioned::decode).transpose()?,
+            pending_witness: find(keys::PENDING_WITNESS)
+                .map(Versioned::decode)
+                .transpose()?,
+            ratchet: find(keys::RATCHET).map(Versioned::decode).transpose()?,
+            unconfirmed_start: find(keys::UNCONFIRMED_START)
+                .map(Versioned::decode)
+                .transpose()?,
+            epoch_start: task.epoch().map(|epoch| epoch.parameters.first_round),
+            upload_size: task.layout().upload_size(),
+            read_at,
+        };
+        if let Some(record) = &head.retention_record {
+            head.retention = record.value.clone().advance_to(task, head.pending_round());
+        }
+        Ok(Some(head))
+    }
+
+    /// Returns the model that an upload to `round` must name, or `None` if the round awaits one.
+    pub fn resolve_model(&self, round: RoundNumber, has_models: bool) -> Option<ModelDigest> {
+        (self.find_model(round)).or((!has_models).then_some(ModelDigest::NONE))
+    }
+
+    /// Returns the model of `round`, or [`ModelDigest::NONE`] if it has none so far.
+    pub fn get_model(&self, round: RoundNumber) -> ModelDigest {
+        self.find_model(round).unwrap_or_default()
+    }
+
+    /// Returns the model record of `round`. Release 0.2 also stored [`ModelDigest::NONE`] in one.
+    pub fn find_model(&self, round: RoundNumber) -> Option<ModelDigest> {
+        self.models.get(&round).map(|model| model.value.0)
+    }
+
+    /// Extends `transaction` to give `round` its model, and to fail if the round has one.
+    pub fn put_model(
+        transaction: Transaction,
+        round: RoundNumber,
+        model: ModelDigest,
+    ) -> Transaction {
+        let key = keys::build_model_key(round);
+        (transaction.require_absent(&key)).put(key, RoundModel(model).to_bytes())
+    }
+
+    /// Extends `transaction` to record that the log of `round` lacks receipted members.
+    pub fn put_lost_round(transaction: Transaction, round: RoundNumber) -> Transaction {
+        transaction.put(keys::build_lost_key(round), Bytes::new())
+    }
+
+    pub fn put_node(transaction: Transaction, name: &str, node: NodeRecord) -> Transaction {
+        transaction.put(keys::build_node_key(name), node.to_bytes())
+    }
+
+    pub fn delete_node(transaction: Transaction, name: &str) -> Transaction {
+        transaction.delete(keys::build_node_key(name))
+    }
+
+    /// Extends `transaction` to fail if the clock has been written since this snapshot.
+    pub fn require_same_clock(&self, transaction: Transaction) -> Transaction {
+        transaction.require_version(keys::CLOCK, self.clock.version)
+    }
+
+    /// Builds the transaction that replaces the open round's clock, unless that has changed.
+    pub fn build_clock_update(&self, clock: Clock) -> Transaction {
+        (self.require_same_clock(self.require_open_round())).put(keys::CLOCK, clock.to_bytes())
+    }
+
+    pub fn get_lineage(&self) -> Lineage {
+        (self.lineage.as_ref()).map_or_else(Lineage::default, |lineage| lineage.value.clone())
+    }
+
+    /// Builds the transaction that replaces the lineage, unless that or the open round has changed.
+    pub fn build_lineage_change(&self, lineage: Lineage) -> Transaction {
+        self.put_lineage(self.require_open_round(), &lineage)
+    }
+
+    /// Extends `transaction` to replace the lineage, and to fail if that has changed.
+    pub fn put_lineage(&self, transaction: Transaction, lineage: &Lineage) -> Transaction {
+        require_unchanged(transaction, keys::LINEAGE, &self.lineage)
+            .put(keys::LINEAGE, lineage.to_bytes())
+    }
+
+    pub fn get_store_changes(&self) -> StoreChanges {
+        (self.stores.as_ref()).map_or_else(StoreChanges::default, |record| record.value.0.clone())
+    }
+
+    /// Builds the transaction that replaces the changes of the stores, unless they have changed.
+    pub fn build_store_changes(&self, changes: StoreChanges) -> Transaction {
+        require_unchanged(Transaction::new(), keys::STORES, &self.stores)
+            .put(keys::STORES, StoreRecord(changes).to_bytes())
+    }
+
+    /// Extends `transaction` to replace the count of stores, and to fail if that has changed.
+    pub fn put_store_count(&self, transaction: Transaction, count: StoreCount) -> Transaction {
+        require_unchanged(transaction, keys::STORE_COUNT, &self.store_count)
+            .put(keys::STORE_COUNT, count.to_bytes())
+    }
+
+    /// Extends `transaction` to replace the retention record, and to fail if that has changed.
+    pub fn put_retention(&self, transaction: Transaction, retention: &Retention) -> Transaction {
+        require_unchanged(transaction, keys::RETENTION, &self.retention_record)
+            .put(keys::RETENTION, retention.to_bytes())
+    }
+
+    /// Returns the retention record as stored. After a restore its settings may be out of date, so only
+    /// a node that has checked its own may record the boundary that follows from them.
+    pub fn get_recorded_retention(&self) -> Retention {
+        (self.retention_record.as_ref())
+            .map_or_else(Retention::default, |record| record.value.clone())
+    }
+
+    /// Whether the retention record has the boundary of the pending round.
+    pub fn is_retention_recorded(&self) -> bool {
+        (self.retention_record.as_ref()).is_none_or(|record| record.value == self.retention)
+    }
+
+    /// Whether the pending round is closed, and no witness halts or pauses the epoch.
+    pub fn can_finalize(&self) -> bool {
+        self.pending_round() < self.open_round()
+            && self.rollback.is_none()
+            && self.pending_witness.is_none()
+            && self.unconfirmed_start.is_none()
+    }
+
+    pub fn is_led_by(&self, process: ProcessId) -> bool {
+        self.clock.value.leader == Some(process)
+    }
+
+    /// Returns the member count of the latest outcome, or 0 before the first.
+    pub fn count_last_members(&self) -> u32 {
+        (self.last_certificate()).map_or(0, |last| last.statement.members.count)
+    }
+
+    pub fn open_round(&self) -> RoundNumber {
+        self.schedule.value.open_round
+    }
+
+    pub fn last_certificate(&self) -> Option<&Certificate<Outcome>> {
+        self.last_outcome.as_ref().map(|outcome| &outcome.value)
+    }
+
+    /// The epoch's first round without an outcome.
+    pub fn pending_round(&self) -> RoundNumber {
+        let next_round = (self.last_certificate()).map(|last| last.statement.round().next());
+        (next_round.max(self.epoch_start)).unwrap_or(RoundNumber::FIRST)
+    }
+
+    /// Whether this snapshot lacks a write that `other` holds. Versions alone do not show that,
+    /// because a restore of etcd can raise its revision.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        let get_progress = |head: &Self| (head.open_round(), head.clock.value.tick_count);
+        self.clock.version < other.clock.version
+            || get_progress(self) < get_progress(other)
+            || self.pending_round() < other.pending_round()
+            || (self.rollback.is_none() && other.rollback.is_some())
+            || (other.models.range(self.pending_round()..))
+                .any(|(&round, model)| self.find_model(round) != Some(model.value.0))
+    }
+
+    /// The `previous_digest` of the pending round's outcome.
+    pub fn compute_chain_digest(&self) -> Digest {
+        if self.epoch_start == Some(self.pending_round()) {
+            return self.schedule.value.task_digest;
+        }
+        self.last_certificate()
+            .map_or_else(Digest::default, |last| last.statement.digest())
+    }
+
+    /// Starts a transaction that applies only while the open round is still open.
+    pub fn require_open_round(&self) -> Transaction {
+        Transaction::new().require_version(keys::SCHEDULE, self.schedule.version)
+    }
+
+    /// Like [`Self::require_open_round`], but also requires the round's model, if it has one. A late
+    /// batch therefore cannot join a restored round that has lost the model which its entries signed.
+    pub fn require_open_round_and_model(&self) -> Transaction {
+        let (round, transaction) = (self.open_round(), self.require_open_round());
+        match self.models.get(&round) {
+            Some(model) => transaction.require_version(keys::build_model_key(round), model.version),
+            None => transaction,
+        }
+    }
+
+    /// Starts a transaction that applies only while the pending round has no outcome. A late write
+    /// therefore never recreates a key of a finished round.
+    pub fn require_pending_round(&self) -> Transaction {
+        self.require_same_outcome(Transaction::new())
+    }
+
+    /// Adds the condition of [`Self::require_pending_round`] to `transaction`.
+    pub fn require_same_outcome(&self, transaction: Transaction) -> Transaction {
+        require_unchanged(transaction, keys::OUTCOME, &self.last_outcome)
+    }
+
+    /// Builds the transaction that closes every round before `open_round`. This one write is the
+    /// deadline: it makes every later batch of those rounds fail.
+    pub fn build_close(&self, open_round: RoundNumber, clock: Clock) -> Transaction {
+        put_schedule(
+            self.require_open_round(),
+            Schedule {
+                open_round,
+                ..self.schedule.value
+            },
+            clock,
+        )
+    }
+
+    /// Builds the transaction that rewrites the schedule in the current format version. It fails every
+    /// later write of an earlier release.
+    pub fn build_migration(&self) -> Transaction {
+        put_schedule(
+            self.require_open_round(),
+            self.schedule.value,
+            self.clock.value,
+        )
+    }
+
+    /// Builds the transaction that takes or renews the lease of `duty`, unless that has changed.
+    pub fn build_lease(&self, duty: Duty, holder: ProcessId) -> Transaction {
+        let (key, lease) = (keys::get_lease_key(duty), self.leases.get(&duty).cloned());
+        require_unchanged(self.require_pending_round(), key, &lease)
+            .put(key, LeaseRecord { holder }.to_bytes())
+    }
+
+    /// Extends `transaction` to make `certificate` the latest outcome, and to delete the records of
+    /// all earlier rounds. It ends more than the pending round only after a restore.
+    ///
+    /// Its own round's records are left to [`super::delete_finished_round`]. Every watcher gets an
+    /// event for each of them, and would see the outcome only after the last.
+    pub fn record_outcome(
+        &self,
+        transaction: Transaction,
+        certificate: &Certificate<Outcome>,
+    ) -> Transaction {
+        let last_round = certificate.statement.round();
+        let mut transaction = delete_leases(self.require_same_outcome(transaction))
+            .put(keys::OUTCOME, certificate.to_bytes());
+        // No round past the lookahead has been announced, so none has records.
+        let unfinished = (self.pending_round().0..last_round.0).take(DESCRIPTOR_LOOKAHEAD as usize);
+        let previous = self.last_certificate().map(|last| last.statement.round().0);
+        for round in previous.into_iter().chain(unfinished) {
+            transaction = transaction.delete_prefix(keys::build_round_prefix(RoundNumber(round)));
+        }
+        (self.lost_rounds.range(..=last_round))
+            .map(|&round| keys::build_lost_key(round))
+            .chain(
+                self.models
+                    .range(..=last_round)
+                    .map(|(&round, _)| keys::build_model_key(round)),
+            )
+            .take(MAX_DELETIONS_PER_OUTCOME)
+            .fold(transaction, Transaction::delete)
+    }
+}
+
+fn require_migration(head: Option<Head>) -> Result<Option<Head>> {
+    match head {
+        Some(head) if !head.is_migrated => Err(AggregatorError::UnmigratedLedger),
+        head => Ok(head),
+    }
+}
+
+async fn explain_task_mismatch(
+    ledger: &dyn Ledger,
+    ledger_digest: Digest,
+    task: &Task,
+) -> Result<AggregatorError> {
+    let chain = read_epoch_chain(ledger).await?;
+    let root_digest = (chain.0.first()).map_or(ledger_digest, |link| link.epoch.previous_digest);
+    Ok(if root_digest == task.root().digest() {
+        AggregatorError::EpochChanged(chain)
+    } else {
+        AggregatorError::WrongTask {
+            ledger: root_digest,
+            trust: task.root().digest(),
+        }
+    })
+}
+
+pub fn require_unchanged<T>(
+    transaction: Transaction,
+    key: &str,
+    record: &Option<Versioned<T>>,
+) -> Transaction {
+    match record {
+        Some(record) => transaction.require_version(key, record.version),
+        None => transaction.require_absent(key),
+    }
+}
+
+/// Extends `transaction` to return every duty to the leader.
+pub fn delete_leases(transaction: Transaction) -> Transaction {
+    (Duty::ALL.map(keys::get_lease_key).into_iter()).fold(transaction, Transaction::delete)
+}
+
+pub fn build_first_schedule(task: &Task) -> Schedule {
+    Schedule {
+        task_digest: task.digest(),
+        open_round: task.parameters().first_round,
+    }
+}
+
+pub fn put_schedule(transaction: Transaction, schedule: Schedule, clock: Clock) -> Transaction {
+    transaction
+        .put(keys::SCHEDULE, schedule.to_bytes())
+        .put(keys::CLOCK, clock.to_bytes())
+}

@@ -1,0 +1,219 @@
+//! The values of the ledger. The `keys` module says where each is stored.
+
+use std::fmt;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::api::RefusedUpload;
+use onesum_protocol::{Digest, Document, Entry, MemberSet, ModelDigest, RoundNumber};
+use onesum_quorum::Exclusion;
+
+use super::decisions::CommandHistory;
+
+/// One start of one aggregator. A restarted process shares nothing with its predecessor.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ProcessId(pub u128);
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+/// Which round takes uploads. Every earlier round is closed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    pub task_digest: Digest,
+    pub open_round: RoundNumber,
+}
+
+impl Document for Schedule {
+    const NAME: &'static str = "schedule record";
+    const MAGIC: [u8; 4] = *b"1SLS";
+    /// Every program reads this record before it writes, so this is also the ledger's version. Raise it
+    /// whenever the previous release must not use the ledger; only `onesum migrate` accepts an earlier one.
+    const VERSION: u8 = 5;
+}
+
+/// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake
+/// time: time since the round opened during which some aggregator could take uploads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Clock {
+    /// The deadline without any extension.
+    pub duration_ms: u64,
+    pub elapsed_ms: u64,
+    /// The latest time at which the round had fewer than the minimum of members.
+    pub underfilled_ms: u64,
+    /// The latest time at which every aggregator restarted.
+    pub restart_ms: Option<u64>,
+    /// The latest time at which a node stopped responding, and so may have lost uploads.
+    pub loss_ms: Option<u64>,
+    /// The process that writes this record, feeds the enclave and finalizes first.
+    pub leader: Option<ProcessId>,
+    /// Changes with every write, so that a paused round's leader still shows that it is alive.
+    pub tick_count: u64,
+    /// The Unix time, modulo the duration, at which rounds should open. The first round of a grid has
+    /// none until its intake begins.
+    pub grid_phase_ms: Option<u64>,
+}
+
+impl Clock {
+    /// Returns the clock of a round that is just opening, without a leader.
+    pub fn start(duration: Duration) -> Self {
+        Self {
+            duration_ms: duration.as_millis() as u64,
+            ..Self::default()
+        }
+    }
+}
+
+impl Document for Clock {
+    const NAME: &'static str = "clock record";
+    const MAGIC: [u8; 4] = *b"1SLC";
+    const VERSION: u8 = 3;
+}
+
+/// One node's facts about `round`, in the times of its [`Clock`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeRecord {
+    pub round: RoundNumber,
+    /// The latest time at which the node lost or refused uploads while the round was underfilled.
+    pub loss_ms: Option<u64>,
+    /// The latest deadline up to which the node has committed every complete upload.
+    pub flushed_ms: Option<u64>,
+}
+
+impl NodeRecord {
+    /// Returns a record without facts.
+    pub fn new(round: RoundNumber) -> Self {
+        Self {
+            round,
+            loss_ms: None,
+            flushed_ms: None,
+        }
+    }
+}
+
+impl Document for NodeRecord {
+    const NAME: &'static str = "node record";
+    const MAGIC: [u8; 4] = *b"1SLA";
+    const VERSION: u8 = 2;
+}
+
+/// The stores that acknowledged a blob. Release 0.2 recorded none.
+pub type HolderIds = [Option<u16>; 2];
+
+/// A stored running sum: every masked update that one process committed in one round, up to a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub process: ProcessId,
+    pub attempt: u64,
+    pub digest: Digest,
+    pub holder_ids: HolderIds,
+}
+
+/// A stored sum of one range of all checkpoints of a closed round.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RangeRecord {
+    pub digest: Digest,
+    pub holder_ids: HolderIds,
+}
+
+impl Document for RangeRecord {
+    const NAME: &'static str = "range record";
+    const MAGIC: [u8; 4] = *b"1SLP";
+}
+
+/// One commit of one process.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    pub process: ProcessId,
+    pub members: Option<NewMembers>,
+    /// Devices whose uploads failed validation. None of them can become a member of the round afterwards.
+    pub refusals: Vec<RefusedUpload>,
+}
+
+impl Document for Batch {
+    const NAME: &'static str = "batch record";
+    const MAGIC: [u8; 4] = *b"1SLB";
+    const VERSION: u8 = 2;
+}
+
+/// Entries, and the checkpoint that includes them and supersedes its process's previous one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct NewMembers {
+    pub checkpoint: Checkpoint,
+    pub entries: Vec<Entry>,
+}
+
+/// The first verdicts of a round, of which a quorum of replicas has held a watermark.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CoveredPrefix {
+    pub members: MemberSet,
+    pub exclusion: Exclusion,
+}
+
+impl Document for CoveredPrefix {
+    const NAME: &'static str = "coverage record";
+    const MAGIC: [u8; 4] = *b"1SLW";
+}
+
+/// The model that every member of a round has signed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RoundModel(pub ModelDigest);
+
+impl Document for RoundModel {
+    const NAME: &'static str = "model record";
+    const MAGIC: [u8; 4] = *b"1SLM";
+}
+
+/// The counters by which the replicas' ledger mark shows that a ledger is superseded or incomplete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// How often `onesum restore` has adopted a ledger.
+    pub generation: u64,
+    pub commands: CommandHistory,
+}
+
+impl Document for Lineage {
+    const NAME: &'static str = "lineage record";
+    const MAGIC: [u8; 4] = *b"1SLG";
+    const VERSION: u8 = 3;
+}
+
+/// Work that one node does for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    /// Fetch the missing announcements.
+    Announce,
+    /// Finalize the pending round.
+    Finalize,
+    /// Collect garbage, repair and compact.
+    Maintain,
+}
+
+impl Duty {
+    pub const ALL: [Self; 3] = [Self::Announce, Self::Finalize, Self::Maintain];
+
+    /// The step under which its failures are logged and counted.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Announce => "announce",
+            Self::Finalize => "finalize",
+            Self::Maintain => "maintain",
+        }
+    }
+}
+
+/// The process that is doing a [`Duty`]. Each write of it shows that this continues.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LeaseRecord {
+    pub holder: ProcessId,
+}
+
+impl Document for LeaseRecord {
+    const NAME: &'static str = "lease record";
+    const MAGIC: [u8; 4] = *b"1SLF";
+}

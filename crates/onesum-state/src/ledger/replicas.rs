@@ -1,0 +1,139 @@
+//! What the ledger records about the epoch's replicas: their ratchet, the permission to generate it,
+//! and the wait for evidence that their disks were not reverted.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber, Task};
+use onesum_storage::{Ledger, LedgerId, Transaction};
+
+use super::head::{Head, require_unchanged};
+use super::keys;
+use super::replica_records::{ConfirmationBatch, RatchetRecord, UnconfirmedStart};
+use super::versioned::Versioned;
+use crate::error::Result;
+
+const NONCE_CONTEXT: &str = "onesum v4 confirmation nonce";
+
+/// Lets one ledger, and no copy of it, have the ratchet of an epoch after the first generated.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct PermitRecord {
+    task_digest: Digest,
+    ledger_id: LedgerId,
+}
+
+impl Document for PermitRecord {
+    const NAME: &'static str = "permit record";
+    const MAGIC: [u8; 4] = *b"1SLY";
+}
+
+impl PermitRecord {
+    async fn new(ledger: &dyn Ledger, task: &Task) -> Result<Self> {
+        Ok(Self {
+            task_digest: task.digest(),
+            ledger_id: ledger.read_id().await?,
+        })
+    }
+}
+
+/// Permits the generation of the ratchet of the epoch `task`, and of no other epoch after the first.
+pub async fn write_permit(ledger: &dyn Ledger, task: &Task) -> Result<()> {
+    let permit = PermitRecord::new(ledger, task).await?;
+    let _unconditional = ledger
+        .commit(Transaction::new().put(keys::PERMIT, permit.to_bytes()))
+        .await?;
+    Ok(())
+}
+
+/// Whether [`write_permit`] was last called with this very ledger and `task`.
+pub async fn has_permit(ledger: &dyn Ledger, task: &Task) -> Result<bool> {
+    let Some(record) = ledger.get(keys::PERMIT).await? else {
+        return Ok(false);
+    };
+    Ok(
+        Versioned::<PermitRecord>::decode(&record)?.value
+            == PermitRecord::new(ledger, task).await?,
+    )
+}
+
+/// Reads the ratchet id of the ledger's epoch, if it has recorded one.
+pub async fn read_ratchet_id(ledger: &dyn Ledger) -> Result<Option<Digest>> {
+    let record = ledger.get(keys::RATCHET).await?;
+    (record.map(|record| Ok(Versioned::<RatchetRecord>::decode(&record)?.value.0))).transpose()
+}
+
+impl Head {
+    /// Builds the transaction that records the epoch's ratchet, unless it has one.
+    pub fn build_ratchet_record(&self, ratchet_id: Digest) -> Transaction {
+        (self.require_open_round().require_absent(keys::RATCHET))
+            .put(keys::RATCHET, RatchetRecord(ratchet_id).to_bytes())
+    }
+
+    /// Builds the transaction that replaces or deletes the unconfirmed start, unless that has changed.
+    /// It also deletes the devices' confirmations.
+    pub fn build_unconfirmed_start(&self, start: Option<&UnconfirmedStart>) -> Transaction {
+        let key = keys::UNCONFIRMED_START;
+        let transaction =
+            require_unchanged(self.require_open_round(), key, &self.unconfirmed_start)
+                .delete_prefix(keys::CONFIRMATION_PREFIX);
+        match start {
+            Some(start) => transaction.put(key, start.to_bytes()),
+            None => transaction.delete(key),
+        }
+    }
+
+    /// Returns what devices sign during a wait. It follows from random values of the replicas' starts,
+    /// so no snapshot holds a confirmation of a later start.
+    pub fn find_confirmation_nonce(&self) -> Option<Digest> {
+        let start = &self.unconfirmed_start.as_ref()?.value;
+        Some(Digest::hash_in_context(
+            NONCE_CONTEXT,
+            &start.replica_starts,
+        ))
+    }
+
+    /// Returns the round that devices compare with their witness. That is the open round, unless it can get
+    /// no announcement before a wait ends. It is then the last announced one, which is closed.
+    pub fn find_presented_round(&self) -> RoundNumber {
+        let last_announced = self.pending_round().advance_by(DESCRIPTOR_LOOKAHEAD - 1);
+        match self.unconfirmed_start {
+            Some(_) => self.open_round().min(last_announced),
+            None => self.open_round(),
+        }
+    }
+
+    /// Builds the transaction that counts `device_ids` for `nonce`, unless this head's wait has ended.
+    pub fn build_confirmation_batch(
+        &self,
+        nonce: Digest,
+        device_ids: &BTreeSet<DeviceId>,
+    ) -> Transaction {
+        let batch = ConfirmationBatch(device_ids.clone()).to_bytes();
+        let key = format!(
+            "{}{}",
+            keys::build_confirmation_prefix(nonce),
+            Digest::hash_bytes(&batch)
+        );
+        require_unchanged(
+            Transaction::new(),
+            keys::UNCONFIRMED_START,
+            &self.unconfirmed_start,
+        )
+        .put(key, batch)
+    }
+
+    /// Lists the devices that have confirmed this head's wait.
+    pub async fn list_confirming_devices(&self, ledger: &dyn Ledger) -> Result<BTreeSet<DeviceId>> {
+        let Some(nonce) = self.find_confirmation_nonce() else {
+            return Ok(BTreeSet::new());
+        };
+        let mut device_ids = BTreeSet::new();
+        for record in ledger
+            .scan(&keys::build_confirmation_prefix(nonce), "")
+            .await?
+        {
+            device_ids.extend(Versioned::<ConfirmationBatch>::decode(&record)?.value.0);
+        }
+        Ok(device_ids)
+    }
+}

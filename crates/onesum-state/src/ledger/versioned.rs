@@ -1,0 +1,48 @@
+//! Decodes a stored record into its value.
+
+use onesum_protocol::{Document, EpochChain};
+use onesum_storage::{Ledger, Record, Version};
+
+use super::keys;
+use crate::error::{AggregatorError, Result};
+
+/// A decoded record with the version that a transaction can require.
+#[derive(Clone, Debug)]
+pub struct Versioned<T> {
+    pub value: T,
+    pub version: Version,
+}
+
+impl<T: Document> Versioned<T> {
+    pub fn decode(record: &Record) -> Result<Self> {
+        let value =
+            T::from_bytes(&record.value).map_err(|error| AggregatorError::CorruptRecord {
+                key: record.key.clone(),
+                reason: error.to_string(),
+            })?;
+        Ok(Self {
+            value,
+            version: record.version,
+        })
+    }
+}
+
+/// Decodes a record that holds either an `Old` or a `New`.
+pub fn decode_migrated<Old: Document, New: Document + From<Old>>(
+    record: &Record,
+) -> Result<Versioned<New>> {
+    match Old::from_bytes(&record.value) {
+        Ok(old) => Ok(Versioned {
+            value: old.into(),
+            version: record.version,
+        }),
+        Err(_) => Versioned::decode(record),
+    }
+}
+
+/// Reads the chain without verifying it. It is empty in epoch 0.
+pub async fn read_epoch_chain(ledger: &dyn Ledger) -> Result<EpochChain> {
+    let record = ledger.get(keys::EPOCHS).await?;
+    let chain = record.as_ref().map(Versioned::decode).transpose()?;
+    Ok(chain.map(|chain| chain.value).unwrap_or_default())
+}

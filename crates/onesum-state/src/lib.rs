@@ -1,0 +1,20 @@
+//! The state that a deployment's aggregators and an operator's commands share: the ledger's records,
+//! the names of blobs, and the replicas' mark of the ledger.
+
+#![allow(
+    missing_docs,
+    reason = "only other crates of this workspace use these items"
+)]
+
+mod access;
+pub mod blobs;
+pub mod certificates;
+pub mod error;
+pub mod ledger;
+pub mod ledger_file;
+pub mod metered;
+pub mod recovery;
+pub mod retry;
+pub mod store_binding;
+
+pub use access::{ClusterAccess, Dependencies, UnreachableLedger, WallClock, read_key_file};

@@ -1,0 +1,443 @@
+//! Keeps a signed summary of the ledger at the replicas, where a restore of storage cannot reach.
+//!
+//! A replica holds one such *ledger mark*, and replaces it only by compare-and-swap. It is replaced
+//! only by the summary of a ledger that includes it. Its quorums are those of the watermarks.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use onesum_protocol::{
+    Document, ModelDigest, PublicKey, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed, SigningKey,
+    Trust,
+};
+use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
+use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, Transaction};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
+use super::watermark_signers::WatermarkSigners;
+use crate::error::{AggregatorError, LedgerMismatch, Result};
+use crate::ledger::{Head, Lineage, build_halt};
+
+/// Swaps in a row that may lose to other writers before an attempt fails.
+const MAX_SWAP_COUNT: usize = 8;
+
+/// Bounds how long the answer to a contest delays the clearing of the mark.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A model takes a condition and a put, and their transaction has one more condition.
+const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
+
+/// What the replicas that answered hold, by replica index.
+pub type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
+
+/// When a process may use a ledger that has recorded none of its endpoints.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NewEndpoints {
+    /// Only if no mark names that ledger.
+    Refuse,
+    /// Also if a running aggregator shares it.
+    AcceptIfShared,
+    /// Also if no aggregator runs. The ledger is then adopted, which excludes any other with its id.
+    AcceptIfIdle,
+}
+
+pub struct LedgerMarks {
+    pub trust: Trust,
+    receipt_key: SigningKey,
+    pub quorum: Quorum,
+    pub ledger: Arc<dyn Ledger>,
+    ledger_id: OnceCell<LedgerId>,
+    /// The result of [`Self::admit_endpoints`].
+    pub endpoint_admission: OnceCell<bool>,
+    watermark_signers: WatermarkSigners,
+}
+
+impl LedgerMarks {
+    pub fn new(
+        trust: Trust,
+        receipt_key: SigningKey,
+        quorum: Quorum,
+        ledger: Arc<dyn Ledger>,
+    ) -> Self {
+        Self {
+            trust,
+            receipt_key,
+            quorum,
+            ledger,
+            ledger_id: OnceCell::new(),
+            endpoint_admission: OnceCell::new(),
+            watermark_signers: WatermarkSigners::default(),
+        }
+    }
+
+    /// Whether `head` includes all of `marks`. If not, it may only be older than they are.
+    pub async fn is_included_in(&self, marks: &HeldMarks, head: &Head) -> Result<bool> {
+        let lost = self.find_lost_records(&self.summarize(head).await?, head, marks);
+        Ok(lost.is_ok_and(|lost| lost.is_empty()))
+    }
+
+    /// Returns the difference from `marks` that only an operator can resolve. It writes nothing.
+    pub async fn find_mismatch(&self, marks: &HeldMarks) -> Result<Option<LedgerMismatch>> {
+        let Some(head) = Head::read(&*self.ledger, &self.trust.task).await? else {
+            return Ok((marks.values().any(Option::is_some)).then_some(LedgerMismatch::OtherLedger));
+        };
+        Ok((self.find_lost_records(&self.summarize(&head).await?, &head, marks)).err())
+    }
+
+    /// Returns a head that includes `marks`, after writing the halt, retention and models that the ledger has
+    /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
+    pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
+        self.admit_endpoints(NewEndpoints::AcceptIfShared).await?;
+        self.restore_lost_records(marks).await
+    }
+
+    /// Like [`Self::reconcile_ledger`], without the check of the endpoints.
+    pub async fn restore_lost_records(&self, marks: &HeldMarks) -> Result<Head> {
+        loop {
+            let head = self.read_head().await?;
+            let lost = self.find_lost_records(&self.summarize(&head).await?, &head, marks)?;
+            if let Some(witness) = &lost.halt {
+                if self.ledger.commit(build_halt(&head, witness)).await? != CommitStatus::Conflict {
+                    tracing::error!("restored the halt that the ledger had lost");
+                }
+            } else if let Some(setting) = &lost.retention {
+                let mut retention = head.get_recorded_retention();
+                retention.restore_setting(setting);
+                let change = head.put_retention(Transaction::new(), &retention);
+                if self.ledger.commit(change).await? != CommitStatus::Conflict {
+                    tracing::warn!(?setting, "restored the retention that the ledger had lost");
+                }
+            } else if lost.models.is_empty() {
+                return Ok(head);
+            } else {
+                self.restore_first_models(&head, &lost.models).await?;
+            }
+        }
+    }
+
+    /// Writes as many of `models` as fit in one transaction.
+    pub async fn restore_first_models(
+        &self,
+        head: &Head,
+        models: &BTreeMap<RoundNumber, ModelDigest>,
+    ) -> Result<()> {
+        let models = models.iter().take(MAX_MODELS_PER_TRANSACTION);
+        let rounds: Vec<_> = models.clone().map(|(round, _)| round.0).collect();
+        let put_model =
+            |transaction: Transaction, (&round, &model)| Head::put_model(transaction, round, model);
+        let transaction = models.fold(head.require_open_round(), put_model);
+        if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
+            tracing::warn!(
+                ?rounds,
+                "restored the model assignments that the ledger had lost"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns once [`QUORUM_SIZE`] replicas hold a mark that includes `head`.
+    ///
+    /// A replica can lose its state after its reply, and before its peers have the mark. So a reply
+    /// counts only once the replica has repeated it after the replies of a quorum.
+    pub async fn persist_head(&self, head: &Head) -> Result<()> {
+        let marks = self.fetch_marks().await?;
+        // No replica is written for a ledger that another replica's mark excludes.
+        let current = self
+            .summarize(&self.reconcile_ledger(&marks).await?)
+            .await?;
+        let (marks, current, target) = (&marks, &current, &self.summarize(head).await?);
+        let mut holders = BTreeSet::new();
+        for _ in 0..MAX_SWAP_COUNT {
+            let ensure_mark = |index| async move {
+                let held = self.fetch_mark(index).await?;
+                let update = self.update_replica(index, held, marks, current.clone(), target);
+                Ok((index, update.await?))
+            };
+            let mut is_confirmed = true;
+            for (index, was_held) in gather_quorum(ensure_mark).await? {
+                is_confirmed &= !holders.insert(index) && was_held;
+            }
+            if is_confirmed {
+                return Ok(());
+            }
+        }
+        Err(AggregatorError::MarkUnconfirmed)
+    }
+
+    /// Writes a mark to each replica in `marks` whose own does not include `head`.
+    pub async fn repair_marks(&self, marks: &HeldMarks, head: &Head) -> Result<()> {
+        let (target, mut result) = (self.summarize(head).await?, Ok(()));
+        for (&index, held) in marks {
+            if !(self.open_mark(held)?).is_some_and(|marked| marked.includes(&target)) {
+                let current = self.summarize(&self.reconcile_ledger(marks).await?).await?;
+                match (self.update_replica(index, held.clone(), marks, current, &target)).await {
+                    Err(error) if error.is_fatal() => return Err(error),
+                    update => result = result.and(update.map(drop)),
+                }
+            }
+        }
+        result
+    }
+
+    pub fn has_contested_mark(&self, marks: &HeldMarks) -> bool {
+        (marks.values())
+            .any(|held| matches!(self.open_mark(held), Ok(Some(marked)) if marked.is_contested))
+    }
+
+    pub async fn fetch_marks(&self) -> Result<HeldMarks> {
+        let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        Ok(self.collect_marks(states.iter().map(|(index, state)| (*index, state))))
+    }
+
+    /// Also learns which keys sign the watermarks of `states`.
+    pub fn collect_marks<'a>(
+        &self,
+        states: impl Iterator<Item = (u8, &'a ReplicaState)> + Clone,
+    ) -> HeldMarks {
+        self.watermark_signers.observe_states(states.clone());
+        (states.map(|(index, state)| (index, state.ledger_mark.clone()))).collect()
+    }
+
+    async fn fetch_mark(&self, replica_index: u8) -> Result<Option<Signed<LedgerMark>>> {
+        let state = self.quorum.fetch_replica_state(replica_index).await;
+        Ok((state.map_err(describe_replica_error(replica_index))?).ledger_mark)
+    }
+
+    /// Gives one replica, which last had `held`, a mark that includes `target`. Returns whether it had
+    /// one already. `current` is a ledger that includes `marks`.
+    async fn update_replica(
+        &self,
+        replica_index: u8,
+        mut held: Option<Signed<LedgerMark>>,
+        marks: &HeldMarks,
+        mut current: LedgerSummary,
+        target: &LedgerSummary,
+    ) -> Result<bool> {
+        let (mut marks, mut was_held) = (marks.clone(), true);
+        for _ in 0..MAX_SWAP_COUNT {
+            let is_compared = marks.get(&replica_index) == Some(&held);
+            let marked = self.open_mark(&held)?;
+            // Only a quorum that is read after this mark can show that it is a forgery.
+            let needs_quorum =
+                held.is_some() && marked.is_none() && !(is_compared && marks.len() >= QUORUM_SIZE);
+            if needs_quorum {
+                marks.extend(self.fetch_marks().await?);
+            }
+            if needs_quorum || !is_compared {
+                marks.insert(replica_index, held.clone());
+                current = self
+                    .summarize(&self.reconcile_ledger(&marks).await?)
+                    .await?;
+            }
+            if marked.as_ref().is_some_and(|marked| marked.is_contested) {
+                // A ledger that takes no write is still in use.
+                let _optional = timeout(ANSWER_TIMEOUT, self.answer_contest()).await;
+            }
+            // A mark of an earlier receipt key is replaced, since the trust file may drop that key.
+            let is_own = (held.iter()).any(|held| held.signer == self.receipt_key.public_key());
+            let is_included = marked.is_some_and(|marked| marked.includes(target));
+            was_held &= is_included;
+            if is_own && is_included {
+                return Ok(was_held);
+            }
+            if !current.includes(target) {
+                return Err(AggregatorError::LedgerRewound);
+            }
+            let used_keys = self.list_used_keys(&marks);
+            let new = self.sign_mark(current.clone(), used_keys, self.choose_sequence(&marks));
+            let expected = held.map(|held| held.statement);
+            let swap = (self.quorum).swap_ledger_mark(replica_index, expected, new.clone());
+            held = swap.await.map_err(describe_replica_error(replica_index))?;
+            if held.as_ref() == Some(&new) {
+                return Ok(was_held);
+            }
+        }
+        Err(AggregatorError::MarkContended(replica_index))
+    }
+
+    /// Returns a sequence number above those of `marks`, so that an empty replica adopts the new mark.
+    /// Of the marks under unknown keys, the highest does not count, since one replica can forge it.
+    fn choose_sequence(&self, marks: &HeldMarks) -> u64 {
+        let mut marks: Vec<_> = marks.values().flatten().collect();
+        marks.sort_by_key(|held| held.statement.sequence);
+        marks.pop_if(|highest| highest.verify(&self.trust.receipt_keys).is_err());
+        (marks.last().map_or(0, |held| held.statement.sequence)).saturating_add(1)
+    }
+
+    /// Lists the keys that aggregators have used, by falling relevance. Each signs a mark before its first
+    /// watermark. A key counts if an authentic mark names it, or the marks of two replicas do.
+    pub fn list_used_keys(&self, marks: &HeldMarks) -> Vec<PublicKey> {
+        let mut marks: Vec<_> = marks.values().flatten().collect();
+        marks.sort_by_key(|held| Reverse(held.statement.sequence));
+        let (mut used_keys, mut named_keys) = (Vec::new(), BTreeSet::new());
+        for held in marks {
+            let Ok(marked) = LedgerSummary::decode(&held.statement.content) else {
+                continue;
+            };
+            let is_authentic = held.verify(&self.trust.receipt_keys).is_ok();
+            let keys = [vec![held.signer], marked.earlier_keys].concat();
+            for key in &keys {
+                if (is_authentic || named_keys.contains(key)) && !used_keys.contains(key) {
+                    used_keys.push(*key);
+                }
+            }
+            named_keys.extend(keys);
+        }
+        self.watermark_signers.complete_keys(used_keys)
+    }
+
+    pub fn sign_mark(
+        &self,
+        mut summary: LedgerSummary,
+        used_keys: Vec<PublicKey>,
+        sequence: u64,
+    ) -> Signed<LedgerMark> {
+        summary.earlier_keys = (used_keys.into_iter())
+            .filter(|key| *key != self.receipt_key.public_key())
+            .take(MAX_EARLIER_KEY_COUNT)
+            .collect();
+        let mark = LedgerMark {
+            task_digest: self.trust.task.digest(),
+            sequence,
+            content: summary.to_bytes(),
+        };
+        Signed::sign(mark, &self.receipt_key)
+    }
+
+    /// Returns the summary in `held`, if a receipt key of the trust file signed it for this epoch.
+    pub fn open_mark(
+        &self,
+        held: &Option<Signed<LedgerMark>>,
+    ) -> Result<Option<LedgerSummary>, LedgerMismatch> {
+        (held.as_ref())
+            .and_then(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter(|mark| mark.task_digest == self.trust.task.digest())
+            .map(|mark| LedgerSummary::decode(&mark.content))
+            .transpose()
+    }
+
+    fn find_lost_records(
+        &self,
+        summary: &LedgerSummary,
+        head: &Head,
+        marks: &HeldMarks,
+    ) -> Result<LostRecords, LedgerMismatch> {
+        self.check_unknown_keys(summary, head, marks)?;
+        let mut all_lost = LostRecords::default();
+        for held in marks.values() {
+            if let Some(marked) = self.open_mark(held)? {
+                let lost = summary.find_lost_records(&marked, head.open_round())?;
+                all_lost.models.extend(lost.models);
+                all_lost.retention = (all_lost.retention.into_iter().chain(lost.retention))
+                    .max_by_key(|setting| setting.last_round);
+                all_lost.halt = all_lost.halt.or(lost.halt);
+            }
+        }
+        if let Some(marked) = self.find_summary_before_recovery(marks) {
+            all_lost.retention =
+                Some(marked.retention).filter(|one| summary.retention.has_lost(one));
+            // Only an adoption in this epoch raises the generation.
+            if marked.store_change_count > summary.store_change_count
+                && summary.lineage.generation == 0
+            {
+                return Err(LedgerMismatch::LostStoreChanges);
+            }
+        }
+        let earlier_lineages = self.list_earlier_lineages(marks);
+        match (earlier_lineages
+            .iter()
+            .map(|marked| (summary.lineage.commands).count_lost_commands(&marked.commands)))
+        .max()
+        {
+            Some(lost_count @ 1..) => Err(LedgerMismatch::LostRevocations(lost_count)),
+            _ => Ok(all_lost),
+        }
+    }
+
+    /// Returns the latest authentic summary, unless this epoch has one.
+    pub fn find_summary_before_recovery(&self, marks: &HeldMarks) -> Option<LedgerSummary> {
+        let is_current = |mark: &LedgerMark| mark.task_digest == self.trust.task.digest();
+        let latest = (marks.values().flatten())
+            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .max_by_key(|mark| (is_current(mark), mark.sequence))
+            .filter(|mark| !is_current(mark))?;
+        LedgerSummary::decode(&latest.content).ok()
+    }
+
+    /// Returns the lineage of each authentic mark of an earlier epoch.
+    pub fn list_earlier_lineages(&self, marks: &HeldMarks) -> Vec<Lineage> {
+        (marks.values().flatten())
+            .filter(|held| held.statement.task_digest != self.trust.task.digest())
+            .filter_map(|held| held.verify(&self.trust.receipt_keys).ok())
+            .filter_map(|mark| LedgerSummary::decode(&mark.content).ok())
+            .map(|marked| marked.lineage)
+            .collect()
+    }
+
+    /// Any quorum has two replicas that hold an acknowledged mark, and a faulty replica is alone. So
+    /// this fails if the ledger lacks what two replicas hold under keys that the trust file lacks.
+    fn check_unknown_keys(
+        &self,
+        summary: &LedgerSummary,
+        head: &Head,
+        marks: &HeldMarks,
+    ) -> Result<(), LedgerMismatch> {
+        let is_missing = |held: &&Signed<LedgerMark>| {
+            let is_of_this_epoch = held.statement.task_digest == self.trust.task.digest();
+            let is_included = |marked: LedgerSummary| match is_of_this_epoch {
+                true => summary.has_records_of(&marked, head.open_round()),
+                false => {
+                    (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
+                }
+            };
+            !self.trust.receipt_keys.contains(&held.signer)
+                && !LedgerSummary::decode(&held.statement.content).is_ok_and(is_included)
+                && held.verify(&[held.signer]).is_ok()
+        };
+        let missing = marks.values().flatten().filter(is_missing);
+        let mut keys: Vec<_> = missing.map(|held| held.signer).collect();
+        keys.sort();
+        // If all keys but one are equal, the second is not the exception.
+        (keys.get(1)).map_or(Ok(()), |&key| Err(LedgerMismatch::UnknownKey(key)))
+    }
+
+    pub async fn summarize(&self, head: &Head) -> Result<LedgerSummary> {
+        let ledger_id = self.ledger_id.get_or_try_init(|| self.ledger.read_id());
+        Ok(LedgerSummary::new(ledger_id.await?.clone(), head))
+    }
+
+    pub async fn read_head(&self) -> Result<Head> {
+        (Head::read(&*self.ledger, &self.trust.task).await?).ok_or(AggregatorError::EmptyLedger)
+    }
+}
+
+/// Runs `call_replica` for every replica, and returns the first [`QUORUM_SIZE`] results.
+async fn gather_quorum<T, F: Future<Output = Result<T>>>(
+    call_replica: impl Fn(u8) -> F,
+) -> Result<Vec<T>> {
+    let mut calls: FuturesUnordered<_> = (0..REPLICA_COUNT as u8).map(call_replica).collect();
+    let (mut values, mut last_error) = (Vec::new(), None);
+    while let Some(result) = calls.next().await {
+        match result {
+            Ok(value) => values.push(value),
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(error) => last_error = Some(error),
+        }
+        if values.len() == QUORUM_SIZE {
+            return Ok(values);
+        }
+    }
+    Err(last_error.expect("a call failed, since fewer than a quorum succeeded"))
+}
+
+pub fn describe_replica_error(replica_index: u8) -> impl Fn(ReplicaError) -> QuorumError {
+    move |error| QuorumError::NoQuorum {
+        failures: vec![(replica_index, error)],
+    }
+}
