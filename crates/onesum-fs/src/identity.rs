@@ -3,11 +3,14 @@
 //! The device id is left out, because it can change at a reboot. File systems reuse inode numbers,
 //! ext4 immediately, and the birth time tells the uses apart.
 
+use std::fmt;
 use std::fs::{File, Metadata};
 use std::io;
+use std::num::ParseIntError;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::str::FromStr;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,6 +55,26 @@ impl FileIdentity {
             inode: metadata.ino(),
             birth_time_nanoseconds: birth_time.map(|time| time.as_nanos()),
         }
+    }
+}
+
+impl fmt::Display for FileIdentity {
+    /// Writes `INODE.BIRTH_TIME_NANOSECONDS`, or `INODE` without a birth time.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.inode)?;
+        (self.birth_time_nanoseconds).map_or(Ok(()), |time| write!(formatter, ".{time}"))
+    }
+}
+
+impl FromStr for FileIdentity {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (inode, birth_time) = text.split_once('.').unzip();
+        Ok(Self {
+            inode: inode.unwrap_or(text).parse()?,
+            birth_time_nanoseconds: birth_time.map(str::parse).transpose()?,
+        })
     }
 }
 

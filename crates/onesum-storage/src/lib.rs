@@ -1,6 +1,6 @@
 //! Durable state of the aggregators: a linearizable [`Ledger`] of small records, and immutable,
 //! digest-checked blobs in a [`StoreSet`]: results in a [`BlobStore`], and running sums in a
-//! [`CheckpointStore`].
+//! [`CheckpointStore`]. A [`ClusterMap`] declares the stores, and each store's [`Volume`] has a label.
 //!
 //! All are trusted for availability only. Every call has a bounded timeout, and none blocks a
 //! tokio worker thread. `docs/storage.md` describes the backends and their operation.
@@ -8,20 +8,24 @@
 mod blob;
 mod cluster_map;
 mod ledger;
+mod names;
+mod placement;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod volume;
 
 pub use blob::{
-    Backend, BackendConfig, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError,
-    BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, DiskMarker, Holders,
-    Listing, MAX_BLOB_SIZE, RepairReport, S3Config, StoreAccess, StoreChanges, StoreConfig,
-    StoreHandle, StoreId, StoreServer, StoreSet, WrittenCheckpoint, run_store,
+    Backend, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError, BlobName,
+    BlobStore, BucketConfig, CheckpointLocation, CheckpointStore, CopyCheck, Holders, Listing,
+    MAX_BLOB_SIZE, RepairReport, StoreConfig, StoreOptions, StoreServer, StoreSet, VolumeOpener,
+    WrapBackend, WrittenCheckpoint, read_maps, run_store,
 };
-pub use cluster_map::{ClusterMap, StoreAddress, StoreRecord, StoreState, TaskSettings, Zone};
+pub use cluster_map::{ClusterMap, MapError, StoreRecord, StoreState, TaskSettings};
 pub use ledger::{
     Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerConfig, LedgerError,
     LedgerId, MAX_TRANSACTION_OPERATIONS, MAX_TRANSACTION_SIZE, MIN_LEDGER_RATE, MemberHealth,
-    Position, Record, Snapshot, Transaction, Version, open_existing_ledger, open_ledger,
+    Position, Record, Snapshot, Transaction, Version, create_ledger, open_ledger,
 };
-pub use volume::{ClusterId, VolumeId, VolumeLabel};
+pub use names::{ParseError, StoreAddress, StoreId, Zone};
+pub use placement::{ZoneLoss, assess_zone_losses, select_archive};
+pub use volume::{ClusterId, LabelCondition, LabelMismatch, Volume, VolumeId, VolumeLabel};

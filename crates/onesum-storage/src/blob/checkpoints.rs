@@ -1,7 +1,7 @@
 //! Short-lived blobs, each on two of any number of stores.
 //!
-//! Invariant: a put returns only once its blob is durable on two stores, or on the only
-//! store of the archive. The task cannot outlast that store, so a second one must not stop it.
+//! Invariant: a put returns only once its blob is durable on two stores, in two zones if the stores span
+//! two, or on the only store of the archive. The task cannot outlast that store, so a second one must not stop it.
 //! The holders that it returns only save requests: a read goes on through every other store, so it
 //! also finds a copy that a repair wrote, or that an earlier release placed.
 
@@ -14,12 +14,11 @@ use futures::future::join_all;
 
 use super::fan_out::{FanOut, read_intact_copy};
 use super::name::{name_content, parse_list_directory, validate_directory};
-use super::replica::Replica;
-use super::store_set::Members;
-use super::{BlobError, BlobName, StoreId, StoreSet};
-
-/// The copies of a checkpoint, which survive the loss of any one store.
-const COPY_COUNT: usize = 2;
+use super::store_client::StoreClient;
+use super::store_list::StoreList;
+use super::{BlobError, BlobName, StoreSet};
+use crate::StoreId;
+use crate::placement::{CHECKPOINT_COPY_COUNT, Requirement, compute_rank};
 
 /// Immutable blobs on two stores each, so that a store's share of the writes falls as stores are added.
 #[derive(Clone)]
@@ -27,7 +26,7 @@ pub struct CheckpointStore(StoreSet);
 
 /// The number in the [`StoreId`] of each store that acknowledged a checkpoint. The default names none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Holders(pub [Option<u16>; COPY_COUNT]);
+pub struct Holders(pub [Option<u16>; CHECKPOINT_COPY_COUNT]);
 
 /// What a reader needs to find a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,38 +66,34 @@ impl CheckpointStore {
         &self.0
     }
 
-    /// Returns once `content` is durable on two stores. It writes to another only if one fails or is slow.
+    /// Returns once `content` is durable on two stores in two zones. It writes to another store only if
+    /// one fails or is slow.
     pub async fn put(
         &self,
         directory: &str,
         content: Bytes,
     ) -> Result<WrittenCheckpoint, BlobError> {
         let name = name_content(directory, &content).await?;
-        let members = self.0.get_members();
-        let mut targets = list_targets(&members, &name, Holders::default());
-        targets.sort_by_cached_key(|replica| replica.is_degraded());
-        let (copy_count, hedge_delay) = (COPY_COUNT.min(targets.len()), self.0.hedge_delay());
-        let mut writes = FanOut::start(targets, copy_count, hedge_delay.get_delay(), |replica| {
-            replica.put_on_marked_disk(name.clone(), content.clone())
+        let stores = self.0.get_list()?;
+        let mut targets = list_targets(&stores, &name, Holders::default());
+        targets.sort_by_cached_key(|client| client.is_degraded());
+        let (requirement, hedge_delay) = (stores.checkpoint_requirement, self.0.hedge_delay());
+        let mut writes = FanOut::new(targets, hedge_delay.get_delay(), |client| {
+            client.put(name.clone(), content.clone())
         });
-        if let [sole_store] = members.archive() {
-            writes.wait_for_prompt_successes(copy_count).await;
-            while writes.successes.len() < copy_count
+        if let [sole_store] = &stores.archive[..] {
+            writes.wait_for_prompt_successes(requirement).await;
+            while !writes.is_met(requirement)
                 && !(writes.successes.iter()).any(|(one, ())| one.id == sole_store.id)
             {
                 (writes.wait_for_successes(writes.successes.len() + 1)).await?;
             }
         } else {
-            writes.wait_for_successes(copy_count).await?;
+            writes.wait_until_met(requirement).await?;
         }
         hedge_delay.record_write(writes.first_success_duration.unwrap_or_default());
-        let get_holder = |index: usize| {
-            writes
-                .successes
-                .get(index)
-                .map(|(replica, ())| replica.id.0)
-        };
-        let holders = Holders(std::array::from_fn(get_holder));
+        let acknowledged = writes.successes.iter().map(|(client, ())| &**client);
+        let holders = Holders::select(requirement, acknowledged.collect());
         let target_ids = writes.list_started_ids();
         writes.detach_remaining(content.len());
         Ok(WrittenCheckpoint {
@@ -113,8 +108,8 @@ impl CheckpointStore {
         read_intact_copy(self.list_sources(location, 0)?, &location.name, hedge_delay).await
     }
 
-    /// Returns the bytes in `range`, which no digest covers. Readers with consecutive values of
-    /// `reader_index` start at different holders.
+    /// Returns the bytes in `range`, which no digest covers. Unless one holder is in their zone, readers
+    /// with consecutive values of `reader_index` start at different holders.
     pub async fn get_range(
         &self,
         location: &CheckpointLocation,
@@ -123,23 +118,25 @@ impl CheckpointStore {
     ) -> Result<Bytes, BlobError> {
         let (name, hedge_delay) = (&location.name, self.0.hedge_delay().get_delay());
         let sources = self.list_sources(location, reader_index)?;
-        let read = |replica: Arc<Replica>| replica.get_range(name.clone(), range.clone());
-        let mut reads = FanOut::start(sources, 1, hedge_delay, read);
+        let read = |client: Arc<StoreClient>| client.get_range(name.clone(), range.clone());
+        let mut reads = FanOut::new(sources, hedge_delay, read);
         reads.wait_for_copy(name).await
     }
 
     /// Returns whether a store that answers and is not draining has a copy. That takes one request if a holder has.
     pub async fn has_copy(&self, location: &CheckpointLocation) -> Result<bool, BlobError> {
         let (name, hedge_delay) = (&location.name, self.0.hedge_delay().get_delay());
-        let check = |replica: Arc<Replica>| replica.check_copy(name.clone());
-        let (members, mut sources) = (self.0.get_members(), self.list_sources(location, 0)?);
-        sources.retain(|replica| !members.is_draining(replica));
-        let mut checks = FanOut::start(sources, 1, hedge_delay, check);
+        let check = |client: Arc<StoreClient>| client.check_copy(name.clone());
+        let (stores, mut sources) = (self.0.get_list()?, self.list_sources(location, 0)?);
+        sources.retain(|client| !stores.is_draining(client));
+        let mut checks = FanOut::new(sources, hedge_delay, check);
         Ok(checks.wait_for_successes(1).await.is_ok())
     }
 
-    /// Writes copies until two stores that answer and are not draining have one that passes
-    /// `check`, and returns how many it wrote. It asks only the holders if they have theirs.
+    /// Writes copies until those that pass `check`, on stores that answer and are not draining, would
+    /// satisfy a put. Returns how many it wrote. It asks only the holders if they have theirs.
+    ///
+    /// If only one zone answers, it fails, but first makes sure that two stores there have a copy.
     pub async fn restore_copies(
         &self,
         location: &CheckpointLocation,
@@ -147,54 +144,60 @@ impl CheckpointStore {
     ) -> Result<usize, BlobError> {
         let (name, hedge_delay) = (&location.name, self.0.hedge_delay().get_delay());
         validate_directory(&name.directory)?;
-        let mut targets = list_targets(&self.0.get_members(), name, location.holders);
-        let copy_count = COPY_COUNT.min(targets.len());
+        let stores = self.0.get_list()?;
+        let requirement = stores.checkpoint_requirement;
+        let any_zones = Requirement::from_count(requirement.store_count);
+        let mut targets = list_targets(&stores, name, location.holders);
         // A store whose disk has failed may still read from its cache, so others replace it if they can.
         let working = Vec::from_iter(targets.iter().filter(|one| !one.is_failing()).cloned());
-        if working.len() >= copy_count {
+        if requirement.is_met(&Vec::from_iter(working.iter().map(|client| &client.zone))) {
             targets = working;
         }
         // A copy that an earlier repair wrote is at the first store that then took it.
-        let mut checks = FanOut::start(targets.clone(), copy_count, hedge_delay, |replica| {
+        let mut checks = FanOut::new(targets.clone(), hedge_delay, |client| {
             let name = name.clone();
             async move {
                 match check {
-                    CopyCheck::Presence => replica.get_range(name, 0..1).await.map(drop),
-                    CopyCheck::Digest => replica.get(name).await.map(drop),
+                    CopyCheck::Presence => client.get_range(name, 0..1).await.map(drop),
+                    CopyCheck::Digest => client.get(name).await.map(drop),
                 }
             }
         });
-        checks.wait_for_prompt_successes(copy_count).await;
-        let has_copy =
-            |target: &Replica| checks.successes.iter().any(|(one, ())| one.id == target.id);
-        targets.retain(|target| !has_copy(target));
-        let missing_count = copy_count.saturating_sub(checks.successes.len());
-        drop(checks);
-        if missing_count == 0 {
+        checks.wait_for_prompt_successes(requirement).await;
+        if checks.is_met(requirement) {
             return Ok(0);
         }
+        if !checks.is_met(any_zones) {
+            checks.wait_for_prompt_successes(any_zones).await;
+        }
+        let holders = Vec::from_iter(checks.successes.drain(..).map(|(client, ())| client));
+        drop(checks);
         let content = self.get(location).await?;
-        targets.sort_by_cached_key(|replica| replica.is_degraded());
-        let mut writes = FanOut::start(targets, missing_count, hedge_delay, |replica| {
-            replica.put_on_marked_disk(name.clone(), content.clone())
+        targets.sort_by_cached_key(|client| client.is_degraded());
+        let mut writes = FanOut::new(targets, hedge_delay, |client| {
+            client.put(name.clone(), content.clone())
         });
-        writes.wait_for_successes(missing_count).await?;
-        Ok(missing_count)
+        writes.count_holders(holders);
+        let result = writes.wait_until_met(requirement).await;
+        writes.wait_until_met(any_zones).await?;
+        result.map(|()| writes.successes.len())
     }
 
     /// Deletes the copies that a put wrote. [`Self::delete_where`] finds any that this misses.
     pub async fn delete(&self, checkpoint: &WrittenCheckpoint) {
-        let members = self.0.get_members();
-        let targets = (checkpoint.target_ids.iter()).filter_map(|&id| members.find_replica(id));
-        // The replica logs any failure.
-        join_all(targets.map(|replica| replica.delete(checkpoint.location.name.clone()))).await;
+        let Ok(stores) = self.0.get_list() else {
+            return;
+        };
+        let targets = (checkpoint.target_ids.iter()).filter_map(|&id| stores.find_client(id));
+        // The store logs any failure.
+        join_all(targets.map(|client| client.delete(checkpoint.location.name.clone()))).await;
     }
 
     /// Returns the names in `directory` and below it, in all stores that answer promptly.
     pub async fn list(&self, directory: &str) -> Result<BTreeSet<BlobName>, BlobError> {
         let directory = parse_list_directory(directory)?;
-        let mut listings = FanOut::start_all(self.0.get_members().replicas.clone(), |replica| {
-            replica.list(directory.to_owned())
+        let mut listings = FanOut::start_all(self.0.get_list()?.clients.clone(), |client| {
+            client.list(directory.to_owned())
         });
         listings.wait_for_successes(1).await?;
         listings.wait_for_remaining().await;
@@ -209,62 +212,75 @@ impl CheckpointStore {
         is_obsolete: impl Fn(&BlobName) -> bool,
     ) -> Result<(), BlobError> {
         let directory = parse_list_directory(directory)?;
-        let replicas = self.0.get_members().replicas.clone();
-        let clean_store = async |replica: &Arc<Replica>| {
-            let mut names = replica.clone().list(directory.to_owned()).await?;
+        let clients = self.0.get_list()?.clients.clone();
+        let clean_store = async |client: &Arc<StoreClient>| {
+            let mut names = client.clone().list(directory.to_owned()).await?;
             names.retain(&is_obsolete);
             for name in names {
-                replica.clone().delete(name).await?;
+                client.clone().delete(name).await?;
             }
             Ok(())
         };
-        let results = join_all(replicas.iter().map(clean_store)).await;
-        let failures = (replicas.iter().zip(results))
-            .filter_map(|(replica, result)| Some(replica.describe_failure(result.err()?)));
+        let results = join_all(clients.iter().map(clean_store)).await;
+        let failures = (clients.iter().zip(results))
+            .filter_map(|(client, result)| Some(client.describe_failure(result.err()?)));
         match Vec::from_iter(failures) {
-            failures if failures.len() == replicas.len() => Err(BlobError::Unavailable(failures)),
+            failures if failures.len() == clients.len() => Err(BlobError::Unavailable(failures)),
             _ => Ok(()),
         }
     }
 
-    /// Orders all stores for a read: the holders first, and a degraded holder after the other.
+    /// Orders all stores for a read: the holders first.
     fn list_sources(
         &self,
         location: &CheckpointLocation,
         reader_index: usize,
-    ) -> Result<Vec<Arc<Replica>>, BlobError> {
+    ) -> Result<Vec<Arc<StoreClient>>, BlobError> {
         validate_directory(&location.name.directory)?;
-        let mut sources = order_replicas(&self.0.get_members(), &location.name, location.holders);
-        let holder_count = sources.partition_point(|replica| location.holders.contains(replica));
+        let stores = self.0.get_list()?;
+        let mut sources = order_clients(&stores, &location.name, location.holders);
+        let holder_count = sources.partition_point(|client| location.holders.contains(client));
         let (holders, others) = sources.split_at_mut(holder_count);
         holders.rotate_left(reader_index % holder_count.max(1));
-        for replicas in [holders, others] {
-            replicas.sort_by_cached_key(|replica| replica.is_degraded());
+        for clients in [holders, others] {
+            self.0.sort_for_reading(clients);
         }
         Ok(sources)
     }
 }
 
 impl Holders {
-    fn contains(&self, replica: &Replica) -> bool {
-        self.0.contains(&Some(replica.id.0))
+    /// Selects the first of `clients` that meet `requirement`. A hedged write can have left a third copy.
+    fn select(requirement: Requirement, mut clients: Vec<&StoreClient>) -> Self {
+        let mut zones = Vec::new();
+        Self(std::array::from_fn(|_| {
+            let index = requirement.find_next(&zones, clients.iter().map(|client| &client.zone))?;
+            let client = clients.remove(index);
+            zones.push(&client.zone);
+            Some(client.id.0)
+        }))
+    }
+
+    fn contains(&self, client: &StoreClient) -> bool {
+        self.0.contains(&Some(client.id.0))
     }
 }
 
-/// Orders the stores by rendezvous hashing of `name`, after its `holders`. The share of a store that
-/// fails is thus spread over all others.
-fn order_replicas(members: &Members, name: &BlobName, holders: Holders) -> Vec<Arc<Replica>> {
-    let mut replicas = members.replicas.clone();
-    replicas.sort_by_cached_key(|replica| {
-        let score = blake3::keyed_hash(&name.digest, &replica.id.0.to_le_bytes());
-        (!holders.contains(replica), *score.as_bytes())
+/// Orders the stores by their rank for `name`, after its `holders`.
+fn order_clients(stores: &StoreList, name: &BlobName, holders: Holders) -> Vec<Arc<StoreClient>> {
+    let mut clients = stores.clients.clone();
+    clients.sort_by_cached_key(|client| {
+        (
+            !holders.contains(client),
+            compute_rank(&name.digest, client.id),
+        )
     });
-    replicas
+    clients
 }
 
-/// Like [`order_replicas`], for the stores that take new copies.
-fn list_targets(members: &Members, name: &BlobName, holders: Holders) -> Vec<Arc<Replica>> {
-    let mut targets = order_replicas(members, name, holders);
-    targets.retain(|replica| !members.is_draining(replica));
+/// Like [`order_clients`], for the stores that take new copies.
+fn list_targets(stores: &StoreList, name: &BlobName, holders: Holders) -> Vec<Arc<StoreClient>> {
+    let mut targets = order_clients(stores, name, holders);
+    targets.retain(|client| !stores.is_draining(client));
     targets
 }

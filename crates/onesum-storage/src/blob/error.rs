@@ -6,6 +6,7 @@ use std::time::Duration;
 use onesum_transport::format_error_chain;
 
 use super::{BlobName, MAX_BLOB_SIZE};
+use crate::{LabelMismatch, MapError, StoreAddress, StoreId};
 
 /// A failed blob store call.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,6 +14,15 @@ pub enum BlobError {
     /// The configuration is unusable.
     #[error("cannot open the blob store: {0}")]
     Configuration(String),
+    /// The cluster map breaks a rule.
+    #[error(transparent)]
+    InvalidMap(#[from] MapError),
+    /// The [`StoreSet`](super::StoreSet) has not been given a map.
+    #[error("the stores are unknown, because no cluster map has been read from the ledger")]
+    NoMap,
+    /// Every store answered that it has no map with this digest.
+    #[error("no store has the cluster map with digest {}", hex::encode(.0))]
+    MapNotFound([u8; 32]),
     /// The directory or name breaks the rules of [`BlobName`].
     #[error(
         "invalid blob path {0:?}: expected at most 8 segments of 1 to 63 letters, digits, '-', \
@@ -42,6 +52,12 @@ pub enum BackendError {
     /// The content does not have the digest in its name.
     #[error("the content does not match its digest")]
     Corrupt,
+    /// The volume is not the one that the call names. This says nothing about any blob.
+    #[error(transparent)]
+    WrongLabel(#[from] LabelMismatch),
+    /// The volume to format has this entry.
+    #[error("the volume is not empty (it has {0:?}); only an empty volume can be formatted")]
+    NotEmpty(String),
     /// The call did not finish in time.
     #[error("no response within {0:?}")]
     Timeout(Duration),
@@ -50,10 +66,12 @@ pub enum BackendError {
     Failed(String),
 }
 
-/// A [`BackendError`] with the backend that returned it.
+/// A [`BackendError`] with the store that returned it. Its text names the remedy for a wrong label.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackendFailure {
-    /// The backend's path or URL.
+    /// The store's id.
+    pub id: StoreId,
+    /// The store's address.
     pub name: String,
     /// The cause.
     pub error: BackendError,
@@ -76,11 +94,48 @@ impl From<std::io::Error> for BackendError {
     }
 }
 
-impl fmt::Display for BackendFailure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.name, self.error)
+impl From<rustix::io::Errno> for BackendError {
+    fn from(error: rustix::io::Errno) -> Self {
+        std::io::Error::from(error).into()
     }
 }
+
+impl BackendFailure {
+    /// Attributes `error` to the store `id` at `address`.
+    pub fn new(id: StoreId, address: &StoreAddress, error: BackendError) -> Self {
+        let name = address.to_string();
+        Self { id, name, error }
+    }
+}
+
+impl fmt::Display for BackendFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, name, error } = self;
+        write!(formatter, "{id} at {name}: {error}")?;
+        let BackendError::WrongLabel(mismatch) = error else {
+            return Ok(());
+        };
+        let command = format!("onesum set-store {id} --address");
+        write!(formatter, ". Mount the store's own disk there")?;
+        match mismatch {
+            LabelMismatch::Unlabelled | LabelMismatch::Corrupt => {}
+            LabelMismatch::OtherCluster(_) => write!(
+                formatter,
+                ", or, if this is that disk after a recovery, run `{command} {name}`"
+            )?,
+            LabelMismatch::OtherVolume(_) => write!(
+                formatter,
+                ", or, if that disk has moved to ADDRESS, run `{command} ADDRESS`"
+            )?,
+        }
+        write!(
+            formatter,
+            ". If that disk is lost, mount an empty one and run `{command} {name} --format`"
+        )
+    }
+}
+
+impl std::error::Error for BackendFailure {}
 
 fn join_failures(failures: &[BackendFailure]) -> String {
     let messages: Vec<_> = failures.iter().map(ToString::to_string).collect();

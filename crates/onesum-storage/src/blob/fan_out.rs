@@ -1,4 +1,4 @@
-//! Runs one call on several replicas until enough of them succeed.
+//! Runs one call on several stores until enough of them succeed.
 //!
 //! Each call is its own task, so that their encryption and hashing run in parallel. Dropping a
 //! [`FanOut`] cancels the calls that are still running.
@@ -14,26 +14,30 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::hedge::MIN_HEDGE_DELAY;
-use super::replica::Replica;
-use super::{BackendError, BlobError, BlobName, StoreId};
+use super::store_client::StoreClient;
+use super::{BackendError, BackendFailure, BlobError, BlobName};
+use crate::placement::Requirement;
+use crate::{StoreId, Zone};
 
-/// How long [`FanOut::wait_for_remaining`] waits for a replica that is not known to be slow.
+/// How long [`FanOut::wait_for_remaining`] waits for a store that is not known to be slow.
 const REMAINING_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct FanOut<T, F> {
-    pub successes: Vec<(Arc<Replica>, T)>,
-    pub failures: Vec<(Arc<Replica>, BackendError)>,
+    pub successes: Vec<(Arc<StoreClient>, T)>,
+    pub failures: Vec<(Arc<StoreClient>, BackendError)>,
     /// The duration of the call that succeeded first.
     pub first_success_duration: Option<Duration>,
-    /// After this time without a result, the call starts on one more replica.
+    /// The stores that count as successes without a call.
+    counted: Vec<Arc<StoreClient>>,
+    /// After this time without a result, the call starts on one more store.
     hedge_delay: Duration,
-    unstarted: VecDeque<Arc<Replica>>,
+    unstarted: VecDeque<Arc<StoreClient>>,
     running: Vec<RunningCall<T>>,
     create_call: F,
 }
 
 struct RunningCall<T> {
-    replica: Arc<Replica>,
+    client: Arc<StoreClient>,
     start_time: Instant,
     task: AbortOnDropHandle<Result<T, BackendError>>,
 }
@@ -41,81 +45,83 @@ struct RunningCall<T> {
 impl<T, F, Call> FanOut<T, F>
 where
     T: Send + 'static,
-    F: Fn(Arc<Replica>) -> Call,
+    F: Fn(Arc<StoreClient>) -> Call,
     Call: Future<Output = Result<T, BackendError>> + Send + 'static,
 {
-    /// Starts the call on the first `initial_count` of `replicas`. The others are spares.
-    pub fn start(
-        replicas: Vec<Arc<Replica>>,
-        initial_count: usize,
-        hedge_delay: Duration,
-        create_call: F,
-    ) -> Self {
-        let mut fan_out = Self {
+    /// Starts no call yet. A wait starts the call on the first of `clients` that its requirement
+    /// needs, and the others are spares.
+    pub fn new(clients: Vec<Arc<StoreClient>>, hedge_delay: Duration, create_call: F) -> Self {
+        Self {
             successes: Vec::new(),
             failures: Vec::new(),
             first_success_duration: None,
+            counted: Vec::new(),
             hedge_delay,
-            unstarted: replicas.into(),
+            unstarted: clients.into(),
             running: Vec::new(),
             create_call,
-        };
-        (0..initial_count).for_each(|_| fan_out.start_next_call());
+        }
+    }
+
+    /// Starts the call on all of `clients`.
+    pub fn start_all(clients: Vec<Arc<StoreClient>>, create_call: F) -> Self {
+        let mut fan_out = Self::new(clients, MIN_HEDGE_DELAY, create_call);
+        fan_out.start_remaining();
         fan_out
     }
 
-    /// Starts the call on all of `replicas`.
-    pub fn start_all(replicas: Vec<Arc<Replica>>, create_call: F) -> Self {
-        let replica_count = replicas.len();
-        Self::start(replicas, replica_count, MIN_HEDGE_DELAY, create_call)
+    /// Makes `holders` count towards each requirement, without a call.
+    pub fn count_holders(&mut self, holders: Vec<Arc<StoreClient>>) {
+        (self.unstarted).retain(|client| holders.iter().all(|holder| holder.id != client.id));
+        self.counted = holders;
     }
 
-    /// Waits for `required_count` successes, and starts a spare for each failed or slow call.
+    /// Waits for `required_count` successes in any zones.
     pub async fn wait_for_successes(&mut self, required_count: usize) -> Result<(), BlobError> {
-        while self.successes.len() < required_count {
-            let possible_count = self.successes.len() + self.running.len();
-            if possible_count + self.unstarted.len() < required_count {
-                let failures = self.failures.iter();
-                let failures =
-                    failures.map(|(replica, error)| replica.describe_failure(error.clone()));
-                return Err(BlobError::Unavailable(failures.collect()));
+        (self.wait_until_met(Requirement::from_count(required_count))).await
+    }
+
+    /// Waits until the successes meet `requirement`. For each failed or slow call, it starts a spare
+    /// that can take that call's part.
+    pub async fn wait_until_met(&mut self, requirement: Requirement) -> Result<(), BlobError> {
+        while !self.is_met(requirement) {
+            let mut possible_zones = self.list_expected_zones();
+            possible_zones.extend(self.unstarted.iter().map(|client| &client.zone));
+            if !requirement.is_met(&possible_zones) {
+                return Err(BlobError::Unavailable(self.list_failures()));
             }
-            if possible_count < required_count {
-                self.start_next_call();
-            } else if self.unstarted.is_empty() {
+            if !self.advance_with_spare(requirement).await {
                 self.join_next_call().await;
-            } else if timeout(self.hedge_delay, self.join_next_call())
-                .await
-                .is_err()
-            {
-                self.start_next_call();
             }
         }
         for call in &self.running {
             if call.start_time.elapsed() >= self.hedge_delay {
-                call.replica.mark_slow();
+                call.client.mark_slow();
             }
         }
         Ok(())
     }
 
-    /// Like [`Self::wait_for_successes`], but it tries every replica even if too few can succeed,
+    /// Like [`Self::wait_until_met`], but it tries every useful store even if too few can succeed,
     /// and does not wait for a slow one.
-    pub async fn wait_for_prompt_successes(&mut self, required_count: usize) {
-        while self.successes.len() < required_count && !self.unstarted.is_empty() {
-            if self.successes.len() + self.running.len() < required_count
-                || (timeout(self.hedge_delay, self.join_next_call()).await).is_err()
-            {
-                self.start_next_call();
-            }
-        }
-        if self.successes.len() < required_count {
+    pub async fn wait_for_prompt_successes(&mut self, requirement: Requirement) {
+        while self.advance_with_spare(requirement).await {}
+        if !self.is_met(requirement) {
             self.wait_for_remaining().await;
         }
     }
 
+    pub fn is_met(&self, requirement: Requirement) -> bool {
+        requirement.is_met(&self.list_success_zones())
+    }
+
+    pub fn list_failures(&self) -> Vec<BackendFailure> {
+        let failures = self.failures.iter();
+        (failures.map(|(client, error)| client.describe_failure(error.clone()))).collect()
+    }
+
     /// Returns the first success of a read of `name`. Fails with [`BlobError::NotFound`] only if
-    /// every replica answered that it has no intact copy.
+    /// every store answered that it has no intact copy.
     pub async fn wait_for_copy(&mut self, name: &BlobName) -> Result<T, BlobError> {
         match self.wait_for_successes(1).await {
             Ok(()) => Ok(self.successes.swap_remove(0).1),
@@ -128,25 +134,23 @@ where
 
     /// Starts the call on every spare.
     pub fn start_remaining(&mut self) {
-        (0..self.unstarted.len()).for_each(|_| self.start_next_call());
+        (0..self.unstarted.len()).for_each(|_| self.start_call(0));
     }
 
-    /// Lists the replicas on which the call has started.
+    /// Lists the stores on which the call has started.
     pub fn list_started_ids(&self) -> Vec<StoreId> {
-        (self.successes.iter().map(|(replica, _)| replica.id))
-            .chain(self.failures.iter().map(|(replica, _)| replica.id))
-            .chain(self.running.iter().map(|call| call.replica.id))
+        (self.successes.iter().map(|(client, _)| client.id))
+            .chain(self.failures.iter().map(|(client, _)| client.id))
+            .chain(self.running.iter().map(|call| call.client.id))
             .collect()
     }
 
-    /// Waits briefly for the running calls, unless only slow replicas remain.
+    /// Waits briefly for the running calls, unless only slow stores remain.
     pub async fn wait_for_remaining(&mut self) {
         let deadline = Instant::now() + REMAINING_TIMEOUT;
-        while self.running.iter().any(|call| !call.replica.is_slow()) {
+        while self.running.iter().any(|call| !call.client.is_slow()) {
             if timeout_at(deadline, self.join_next_call()).await.is_err() {
-                self.running
-                    .iter()
-                    .for_each(|call| call.replica.mark_slow());
+                self.running.iter().for_each(|call| call.client.mark_slow());
             }
         }
     }
@@ -159,12 +163,12 @@ where
     }
 
     /// Lets each running call, which retains `content_size` bytes, finish in the background if its
-    /// replica has the budget, and cancels it otherwise.
+    /// store has the budget, and cancels it otherwise.
     pub fn detach_remaining(self, content_size: usize) {
         for call in self.running {
-            if let Some(permit) = call.replica.reserve_background(content_size) {
+            if let Some(permit) = call.client.reserve_background(content_size) {
                 tokio::spawn(async move {
-                    // The replica has logged any failure, and repair restores the copy.
+                    // The store has logged any failure, and repair restores the copy.
                     let _ = call.task.await;
                     drop(permit);
                 });
@@ -172,12 +176,45 @@ where
         }
     }
 
-    fn start_next_call(&mut self) {
-        if let Some(replica) = self.unstarted.pop_front() {
-            let task = AbortOnDropHandle::new(tokio::spawn((self.create_call)(replica.clone())));
+    /// Starts a spare that `requirement` needs even if every running call succeeds. Otherwise it
+    /// waits for a result, and starts a spare after the hedge delay. Returns `false`, at once, if no
+    /// spare can help.
+    async fn advance_with_spare(&mut self, requirement: Requirement) -> bool {
+        let find_spare = |zones: Vec<&Zone>| {
+            requirement.find_next(&zones, self.unstarted.iter().map(|client| &client.zone))
+        };
+        if let Some(index) = find_spare(self.list_expected_zones()) {
+            self.start_call(index);
+            return true;
+        }
+        let Some(index) = find_spare(self.list_success_zones()) else {
+            return false;
+        };
+        // A call is running, since otherwise both searches are the same.
+        if (timeout(self.hedge_delay, self.join_next_call()).await).is_err() {
+            self.start_call(index);
+        }
+        true
+    }
+
+    fn list_success_zones(&self) -> Vec<&Zone> {
+        let clients = self.successes.iter().map(|(client, _)| client);
+        (clients.chain(&self.counted).map(|client| &client.zone)).collect()
+    }
+
+    /// Returns what [`Self::list_success_zones`] will if every running call succeeds.
+    fn list_expected_zones(&self) -> Vec<&Zone> {
+        let mut zones = self.list_success_zones();
+        zones.extend(self.running.iter().map(|call| &call.client.zone));
+        zones
+    }
+
+    fn start_call(&mut self, unstarted_index: usize) {
+        if let Some(client) = self.unstarted.remove(unstarted_index) {
+            let task = AbortOnDropHandle::new(tokio::spawn((self.create_call)(client.clone())));
             let start_time = Instant::now();
             self.running.push(RunningCall {
-                replica,
+                client,
                 start_time,
                 task,
             });
@@ -189,17 +226,15 @@ where
         let (result, index, _) =
             select_all(self.running.iter_mut().map(|call| &mut call.task)).await;
         let RunningCall {
-            replica,
-            start_time,
-            ..
+            client, start_time, ..
         } = self.running.swap_remove(index);
         match unwrap_joined(result).await {
             Ok(output) => {
                 self.first_success_duration
                     .get_or_insert(start_time.elapsed());
-                self.successes.push((replica, output));
+                self.successes.push((client, output));
             }
-            Err(error) => self.failures.push((replica, error)),
+            Err(error) => self.failures.push((client, error)),
         }
     }
 }
@@ -207,19 +242,17 @@ where
 /// Reads `name` from the first of `sources` that has an intact copy, and rewrites each corrupt copy
 /// before it.
 pub(super) async fn read_intact_copy(
-    sources: Vec<Arc<Replica>>,
+    sources: Vec<Arc<StoreClient>>,
     name: &BlobName,
     hedge_delay: Duration,
 ) -> Result<Bytes, BlobError> {
-    let mut reads = FanOut::start(sources, 1, hedge_delay, |replica| replica.get(name.clone()));
+    let mut reads = FanOut::new(sources, hedge_delay, |client| client.get(name.clone()));
     let content = reads.wait_for_copy(name).await?;
     // A missing copy is left to repair: a put or delete of it may be in progress.
     let failures = reads.failures.drain(..);
     let corrupt = failures.filter(|(_, error)| *error == BackendError::Corrupt);
-    let corrupt = corrupt.map(|(replica, _)| replica).collect();
-    FanOut::start_all(corrupt, |replica| {
-        replica.put(name.clone(), content.clone())
-    })
-    .detach_remaining(content.len());
+    let corrupt = corrupt.map(|(client, _)| client).collect();
+    FanOut::start_all(corrupt, |client| client.put(name.clone(), content.clone()))
+        .detach_remaining(content.len());
     Ok(content)
 }

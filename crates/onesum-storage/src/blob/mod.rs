@@ -5,27 +5,30 @@ mod buffer;
 mod checkpoints;
 mod error;
 mod fan_out;
-mod handle;
+mod health;
 mod hedge;
+mod map_blobs;
 mod name;
 mod repair;
-mod replica;
 mod server;
 mod silence;
 mod store;
+mod store_client;
+mod store_list;
 mod store_set;
+mod wire;
 
-pub use backend::{Backend, BackendConfig, S3Config};
+pub use backend::{Backend, BucketConfig, VolumeOpener};
 pub use buffer::BlobBuffer;
 pub use checkpoints::{CheckpointLocation, CheckpointStore, CopyCheck, Holders, WrittenCheckpoint};
 pub use error::{BackendError, BackendFailure, BlobError};
-pub use handle::StoreHandle;
+pub use health::BackendHealth;
+pub use map_blobs::read_maps;
 pub use name::BlobName;
 pub use repair::RepairReport;
-pub use replica::{DiskMarker, StoreAccess};
 pub use server::{StoreConfig, StoreServer, run_store};
 pub use store::{BlobStore, Listing};
-pub use store_set::{BackendHealth, StoreChanges, StoreId, StoreSet};
+pub use store_set::{StoreOptions, StoreSet, WrapBackend};
 
 /// The maximum size of a blob, in bytes.
 pub const MAX_BLOB_SIZE: usize = 1 << 30;

@@ -14,9 +14,10 @@ const MAX_SEGMENT_COUNT: usize = 8;
 const MAX_SEGMENT_LENGTH: usize = 63;
 /// Content up to this many bytes is hashed in less time than a switch of threads takes.
 const MAX_INLINE_HASH_SIZE: usize = 64 << 10;
-/// Holds the one blob that health checks rewrite.
-const HEALTH_DIRECTORY: &str = "health-check";
-const HEALTH_CONTENT: &[u8] = b"onesum blob store, layout version 1\n";
+/// Holds the blobs that health checks rewrite.
+pub(super) const HEALTH_DIRECTORY: &str = "health-check";
+/// Holds each body of the cluster map, in a directory that is named after its version.
+pub(super) const MAP_DIRECTORY: &str = "cluster-map";
 
 /// The location of a blob, displayed and stored as `directory/hex(digest)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -97,17 +98,10 @@ pub(super) async fn compute_digest(content: &Bytes) -> [u8; 32] {
     run_blocking(move || blake3::hash(&content).into()).await
 }
 
-/// Returns the name and content of the blob that health checks rewrite. Listings omit it.
-pub(super) fn get_health_blob() -> (BlobName, Bytes) {
-    let name = BlobName {
-        directory: HEALTH_DIRECTORY.to_owned(),
-        digest: blake3::hash(HEALTH_CONTENT).into(),
-    };
-    (name, Bytes::from_static(HEALTH_CONTENT))
-}
-
-pub(super) fn is_health_blob(name: &BlobName) -> bool {
-    name.directory == HEALTH_DIRECTORY && *name == get_health_blob().0
+/// Returns whether `name` belongs to one store instead of the archive, whose listings omit it.
+pub(super) fn is_internal_blob(name: &BlobName) -> bool {
+    let top_directory = name.directory.split('/').next();
+    matches!(top_directory, Some(HEALTH_DIRECTORY | MAP_DIRECTORY))
 }
 
 #[cfg(test)]

@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::fan_out::FanOut;
-use super::name::{is_health_blob, parse_list_directory};
-use super::replica::Replica;
+use super::name::{is_internal_blob, parse_list_directory};
+use super::store_client::StoreClient;
 use super::{BackendError, BlobError, BlobName, BlobStore};
+use crate::StoreId;
 
 /// A copy counts as missing only if two listings this far apart lack it. Puts and deletes of other
 /// processes finish in between.
@@ -29,13 +30,17 @@ pub struct RepairReport {
     pub unrecoverable: Vec<BlobName>,
     /// The backends that could not be listed, and were skipped. A draining one does not count.
     pub unreachable_backends: Vec<String>,
+    /// The draining store, if a listing of it failed or found a wrong label. A blob that only this
+    /// store has is then in no listing, so its removal must check that the archive lacks nothing.
+    pub unreachable_draining_store: Option<StoreId>,
 }
 
-/// For each blob, the listed replicas that lack it.
-type MissingCopies = BTreeMap<BlobName, Vec<Arc<Replica>>>;
+/// For each blob, the listed stores that lack it.
+type MissingCopies = BTreeMap<BlobName, Vec<Arc<StoreClient>>>;
 
 impl RepairReport {
-    /// Returns whether every backend now has every blob, so that one can be replaced safely.
+    /// Returns whether every backend that is not draining now has every listed blob. See also
+    /// [`Self::unreachable_draining_store`].
     pub fn is_complete(&self) -> bool {
         self.failed_count == 0
             && self.unrecoverable.is_empty()
@@ -67,6 +72,7 @@ impl BlobStore {
             return Ok(report);
         }
         tokio::time::sleep(CONFIRMATION_DELAY).await;
+        let had_unlisted_source = report.unreachable_draining_store.is_some();
         let first_unreachable = std::mem::take(&mut report.unreachable_backends);
         for (name, targets) in self
             .find_missing_copies(directory, &is_needed, &mut report)
@@ -78,12 +84,12 @@ impl BlobStore {
             }
             if !candidates.contains_key(&name) {
                 // Only a store that both listings reached shows that the blob's put is in flight.
-                let is_unconfirmed =
-                    (targets.iter()).any(|one| first_unreachable.contains(&one.name));
+                let is_unconfirmed = had_unlisted_source
+                    || (targets.iter()).any(|one| first_unreachable.contains(&one.name));
                 report.failed_count += usize::from(is_unconfirmed);
                 continue;
             }
-            if targets.iter().any(|replica| replica.is_writing(&name)) {
+            if targets.iter().any(|client| client.is_writing(&name)) {
                 report.failed_count += 1;
                 continue;
             }
@@ -110,17 +116,13 @@ impl BlobStore {
     ) -> Result<RepairReport, BlobError> {
         let mut report = RepairReport::default();
         let listings = self
-            .list_replicas(parse_list_directory(directory)?, &mut report)
+            .list_stores(parse_list_directory(directory)?, &mut report)
             .await?;
-        let archive_length = listings.len() + report.unreachable_backends.len();
-        let replicas: Vec<_> = listings
-            .iter()
-            .map(|(replica, _)| replica.clone())
-            .collect();
+        let archive_length = self.stores().get_list()?.archive.len();
+        let clients: Vec<_> = listings.iter().map(|(client, _)| client.clone()).collect();
         let names: BTreeSet<_> = listings.into_iter().flat_map(|(_, names)| names).collect();
         for name in names.into_iter().filter(is_needed) {
-            let mut reads =
-                FanOut::start_all(replicas.clone(), |replica| replica.get(name.clone()));
+            let mut reads = FanOut::start_all(clients.clone(), |client| client.get(name.clone()));
             reads.wait_for_all().await;
             let (targets, errors): (Vec<_>, Vec<_>) = reads.failures.drain(..).unzip();
             if let Some((_, content)) = reads.successes.pop() {
@@ -141,53 +143,55 @@ impl BlobStore {
         is_needed: impl Fn(&BlobName) -> bool,
         report: &mut RepairReport,
     ) -> Result<MissingCopies, BlobError> {
-        let listings = self.list_replicas(directory, report).await?;
+        let listings = self.list_stores(directory, report).await?;
         let all_names: BTreeSet<_> = listings
             .iter()
             .flat_map(|(_, names)| names)
             .filter(|name| is_needed(name))
             .collect();
         let mut missing_copies = MissingCopies::new();
-        let members = self.stores().get_members();
-        for (replica, names) in listings
+        let stores = self.stores().get_list()?;
+        for (client, names) in listings
             .iter()
-            .filter(|(replica, _)| !members.is_draining(replica))
+            .filter(|(client, _)| !stores.is_draining(client))
         {
             for &name in all_names.iter().filter(|name| !names.contains(name)) {
                 missing_copies
                     .entry(name.clone())
                     .or_default()
-                    .push(replica.clone());
+                    .push(client.clone());
             }
         }
         Ok(missing_copies)
     }
 
-    /// Lists each reachable replica, at least a majority, and records the others in `report`.
-    async fn list_replicas(
+    /// Lists each reachable store, at least a majority, and records the others in `report`.
+    async fn list_stores(
         &self,
         directory: &str,
         report: &mut RepairReport,
-    ) -> Result<Vec<(Arc<Replica>, BTreeSet<BlobName>)>, BlobError> {
-        let members = self.stores().get_members();
-        let mut listings = FanOut::start_all(members.archive().to_vec(), |replica| {
-            replica.list(directory.to_owned())
+    ) -> Result<Vec<(Arc<StoreClient>, BTreeSet<BlobName>)>, BlobError> {
+        let stores = self.stores().get_list()?;
+        let mut listings = FanOut::start_all(stores.archive.clone(), |client| {
+            client.list(directory.to_owned())
         });
         listings
-            .wait_for_successes(members.get_majority_count())
+            .wait_for_successes(stores.get_majority_count())
             .await?;
         listings.wait_for_all().await;
-        let unreachable = listings.failures.iter();
-        report.unreachable_backends = unreachable
-            .filter(|(replica, _)| !members.is_draining(replica))
-            .map(|(replica, _)| replica.name.clone())
-            .collect();
-        let collect_names = |(replica, names): (_, Vec<_>)| {
+        for (client, _) in &listings.failures {
+            if stores.is_draining(client) {
+                report.unreachable_draining_store = Some(client.id);
+            } else {
+                report.unreachable_backends.push(client.name.clone());
+            }
+        }
+        let collect_names = |(client, names): (_, Vec<_>)| {
             (
-                replica,
+                client,
                 names
                     .into_iter()
-                    .filter(|name| !is_health_blob(name))
+                    .filter(|name| !is_internal_blob(name))
                     .collect(),
             )
         };
@@ -198,12 +202,10 @@ impl BlobStore {
 async fn write_copies(
     name: &BlobName,
     content: Bytes,
-    targets: Vec<Arc<Replica>>,
+    targets: Vec<Arc<StoreClient>>,
     report: &mut RepairReport,
 ) {
-    let mut writes = FanOut::start_all(targets, |replica| {
-        replica.put(name.clone(), content.clone())
-    });
+    let mut writes = FanOut::start_all(targets, |client| client.put(name.clone(), content.clone()));
     writes.wait_for_all().await;
     report.copied_count += writes.successes.len();
     report.failed_count += usize::from(!writes.failures.is_empty());

@@ -1,16 +1,17 @@
 //! `onesum store`: an authenticated HTTP front on a directory backend.
 //!
-//! Invariant: a PUT is acknowledged only once content with the digest in its name is durable.
+//! Invariant: a PUT is acknowledged only once content with the digest in its name is durable. Each
+//! request names a label, and the server keeps no state, so it notices a swapped disk at once.
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::header::CONTENT_LENGTH;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -19,15 +20,14 @@ use serde::{Deserialize, Serialize};
 use tokio_util::io::StreamReader;
 use tokio_util::sync::CancellationToken;
 
-use super::backend::DirectoryBackend;
-use super::name::{get_health_blob, parse_list_directory};
+use super::backend::{DirectoryBackend, DirectoryVolume};
+use super::name::parse_list_directory;
+use super::wire::{
+    BLOBS_PATH, ERROR_HEADER, LABEL_PATH, LIST_PATH, RANGES_PATH, VOLUME_HEADER, format_error,
+    format_label, parse_condition, parse_label,
+};
 use super::{Backend, BackendError, BlobError, BlobName, MAX_BLOB_SIZE};
-
-pub(super) const BLOBS_PATH: &str = "/v1/blobs";
-pub(super) const RANGES_PATH: &str = "/v1/ranges";
-pub(super) const LIST_PATH: &str = "/v1/list";
-/// Marks a 404 response as the answer that the blob does not exist.
-pub(super) const MISSING_HEADER: &str = "onesum-blob-missing";
+use crate::{ParseError, Volume};
 
 /// The configuration of a store server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,14 +35,14 @@ pub(super) const MISSING_HEADER: &str = "onesum-blob-missing";
 pub struct StoreConfig {
     /// The listening socket. Any address but loopback requires mutual TLS.
     pub server: ServerConfig,
-    /// The directory that holds the blobs. It is created if absent.
+    /// The directory that holds the blobs. It serves none until a command has labelled it.
     pub directory: PathBuf,
 }
 
 /// A bound store server.
 pub struct StoreServer {
     server: Server,
-    backend: Arc<DirectoryBackend>,
+    directory: PathBuf,
 }
 
 /// Serves `config.directory` until `shutdown` is cancelled and the requests in flight have finished.
@@ -66,7 +66,7 @@ impl StoreServer {
         let server = Server::bind(&config.server).await;
         Ok(Self {
             server: server.map_err(|error| BlobError::Configuration(format_error_chain(&error)))?,
-            backend: Arc::new(DirectoryBackend::new(&config.directory)),
+            directory: config.directory.clone(),
         })
     }
 
@@ -78,7 +78,7 @@ impl StoreServer {
     /// Serves until `shutdown` is cancelled and the requests in flight have finished. Dropping the
     /// future instead closes every connection.
     pub async fn serve(self, shutdown: CancellationToken) -> Result<(), BlobError> {
-        tracing::info!(address = %self.get_local_address(), directory = self.backend.get_name(), "serving blobs");
+        tracing::info!(address = %self.get_local_address(), directory = %self.directory.display(), "serving blobs");
         let router = Router::new()
             .route(
                 &format!("{BLOBS_PATH}/{{*name}}"),
@@ -86,8 +86,9 @@ impl StoreServer {
             )
             .route(&format!("{RANGES_PATH}/{{*name}}"), get(get_range))
             .route(LIST_PATH, get(list_blobs))
+            .route(LABEL_PATH, get(get_label).put(put_label))
             .route("/healthz", get(check_health))
-            .with_state(self.backend);
+            .with_state(DirectoryVolume::new(&self.directory));
         // With more threads, each part of a body wakes an idle one, which adds about 30% to the
         // CPU time of a put. Hashing and file I/O still run on threads of their own.
         let serving = self
@@ -99,7 +100,20 @@ impl StoreServer {
     }
 }
 
-type BackendState = State<Arc<DirectoryBackend>>;
+/// The blobs, if the volume has the label that the request names.
+struct NamedBackend(DirectoryBackend);
+
+impl FromRequestParts<DirectoryVolume> for NamedBackend {
+    type Rejection = Rejection;
+
+    async fn from_request_parts(
+        request: &mut Parts,
+        volume: &DirectoryVolume,
+    ) -> Result<Self, Rejection> {
+        let label = parse_label(get_volume_header(&request.headers)?)?;
+        Ok(Self(volume.open_directory_backend(label)))
+    }
+}
 
 /// An error response.
 enum Rejection {
@@ -113,7 +127,7 @@ struct ListQuery {
 }
 
 async fn put_blob(
-    State(backend): BackendState,
+    NamedBackend(backend): NamedBackend,
     Path(name): Path<String>,
     Extension(connection): Extension<ConnectionHandle>,
     body: Body,
@@ -136,14 +150,14 @@ async fn put_blob(
 }
 
 async fn get_blob(
-    State(backend): BackendState,
+    NamedBackend(backend): NamedBackend,
     Path(name): Path<String>,
 ) -> Result<Response, Rejection> {
     send_content(&backend, &name, None).await
 }
 
 async fn get_range(
-    State(backend): BackendState,
+    NamedBackend(backend): NamedBackend,
     Path(name): Path<String>,
     Query(range): Query<Range<usize>>,
 ) -> Result<Response, Rejection> {
@@ -160,7 +174,7 @@ async fn send_content(
 }
 
 async fn delete_blob(
-    State(backend): BackendState,
+    NamedBackend(backend): NamedBackend,
     Path(name): Path<String>,
 ) -> Result<StatusCode, Rejection> {
     backend.delete(&name.parse()?).await?;
@@ -168,7 +182,7 @@ async fn delete_blob(
 }
 
 async fn list_blobs(
-    State(backend): BackendState,
+    NamedBackend(backend): NamedBackend,
     Query(query): Query<ListQuery>,
 ) -> Result<String, Rejection> {
     let names = backend
@@ -177,11 +191,41 @@ async fn list_blobs(
     Ok(names.iter().map(|name| format!("{name}\n")).collect())
 }
 
-/// Makes a small durable write, so that a full or read-only disk is unhealthy.
-async fn check_health(State(backend): BackendState) -> Result<&'static str, Rejection> {
-    let (name, content) = get_health_blob();
-    backend.put(&name, content).await?;
+async fn get_label(State(volume): State<DirectoryVolume>) -> Result<String, Rejection> {
+    Ok(format_label(volume.read_label().await?) + "\n")
+}
+
+async fn put_label(
+    State(volume): State<DirectoryVolume>,
+    headers: HeaderMap,
+    body: String,
+) -> Result<StatusCode, Rejection> {
+    let condition = parse_condition(get_volume_header(&headers)?)?;
+    let label = body.trim_end().parse()?;
+    volume.write_label(label, condition).await?;
+    tracing::info!(%label, "labelled the volume");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// A full or read-only disk is unhealthy. An unlabelled one is healthy, so that a command can reach
+/// the server to format it.
+async fn check_health(State(volume): State<DirectoryVolume>) -> Result<&'static str, Rejection> {
+    volume.check_disk().await?;
     Ok("ok\n")
+}
+
+fn get_volume_header(headers: &HeaderMap) -> Result<&str, Rejection> {
+    let value = headers.get(VOLUME_HEADER);
+    (value.and_then(|value| value.to_str().ok())).ok_or_else(|| {
+        let message = format!("the header {VOLUME_HEADER} is required");
+        Rejection::Request(StatusCode::BAD_REQUEST, message)
+    })
+}
+
+impl From<ParseError> for Rejection {
+    fn from(error: ParseError) -> Self {
+        Self::Request(StatusCode::BAD_REQUEST, error.to_string())
+    }
 }
 
 impl From<BlobError> for Rejection {
@@ -202,21 +246,20 @@ impl From<BackendError> for Rejection {
 
 impl IntoResponse for Rejection {
     fn into_response(self) -> Response {
-        match self {
-            Self::Request(status, message) => (status, message).into_response(),
-            Self::Backend(error @ BackendError::Missing) => (
-                StatusCode::NOT_FOUND,
-                [(MISSING_HEADER, "1")],
-                error.to_string(),
-            )
-                .into_response(),
-            Self::Backend(error @ BackendError::Corrupt) => {
-                (StatusCode::UNPROCESSABLE_ENTITY, error.to_string()).into_response()
-            }
-            Self::Backend(error) => {
+        let error = match self {
+            Self::Request(status, message) => return (status, message).into_response(),
+            Self::Backend(error) => error,
+        };
+        let status = match error {
+            BackendError::Missing => StatusCode::NOT_FOUND,
+            BackendError::Corrupt => StatusCode::UNPROCESSABLE_ENTITY,
+            BackendError::WrongLabel(_) | BackendError::NotEmpty(_) => StatusCode::CONFLICT,
+            BackendError::Timeout(_) | BackendError::Failed(_) => {
                 tracing::warn!(%error, "request failed");
-                (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response()
+                StatusCode::SERVICE_UNAVAILABLE
             }
-        }
+        };
+        let header = format_error(&error).map(|kind| [(ERROR_HEADER, kind)]);
+        (status, header, error.to_string()).into_response()
     }
 }

@@ -1,25 +1,27 @@
 //! The archive: blobs on a majority of the archive's stores.
 //!
-//! Invariant: a put returns only once its blob is durable on a majority, and a get returns only
-//! content that matches its digest.
+//! Invariant: a put returns only once its blob is durable on a majority, in two zones if the archive
+//! spans two. A get returns only content that matches its digest.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use onesum_transport::ClientTls;
 
+use super::backend::DirectoryVolume;
 use super::fan_out::{FanOut, read_intact_copy};
 use super::hedge::MAX_HEDGE_DELAY;
-use super::name::{is_health_blob, name_content, parse_list_directory, validate_directory};
-use super::{Backend, BackendConfig, BlobError, BlobName, StoreChanges, StoreSet};
+use super::name::{is_internal_blob, name_content, parse_list_directory, validate_directory};
+use super::{Backend, BlobError, BlobName, StoreSet};
+use crate::{ClusterMap, Volume};
 
 /// A blob of this many bytes goes to a majority first. The other copies would share the writer's link,
 /// and delay that majority by more than a slow store is likely to.
 const MIN_STAGGERED_SIZE: usize = 32 << 20;
 
-type ChangeReader = dyn Fn() -> BoxFuture<'static, Result<StoreChanges, String>> + Send + Sync;
+type MapReader = dyn Fn() -> BoxFuture<'static, Result<ClusterMap, String>> + Send + Sync;
 
 /// Immutable blobs on a majority of the archive's stores. Clones share their connections.
 ///
@@ -29,7 +31,7 @@ type ChangeReader = dyn Fn() -> BoxFuture<'static, Result<StoreChanges, String>>
 pub struct BlobStore {
     stores: StoreSet,
     reader_index: usize,
-    read_changes: Option<Arc<ChangeReader>>,
+    read_map: Option<Arc<MapReader>>,
 }
 
 /// The result of [`BlobStore::read_listing`].
@@ -48,24 +50,24 @@ impl BlobStore {
         Self {
             stores,
             reader_index: 0,
-            read_changes: None,
+            read_map: None,
         }
     }
 
-    /// Opens an archive of all `backends`. See [`StoreSet::open`].
-    pub fn open(backends: &[BackendConfig], tls: Option<&ClientTls>) -> Result<Self, BlobError> {
-        StoreSet::open(backends, None, tls).map(Self::new)
+    /// Opens an unlabelled directory, such as a backup, as an archive. The first put creates it.
+    pub fn open_directory(path: &Path) -> Self {
+        let backend = DirectoryVolume::new(path).open_backend(None);
+        Self::from_backends(vec![backend]).expect("an archive may have one store")
     }
 
-    /// Builds an archive of one backend, or of at least three distinct ones. No store can be added.
+    /// Builds an archive of all `backends`. See [`StoreSet::from_backends`].
     pub fn from_backends(backends: Vec<Arc<dyn Backend>>) -> Result<Self, BlobError> {
         let archive_count = backends.len();
-        let reject =
-            |_, url: &str| Err(BlobError::Configuration(format!("cannot add store {url}")));
-        StoreSet::from_backends(backends, archive_count, reject).map(Self::new)
+        StoreSet::from_backends(backends, archive_count).map(Self::new)
     }
 
-    /// Selects the store at which reads start. Every node reads a new result at once, so each should
+    /// Selects the store at which reads start, among those of the local zone if it has any.
+    /// Every node reads a new result at once, so each should
     /// have a random `reader_index`.
     pub fn with_reader_index(self, reader_index: usize) -> Self {
         Self {
@@ -74,17 +76,14 @@ impl BlobStore {
         }
     }
 
-    /// Makes each put end with `read_changes`, a linearizable read of the record that a removal writes
-    /// before it lists the blobs. The put fails unless it began with those removals.
-    pub fn with_change_reader(
+    /// Makes each put end with `read_map`, a linearizable read of the map, which a command changes
+    /// before it lists the blobs. The put fails unless that map keeps the stores with which it began.
+    pub fn with_map_reader(
         self,
-        read_changes: impl Fn() -> BoxFuture<'static, Result<StoreChanges, String>>
-        + Send
-        + Sync
-        + 'static,
+        read_map: impl Fn() -> BoxFuture<'static, Result<ClusterMap, String>> + Send + Sync + 'static,
     ) -> Self {
         Self {
-            read_changes: Some(Arc::new(read_changes)),
+            read_map: Some(Arc::new(read_map)),
             ..self
         }
     }
@@ -94,27 +93,27 @@ impl BlobStore {
         &self.stores
     }
 
-    /// Writes `content` to every store of the archive, and returns once it is durable on a majority.
+    /// Writes `content` to every store of the archive, and returns once it is durable on a majority,
+    /// in two zones.
     pub async fn put(&self, directory: &str, content: Bytes) -> Result<BlobName, BlobError> {
         let name = name_content(directory, &content).await?;
-        let members = self.stores.get_members();
-        let (mut targets, majority_count) =
-            (members.archive().to_vec(), members.get_majority_count());
-        let initial_count = match content.len() {
-            ..MIN_STAGGERED_SIZE => targets.len(),
-            _ => majority_count,
-        };
-        targets.sort_by_cached_key(|replica| replica.is_degraded());
-        let mut writes = FanOut::start(targets, initial_count, MAX_HEDGE_DELAY, |replica| {
-            replica.put(name.clone(), content.clone())
+        let stores = self.stores.get_list()?;
+        let mut targets = stores.archive.clone();
+        targets.sort_by_cached_key(|client| client.is_degraded());
+        let mut writes = FanOut::new(targets, MAX_HEDGE_DELAY, |client| {
+            client.put(name.clone(), content.clone())
         });
-        writes.wait_for_successes(majority_count).await?;
+        if content.len() < MIN_STAGGERED_SIZE {
+            writes.start_remaining();
+        }
+        writes.wait_until_met(stores.archive_requirement).await?;
         writes.start_remaining();
         writes.detach_remaining(content.len());
-        if let Some(read_changes) = &self.read_changes {
-            let changes = read_changes().await.map_err(BlobError::StoresChanged)?;
-            if !changes.has_same_removals(&members.changes) {
-                return Err(BlobError::StoresChanged("`onesum remove-store` ran".into()));
+        if let (Some(read_map), Some(initial_map)) = (&self.read_map, &stores.map) {
+            let map = read_map().await.map_err(BlobError::StoresChanged)?;
+            if !map.keeps_stores_of(initial_map) {
+                let reason = format!("the cluster map now has version {}", map.version);
+                return Err(BlobError::StoresChanged(reason));
             }
         }
         Ok(name)
@@ -126,10 +125,10 @@ impl BlobStore {
     /// Fails with [`BlobError::NotFound`] only if every backend answered that it has no intact copy.
     pub async fn get(&self, name: &BlobName) -> Result<Bytes, BlobError> {
         validate_directory(&name.directory)?;
-        let mut sources = self.stores.get_members().archive().to_vec();
+        let mut sources = self.stores.get_list()?.archive.clone();
         let first_index = self.reader_index % sources.len();
         sources.rotate_left(first_index);
-        sources.sort_by_cached_key(|replica| replica.is_degraded());
+        self.stores.sort_for_reading(&mut sources);
         read_intact_copy(sources, name, self.stores.hedge_delay().get_delay()).await
     }
 
@@ -144,17 +143,17 @@ impl BlobStore {
     /// Like [`Self::list`], for a caller that concludes something from the absence of a name.
     pub async fn read_listing(&self, directory: &str) -> Result<Listing, BlobError> {
         let directory = parse_list_directory(directory)?;
-        let members = self.stores.get_members();
-        let mut listings = FanOut::start_all(members.archive().to_vec(), |replica| {
-            replica.list(directory.to_owned())
+        let stores = self.stores.get_list()?;
+        let mut listings = FanOut::start_all(stores.archive.clone(), |client| {
+            client.list(directory.to_owned())
         });
         listings
-            .wait_for_successes(members.get_majority_count())
+            .wait_for_successes(stores.get_majority_count())
             .await?;
         listings.wait_for_remaining().await;
-        let is_complete = listings.successes.len() == members.archive().len();
+        let is_complete = listings.successes.len() == stores.archive.len();
         let names = listings.successes.into_iter().flat_map(|(_, names)| names);
-        let names: BTreeSet<_> = names.filter(|name| !is_health_blob(name)).collect();
+        let names: BTreeSet<_> = names.filter(|name| !is_internal_blob(name)).collect();
         Ok(Listing {
             names: names.into_iter().collect(),
             is_complete,
@@ -167,12 +166,11 @@ impl BlobStore {
     /// [`list`](Self::list) returns later so that the caller can delete it again.
     pub async fn delete(&self, name: &BlobName) -> Result<(), BlobError> {
         validate_directory(&name.directory)?;
-        let members = self.stores.get_members();
-        let mut deletes = FanOut::start_all(members.archive().to_vec(), |replica| {
-            replica.delete(name.clone())
-        });
+        let stores = self.stores.get_list()?;
+        let mut deletes =
+            FanOut::start_all(stores.archive.clone(), |client| client.delete(name.clone()));
         let result = deletes
-            .wait_for_successes(members.get_majority_count())
+            .wait_for_successes(stores.get_majority_count())
             .await;
         deletes.wait_for_remaining().await;
         deletes.detach_remaining(0);

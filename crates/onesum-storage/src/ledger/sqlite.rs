@@ -339,10 +339,6 @@ impl Ledger for SqliteLedger {
         Ok(LedgerId::Sqlite(self.connect().await?.identity))
     }
 
-    fn get_path(&self) -> Option<&Path> {
-        Some(&self.path)
-    }
-
     async fn maintain(&self) -> Result<(), LedgerError> {
         let current = self.read_snapshot(&[]).await?.position.version;
         let path = self.path.clone();

@@ -49,6 +49,10 @@ pub enum CallKind {
     ListBlobs,
     /// [`Backend::delete`](crate::Backend::delete).
     DeleteBlob,
+    /// [`Volume::read_label`](crate::Volume::read_label).
+    ReadLabel,
+    /// [`Volume::write_label`](crate::Volume::write_label).
+    WriteLabel,
 }
 
 /// One call to a wrapped ledger or backend.

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 
 use super::{Call, CallKind, FaultInjector};
 use crate::{
-    Backend, BackendError, BlobName, Commit, CommitStatus, CommitStream, Ledger, LedgerError,
-    LedgerId, Position, Record, Snapshot, Transaction,
+    Backend, BackendError, BlobName, Commit, CommitStatus, CommitStream, LabelCondition, Ledger,
+    LedgerError, LedgerId, Position, Record, Snapshot, Transaction, Volume, VolumeLabel,
 };
 
 impl FaultInjector {
@@ -27,6 +27,14 @@ impl FaultInjector {
     pub fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
         Arc::new(Faulty {
             inner: backend,
+            faults: self.clone(),
+        })
+    }
+
+    /// Returns `volume`, and each backend that it opens, under the rules of this injector.
+    pub fn wrap_volume(&self, volume: Arc<dyn Volume>) -> Arc<dyn Volume> {
+        Arc::new(Faulty {
+            inner: volume,
             faults: self.clone(),
         })
     }
@@ -130,6 +138,32 @@ impl Ledger for Faulty<dyn Ledger> {
         self.faults
             .run_call(call, LedgerError::Unavailable, effect)
             .await
+    }
+}
+
+#[async_trait]
+impl Volume for Faulty<dyn Volume> {
+    async fn read_label(&self) -> Result<Option<VolumeLabel>, BackendError> {
+        let (call, inner) = (describe_call(CallKind::ReadLabel, ""), self.inner.clone());
+        let effect = async move { inner.read_label().await };
+        (self.faults.run_call(call, BackendError::Failed, effect)).await
+    }
+
+    async fn write_label(
+        &self,
+        label: VolumeLabel,
+        condition: LabelCondition,
+    ) -> Result<(), BackendError> {
+        let (call, inner) = (
+            describe_call(CallKind::WriteLabel, label),
+            self.inner.clone(),
+        );
+        let effect = async move { inner.write_label(label, condition).await };
+        (self.faults.run_call(call, BackendError::Failed, effect)).await
+    }
+
+    fn open_backend(&self, expected: Option<VolumeLabel>) -> Arc<dyn Backend> {
+        self.faults.wrap_backend(self.inner.open_backend(expected))
     }
 }
 

@@ -1,4 +1,4 @@
-//! A ledger and a blob backend in memory. Clones share their contents.
+//! A ledger in memory. Clones share its contents.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
@@ -6,16 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::ledger::Operation;
 use crate::ledger::history::CompactionMargin;
 use crate::{
-    Backend, BackendError, BlobName, Change, Commit, CommitId, CommitStatus, CommitStream, Ledger,
-    LedgerError, LedgerId, Position, Record, Snapshot, Transaction, Version,
+    Change, Commit, CommitId, CommitStatus, CommitStream, Ledger, LedgerError, LedgerId, Position,
+    Record, Snapshot, Transaction, Version,
 };
 
 /// Gives unique commit ids, and leaves a simulation's random numbers as they are.
@@ -34,13 +32,6 @@ struct LedgerState {
     records: BTreeMap<String, Record>,
     /// The commits since the last compaction, by version. It is never empty.
     history: BTreeMap<Version, Commit>,
-}
-
-/// A blob [`Backend`] in memory.
-#[derive(Clone)]
-pub struct MemoryBackend {
-    name: String,
-    blobs: Arc<Mutex<BTreeMap<BlobName, Bytes>>>,
 }
 
 impl MemoryLedger {
@@ -206,72 +197,6 @@ impl Ledger for MemoryLedger {
                 state.history = state.history.split_off(&version);
             }
         });
-        Ok(())
-    }
-}
-
-impl MemoryBackend {
-    /// Returns an empty backend. The backends of one store need distinct names.
-    pub fn new(name: impl Into<String>) -> Self {
-        let (name, blobs) = (name.into(), Arc::default());
-        Self { name, blobs }
-    }
-
-    /// Returns an independent copy of the current contents, like a backup.
-    pub fn create_snapshot(&self) -> Self {
-        let snapshot = Self::new(&self.name);
-        snapshot.restore_snapshot(self);
-        snapshot
-    }
-
-    /// Replaces the contents with those of `snapshot`.
-    pub fn restore_snapshot(&self, snapshot: &Self) {
-        let blobs = snapshot.blobs.lock().clone();
-        *self.blobs.lock() = blobs;
-    }
-
-    /// Deletes every blob, like a replaced disk.
-    pub fn clear(&self) {
-        self.blobs.lock().clear();
-    }
-}
-
-#[async_trait]
-impl Backend for MemoryBackend {
-    fn get_name(&self) -> String {
-        self.name.clone()
-    }
-
-    async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
-        // Like a real backend, this does not retain the caller's buffer.
-        self.blobs
-            .lock()
-            .insert(name.clone(), Bytes::copy_from_slice(&content));
-        Ok(())
-    }
-
-    async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
-        self.blobs
-            .lock()
-            .get(name)
-            .cloned()
-            .ok_or(BackendError::Missing)
-    }
-
-    async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
-        let is_listed =
-            |name: &&BlobName| std::path::Path::new(&name.directory).starts_with(directory);
-        Ok(self
-            .blobs
-            .lock()
-            .keys()
-            .filter(is_listed)
-            .cloned()
-            .collect())
-    }
-
-    async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
-        self.blobs.lock().remove(name);
         Ok(())
     }
 }

@@ -20,7 +20,9 @@
 mod faults;
 mod faulty;
 mod memory;
+mod volumes;
 
 pub use faults::{Call, CallKind, Fault, FaultHandle, FaultInjector};
 pub use faulty::list_written_keys;
-pub use memory::{MemoryBackend, MemoryLedger};
+pub use memory::MemoryLedger;
+pub use volumes::{MemoryBackend, MemoryVolumes, build_map};

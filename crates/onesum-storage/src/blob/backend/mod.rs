@@ -1,41 +1,28 @@
-//! The backends that hold one copy of each blob, and their configuration.
+//! The volumes and backends that hold one copy of each blob.
 
 mod directory;
 mod download;
+mod opener;
 mod remote;
 mod s3;
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_transport::ClientTls;
-use serde::{Deserialize, Serialize};
-use url::Url;
 
-use super::{BackendError, BlobError, BlobName};
+use super::{BackendError, BlobName};
 
-pub(super) use directory::DirectoryBackend;
-pub use s3::S3Config;
+pub(super) use directory::{DirectoryBackend, DirectoryVolume};
+pub use opener::VolumeOpener;
+pub use s3::BucketConfig;
 
-/// Storage for one copy of each blob. [`BlobStore`](super::BlobStore) validates names, checks
-/// digests and applies timeouts.
+/// The blobs of a [`Volume`](crate::Volume) with one label. [`BlobStore`](super::BlobStore)
+/// validates names, checks digests and applies timeouts.
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// Returns the path or URL that identifies this backend in messages.
     fn get_name(&self) -> String;
-
-    /// Returns the backend's directory, if that is on this host.
-    fn get_path(&self) -> Option<&Path> {
-        None
-    }
-
-    /// Returns whether this is a bucket, which is reachable from outside the deployment's network.
-    fn is_bucket(&self) -> bool {
-        false
-    }
 
     /// Atomically creates or replaces the copy of `name`. It is durable on return.
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError>;
@@ -55,33 +42,4 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Deletes the copy of `name`, if any.
     async fn delete(&self, name: &BlobName) -> Result<(), BackendError>;
-}
-
-/// Selects one backend.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
-pub enum BackendConfig {
-    /// A local directory, which several processes may share.
-    Directory {
-        /// The directory. It is created if absent.
-        path: PathBuf,
-    },
-    /// An `onesum store` server.
-    Store {
-        /// The server's base URL.
-        url: Url,
-    },
-    /// An S3 bucket.
-    S3(S3Config),
-}
-
-impl BackendConfig {
-    /// Opens the backend without contacting it. `tls` applies to an `https` store server.
-    pub fn open(&self, tls: Option<&ClientTls>) -> Result<Arc<dyn Backend>, BlobError> {
-        Ok(match self {
-            Self::Directory { path } => Arc::new(DirectoryBackend::new(path)),
-            Self::Store { url } => Arc::new(remote::RemoteBackend::new(url, tls)?),
-            Self::S3(config) => Arc::new(s3::S3Backend::new(config)?),
-        })
-    }
 }

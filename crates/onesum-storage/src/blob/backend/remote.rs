@@ -1,72 +1,116 @@
 //! The client of an `onesum store` server.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use http::Method;
 use onesum_transport::{ClientTls, build_client, format_error_chain};
 use reqwest::{Client, RequestBuilder, Response};
-use url::Url;
 
 use super::Backend;
 use super::download::{read_body, wait_for_progress};
-use crate::blob::server::{BLOBS_PATH, LIST_PATH, MISSING_HEADER, RANGES_PATH};
+use crate::blob::wire::{
+    BLOBS_PATH, LABEL_PATH, LIST_PATH, RANGES_PATH, VOLUME_HEADER, format_condition, format_label,
+    parse_error, parse_label,
+};
 use crate::blob::{BackendError, BlobError, BlobName};
+use crate::{LabelCondition, Volume, VolumeLabel};
 
 /// The characters of an error response that a message quotes.
 const MAX_QUOTED_LENGTH: usize = 200;
 
-pub(super) struct RemoteBackend {
+#[derive(Clone)]
+pub(super) struct RemoteVolume {
     client: Client,
     /// Without a trailing `/`.
     base_url: String,
 }
 
-impl RemoteBackend {
-    pub fn new(url: &Url, tls: Option<&ClientTls>) -> Result<Self, BlobError> {
+struct RemoteBackend {
+    volume: RemoteVolume,
+    /// The value of [`VOLUME_HEADER`].
+    label: String,
+}
+
+impl RemoteVolume {
+    pub fn new(url: &str, tls: Option<&ClientTls>) -> Result<Self, BlobError> {
         let reject = |reason: &str| BlobError::Configuration(format!("store {url}: {reason}"));
-        match url.scheme() {
-            "https" if tls.is_none() => return Err(reject("https needs a client certificate")),
-            "http" | "https" => {}
-            _ => return Err(reject("the URL must begin with http:// or https://")),
+        if url.starts_with("https:") && tls.is_none() {
+            return Err(reject("https needs a client certificate"));
         }
         Ok(Self {
             client: build_client(tls).map_err(|error| reject(&format_error_chain(&error)))?,
-            base_url: url.as_str().trim_end_matches('/').to_owned(),
+            base_url: url.trim_end_matches('/').to_owned(),
         })
     }
 
-    fn get_blob_url(&self, name: &BlobName) -> String {
-        format!("{}{BLOBS_PATH}/{name}", self.base_url)
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        (self.client).request(method, format!("{}{path}", self.base_url))
+    }
+}
+
+#[async_trait]
+impl Volume for RemoteVolume {
+    async fn read_label(&self) -> Result<Option<VolumeLabel>, BackendError> {
+        let body = download_body(self.build_request(Method::GET, LABEL_PATH)).await?;
+        let text = str::from_utf8(&body).map_err(BackendError::from_cause)?;
+        parse_label(text.trim_end()).map_err(BackendError::from_cause)
+    }
+
+    async fn write_label(
+        &self,
+        label: VolumeLabel,
+        condition: LabelCondition,
+    ) -> Result<(), BackendError> {
+        let request = self.build_request(Method::PUT, LABEL_PATH);
+        let request = request.header(VOLUME_HEADER, format_condition(condition));
+        (send_request(request.body(label.to_string())).await).map(drop)
+    }
+
+    fn open_backend(&self, expected: Option<VolumeLabel>) -> Arc<dyn Backend> {
+        let (volume, label) = (self.clone(), format_label(expected));
+        Arc::new(RemoteBackend { volume, label })
+    }
+}
+
+impl RemoteBackend {
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        (self.volume.build_request(method, path)).header(VOLUME_HEADER, &self.label)
+    }
+
+    fn build_blob_request(&self, method: Method, name: &BlobName) -> RequestBuilder {
+        self.build_request(method, &format!("{BLOBS_PATH}/{name}"))
     }
 }
 
 #[async_trait]
 impl Backend for RemoteBackend {
     fn get_name(&self) -> String {
-        self.base_url.clone()
+        self.volume.base_url.clone()
     }
 
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
-        let request = self.client.put(self.get_blob_url(name));
+        let request = self.build_blob_request(Method::PUT, name);
         // hyper omits the header for an empty body.
         let request = request.header(http::header::CONTENT_LENGTH, content.len());
         send_request(request.body(content)).await.map(drop)
     }
 
     async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
-        download_body(self.client.get(self.get_blob_url(name))).await
+        download_body(self.build_blob_request(Method::GET, name)).await
     }
 
     async fn get_range(&self, name: &BlobName, range: Range<usize>) -> Result<Bytes, BackendError> {
-        let (base_url, Range { start, end }) = (&self.base_url, range);
-        let url = format!("{base_url}{RANGES_PATH}/{name}?start={start}&end={end}");
-        download_body(self.client.get(url)).await
+        let Range { start, end } = range;
+        let path = format!("{RANGES_PATH}/{name}?start={start}&end={end}");
+        download_body(self.build_request(Method::GET, &path)).await
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
-        let url = format!("{}{LIST_PATH}?directory={directory}", self.base_url);
-        let body = download_body(self.client.get(url)).await?;
+        let path = format!("{LIST_PATH}?directory={directory}");
+        let body = download_body(self.build_request(Method::GET, &path)).await?;
         let listing = str::from_utf8(&body).map_err(BackendError::from_cause)?;
         listing
             .lines()
@@ -75,7 +119,7 @@ impl Backend for RemoteBackend {
     }
 
     async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
-        send_request(self.client.delete(self.get_blob_url(name)))
+        send_request(self.build_blob_request(Method::DELETE, name))
             .await
             .map(drop)
     }
@@ -96,9 +140,8 @@ async fn send_request(request: RequestBuilder) -> Result<Response, BackendError>
     if status.is_success() {
         return Ok(response);
     }
-    // A bare 404 may come from a wrong URL, and says nothing about the blob.
-    if response.headers().contains_key(MISSING_HEADER) {
-        return Err(BackendError::Missing);
+    if let Some(error) = parse_error(response.headers()) {
+        return Err(error);
     }
     let body = response.chunk().await.ok().flatten().unwrap_or_default();
     let reason: String = String::from_utf8_lossy(&body)

@@ -1,70 +1,60 @@
-//! The blocking file operations of the directory backend.
+//! The blocking blob operations of the directory backend.
+//!
+//! Invariant: a call touches a directory only after it has read the expected label through the same
+//! descriptor. It returns only after it has found that label, and that directory, at the path again.
 //!
 //! A blob is written to a locked staging file beside its final path, synchronized, and renamed. Then
-//! every directory on its path is synchronized. A staging file without a lock is the leftover of a
-//! crash. No file descriptor outlives a call, so the root may be wiped or replaced at any time.
+//! every directory on its path is synchronized.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::sync::Arc;
 
-use onesum_fs::{create_durable_directory, sync_directory};
-use parking_lot::Mutex;
-use tempfile::NamedTempFile;
+use onesum_fs::{create_durable_directory, ignore_not_found};
 
+use super::label::read_label;
+use super::root::Root;
+use crate::VolumeLabel;
 use crate::blob::buffer::BLOCK_SIZE;
 use crate::blob::name::validate_directory;
 use crate::blob::{BackendError, BlobName, MAX_BLOB_SIZE};
+use crate::volume::check_label;
 
-/// No blob or directory name begins with a dot.
-const STAGING_PREFIX: &str = ".staging-";
-/// Creation restarts if another call removes a directory on the path while it is still empty.
-const MAX_CREATE_ATTEMPTS: usize = 64;
-
+#[derive(Clone)]
 pub struct BlobFiles {
-    pub root: PathBuf,
-    /// The inode and creation time of the root when its own path was last synchronized.
-    durable_root: Mutex<Option<(u64, Option<SystemTime>)>>,
+    pub path: Arc<Path>,
+    pub label: Option<VolumeLabel>,
 }
 
 impl BlobFiles {
-    pub fn new(root: &Path) -> Self {
-        // One spelling per directory lets the blob store detect a backend that is configured twice.
-        let root = std::path::absolute(root).unwrap_or_else(|_| root.to_owned());
-        Self {
-            root: root.components().collect(),
-            durable_root: Mutex::default(),
-        }
-    }
-
     /// Durably stores what `write_content` writes as `name`, or leaves nothing if that fails.
     pub fn write_blob(
         &self,
         name: &BlobName,
         write_content: impl FnOnce(&File) -> Result<(), BackendError>,
     ) -> Result<(), BackendError> {
-        let write_file = || {
-            let file = self.create_staging_file(&name.directory)?;
-            write_content(file.as_file())?;
-            file.as_file().sync_all()?;
-            file.persist(self.get_path(name)).map_err(io::Error::from)?;
-            // Also the directories that existed: their creator may not have synchronized them yet.
-            for directory in Path::new(&name.directory).ancestors() {
-                sync_directory(&self.root.join(directory))?;
-            }
-            Ok(self.sync_root()?)
+        // A labelled directory exists since it was formatted. An unlabelled one is a command's own.
+        if self.label.is_none() && Root::open(&self.path)?.is_none() {
+            create_durable_directory(&self.path)?;
+        }
+        let directory = Path::new(&name.directory);
+        let write_file = |root: &Root| {
+            let staging = root.create_staging_file(directory)?;
+            write_content(&staging.file)?;
+            Ok(staging.persist(&get_path(name))?)
         };
-        write_file().inspect_err(|_| self.remove_empty_directories(name.directory.as_ref()))
+        let result = self.run_checked(|root| {
+            write_file(root).inspect_err(|_| root.remove_empty_directories(directory))
+        });
+        result?.ok_or_else(|| self.describe_replacement())
     }
 
     /// Returns the file of `name` and its size.
     pub fn open_blob(&self, name: &BlobName) -> Result<(File, usize), BackendError> {
-        let file =
-            ignore_not_found(File::open(self.get_path(name)))?.ok_or(BackendError::Missing)?;
-        let size = check_blob_size(&file.metadata()?)?;
+        let file = self.find_blob(|root| root.open_file(&get_path(name)))?;
+        let size = check_blob_size(file.metadata()?.len())?;
         Ok((file, size))
     }
 
@@ -86,119 +76,86 @@ impl BlobFiles {
 
     /// Returns the size of `name` without opening its file.
     pub fn read_blob_size(&self, name: &BlobName) -> Result<usize, BackendError> {
-        let metadata = ignore_not_found(fs::metadata(self.get_path(name)))?;
-        check_blob_size(&metadata.ok_or(BackendError::Missing)?)
+        let status = self.find_blob(|root| root.read_status(&get_path(name)))?;
+        check_blob_size(status.st_size)
     }
 
     /// Also removes what crashes left in the listed directories, since it visits them anyway.
-    pub fn list_blobs(&self, directory: &str) -> io::Result<Vec<BlobName>> {
-        let mut names = Vec::new();
-        let mut directories = vec![PathBuf::from(directory)];
-        while let Some(directory) = directories.pop() {
-            let Some(entries) = ignore_not_found(fs::read_dir(self.root.join(&directory)))? else {
-                continue;
-            };
-            let mut is_empty = true;
-            for entry in entries {
-                let Some(entry) = ignore_not_found(entry)? else {
-                    break;
-                };
-                let path = directory.join(entry.file_name());
-                let path_text = path.to_string_lossy();
-                if let Ok(name) = path_text.parse() {
-                    names.push(name);
-                } else if validate_directory(&path_text).is_ok() {
-                    if ignore_not_found(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
-                        directories.push(path);
-                    }
-                } else if remove_leftover(&entry) {
-                    continue;
-                }
-                is_empty = false;
-            }
-            if is_empty {
-                self.remove_empty_directories(&directory);
-            }
-        }
-        Ok(names)
+    pub fn list_blobs(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
+        let names = self.run_checked(|root| Ok(list_tree(root, directory.into())?))?;
+        Ok(names.unwrap_or_default())
     }
 
     /// The deletion is not synchronized: a blob that a power loss restores is listed and deleted again.
-    pub fn delete_blob(&self, name: &BlobName) -> io::Result<()> {
-        ignore_not_found(fs::remove_file(self.get_path(name)))?;
-        self.remove_empty_directories(name.directory.as_ref());
-        Ok(())
+    pub fn delete_blob(&self, name: &BlobName) -> Result<(), BackendError> {
+        let result = self.run_checked(|root| {
+            ignore_not_found(root.remove_file(&get_path(name)))?;
+            root.remove_empty_directories(name.directory.as_ref());
+            Ok(())
+        });
+        result.map(drop)
     }
 
-    fn create_staging_file(&self, directory: &str) -> io::Result<NamedTempFile> {
-        let directory = self.root.join(directory);
-        let create_file = || {
-            fs::create_dir_all(&directory)?;
-            let file = NamedTempFile::with_prefix_in(STAGING_PREFIX, &directory)?;
-            file.as_file().lock()?;
-            // A listing may have removed the file before it was locked.
-            fs::metadata(file.path()).map(|_| file)
+    fn find_blob<T>(&self, open: impl FnOnce(&Root) -> io::Result<T>) -> Result<T, BackendError> {
+        let found = self.run_checked(|root| Ok(ignore_not_found(open(root))?))?;
+        found.flatten().ok_or(BackendError::Missing)
+    }
+
+    /// Runs `operation` between two checks of the label. Returns `None` if no label is expected and
+    /// the directory is absent.
+    fn run_checked<T>(
+        &self,
+        operation: impl FnOnce(&Root) -> Result<T, BackendError>,
+    ) -> Result<Option<T>, BackendError> {
+        let Some(root) = self.open_root()? else {
+            return Ok(None);
         };
-        for _ in 1..MAX_CREATE_ATTEMPTS {
-            match create_file() {
-                // `create_dir_all` reports a directory that appears and vanishes as `AlreadyExists`.
-                Err(error)
-                    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
-                result => return result,
+        let result = operation(&root);
+        // A copy that replaced the directory has the label, but may lack the operation's effect.
+        match self.open_root()? {
+            Some(current) if current.is_same_directory(&root)? => result.map(Some),
+            _ => Err(self.describe_replacement()),
+        }
+    }
+
+    fn open_root(&self) -> Result<Option<Root>, BackendError> {
+        let root = Root::open(&self.path)?;
+        check_label(read_label(root.as_ref())?, self.label)?;
+        Ok(root)
+    }
+
+    fn describe_replacement(&self) -> BackendError {
+        let path = self.path.display();
+        BackendError::Failed(format!("the directory {path} was replaced during the call"))
+    }
+}
+
+fn list_tree(root: &Root, directory: PathBuf) -> io::Result<Vec<BlobName>> {
+    let (mut names, mut directories) = (Vec::new(), vec![directory]);
+    while let Some(directory) = directories.pop() {
+        let paths = root.list_entries(&directory)?;
+        if paths.is_empty() {
+            root.remove_empty_directories(&directory);
+        }
+        for path in paths {
+            let path_text = path.to_string_lossy();
+            if let Ok(name) = path_text.parse() {
+                names.push(name);
+            } else if validate_directory(&path_text).is_ok()
+                && ignore_not_found(root.is_directory(&path))? == Some(true)
+            {
+                directories.push(path);
             }
         }
-        create_file()
     }
-
-    /// Makes the root's own path durable, unless that was done for the same directory.
-    fn sync_root(&self) -> io::Result<()> {
-        let metadata = fs::metadata(&self.root)?;
-        let identity = Some((metadata.ino(), metadata.created().ok()));
-        if *self.durable_root.lock() != identity {
-            create_durable_directory(&self.root)?;
-            *self.durable_root.lock() = identity;
-        }
-        Ok(())
-    }
-
-    /// Removes `directory` and its ancestors below the root, up to the first that is not empty.
-    fn remove_empty_directories(&self, directory: &Path) {
-        for directory in directory
-            .ancestors()
-            .take_while(|path| !path.as_os_str().is_empty())
-        {
-            if ignore_not_found(fs::remove_dir(self.root.join(directory))).is_err() {
-                break;
-            }
-        }
-    }
-
-    fn get_path(&self, name: &BlobName) -> PathBuf {
-        self.root.join(name.to_string())
-    }
+    Ok(names)
 }
 
-/// Returns the size in `metadata`. A file above [`MAX_BLOB_SIZE`] is corrupt.
-fn check_blob_size(metadata: &fs::Metadata) -> Result<usize, BackendError> {
-    match usize::try_from(metadata.len()) {
-        Ok(size) if size <= MAX_BLOB_SIZE => Ok(size),
-        _ => Err(BackendError::Corrupt),
-    }
+fn get_path(name: &BlobName) -> PathBuf {
+    name.to_string().into()
 }
 
-/// Removes `entry` if it is a staging file without a writer, and returns whether it did.
-fn remove_leftover(entry: &fs::DirEntry) -> bool {
-    entry
-        .file_name()
-        .to_string_lossy()
-        .starts_with(STAGING_PREFIX)
-        && File::open(entry.path())
-            .is_ok_and(|file| file.try_lock().is_ok() && fs::remove_file(entry.path()).is_ok())
-}
-
-fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
+/// A file above [`MAX_BLOB_SIZE`] is corrupt.
+fn check_blob_size(size: impl TryInto<usize>) -> Result<usize, BackendError> {
+    (size.try_into().ok().filter(|&size| size <= MAX_BLOB_SIZE)).ok_or(BackendError::Corrupt)
 }

@@ -2,6 +2,8 @@
 
 mod direct_io;
 mod files;
+mod label;
+mod root;
 mod streaming;
 
 use std::ops::Range;
@@ -15,9 +17,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::direct_io::{read_content, write_content};
 use self::files::BlobFiles;
+use self::root::Root;
 use super::Backend;
 use crate::blob::buffer::BLOCK_SIZE;
 use crate::blob::{BackendError, BlobName};
+use crate::{LabelCondition, Volume, VolumeLabel};
 
 /// Bounds the threads, and the content, that a hung disk can retain.
 const MAX_CONCURRENT_CALLS: usize = 8;
@@ -28,21 +32,42 @@ const MAX_SMALL_STREAMS: usize = 128;
 /// The largest blob that counts as small, in bytes.
 const MAX_SMALL_BLOB_SIZE: usize = 64 << 10;
 
-pub(in crate::blob) struct DirectoryBackend {
-    files: Arc<BlobFiles>,
+/// Clones, and the backends that they open, share the limits on concurrent calls.
+#[derive(Clone)]
+pub(in crate::blob) struct DirectoryVolume {
+    path: Arc<Path>,
     call_permits: Arc<Semaphore>,
     large_stream_permits: Arc<Semaphore>,
     small_stream_permits: Arc<Semaphore>,
 }
 
-impl DirectoryBackend {
-    pub fn new(root: &Path) -> Self {
+pub(in crate::blob) struct DirectoryBackend {
+    volume: DirectoryVolume,
+    files: BlobFiles,
+}
+
+impl DirectoryVolume {
+    pub fn new(path: &Path) -> Self {
+        // The process may change its working directory.
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
         Self {
-            files: Arc::new(BlobFiles::new(root)),
+            path: path.into(),
             call_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)),
             large_stream_permits: Arc::new(Semaphore::new(MAX_LARGE_STREAMS)),
             small_stream_permits: Arc::new(Semaphore::new(MAX_SMALL_STREAMS)),
         }
+    }
+
+    /// Like [`Volume::open_backend`], with the streaming calls.
+    pub fn open_directory_backend(&self, label: Option<VolumeLabel>) -> DirectoryBackend {
+        let (volume, path) = (self.clone(), self.path.clone());
+        let files = BlobFiles { path, label };
+        DirectoryBackend { volume, files }
+    }
+
+    /// Fails if the directory has a label, and its disk is full or read-only.
+    pub async fn check_disk(&self) -> Result<(), BackendError> {
+        self.run_call(label::check_disk).await
     }
 
     async fn acquire_stream_permit(&self, size: usize) -> OwnedSemaphorePermit {
@@ -56,27 +81,52 @@ impl DirectoryBackend {
 
     async fn run_call<T: Send + 'static>(
         &self,
-        call: impl FnOnce(&BlobFiles) -> Result<T, BackendError> + Send + 'static,
+        call: impl FnOnce(&Path) -> Result<T, BackendError> + Send + 'static,
     ) -> Result<T, BackendError> {
         let permit = self.call_permits.clone().acquire_owned().await;
-        let files = self.files.clone();
+        let path = self.path.clone();
         run_blocking(move || {
             // The thread holds the permit, because cancelling the caller does not stop the thread.
             let _permit = permit;
-            call(&files)
+            call(&path)
         })
         .await
     }
 }
 
 #[async_trait]
-impl Backend for DirectoryBackend {
-    fn get_name(&self) -> String {
-        self.files.root.display().to_string()
+impl Volume for DirectoryVolume {
+    async fn read_label(&self) -> Result<Option<VolumeLabel>, BackendError> {
+        (self.run_call(|path| label::read_label(Root::open(path)?.as_ref()))).await
     }
 
-    fn get_path(&self) -> Option<&Path> {
-        Some(&self.files.root)
+    async fn write_label(
+        &self,
+        label: VolumeLabel,
+        condition: LabelCondition,
+    ) -> Result<(), BackendError> {
+        (self.run_call(move |path| label::write_label(path, label, condition))).await
+    }
+
+    fn open_backend(&self, expected: Option<VolumeLabel>) -> Arc<dyn Backend> {
+        Arc::new(self.open_directory_backend(expected))
+    }
+}
+
+impl DirectoryBackend {
+    async fn run_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&BlobFiles) -> Result<T, BackendError> + Send + 'static,
+    ) -> Result<T, BackendError> {
+        let files = self.files.clone();
+        self.volume.run_call(move |_| call(&files)).await
+    }
+}
+
+#[async_trait]
+impl Backend for DirectoryBackend {
+    fn get_name(&self) -> String {
+        self.files.path.display().to_string()
     }
 
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
@@ -107,13 +157,12 @@ impl Backend for DirectoryBackend {
 
     async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
         let directory = directory.to_owned();
-        self.run_call(move |files| Ok(files.list_blobs(&directory)?))
+        self.run_call(move |files| files.list_blobs(&directory))
             .await
     }
 
     async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
         let name = name.clone();
-        self.run_call(move |files| Ok(files.delete_blob(&name)?))
-            .await
+        self.run_call(move |files| files.delete_blob(&name)).await
     }
 }

@@ -32,7 +32,7 @@ impl DirectoryBackend {
         size: usize,
         body: impl AsyncRead,
     ) -> Result<(), BackendError> {
-        let permit = self.acquire_stream_permit(size).await;
+        let permit = self.volume.acquire_stream_permit(size).await;
         let (full_sender, mut full_receiver) = mpsc::unbounded_channel::<(BlobBuffer, usize)>();
         let (empty_sender, mut empty_receiver) = mpsc::unbounded_channel();
         for _ in 0..UPLOAD_BUFFER_COUNT.min(size.div_ceil(CHUNK_SIZE)) {
@@ -61,6 +61,8 @@ impl DirectoryBackend {
         for length in get_chunk_lengths(size) {
             // A closed channel means that the writer has failed, and its result says why.
             let Some(mut buffer) = empty_receiver.recv().await else {
+                // A client that is still sending would see a reset instead of that result.
+                let _ = tokio::io::copy(&mut body, &mut tokio::io::sink()).await;
                 break;
             };
             body.read_exact(&mut buffer[..length]).await?;
@@ -80,7 +82,7 @@ impl DirectoryBackend {
         // A request that waits for a permit holds no descriptor. A repair may replace the file
         // meanwhile, so the response has the size of the file that is opened.
         let size = read_size(name.clone()).await?;
-        let permit = self.acquire_stream_permit(size).await;
+        let permit = self.volume.acquire_stream_permit(size).await;
         let skipped_size = range.as_ref().map_or(0, |range| range.start % BLOCK_SIZE);
         let open_file = move |files: &BlobFiles| match range {
             Some(range) => files.open_range(&name, range),

@@ -1,4 +1,4 @@
-//! One backend of a blob store, with timeouts, digest checks and its recent health.
+//! The client of one store, with timeouts, digest checks and its recent health.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -7,60 +7,36 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
 use tokio::time::Instant;
 
+use super::health::HealthKey;
 use super::hedge::MIN_HEDGE_DELAY;
-use super::name::{compute_digest, is_health_blob};
+use super::name::{compute_digest, is_internal_blob};
 use super::silence::SilenceTracker;
-use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE, StoreId};
+use super::{Backend, BackendError, BackendFailure, BlobName, MAX_BLOB_SIZE};
+use crate::{StoreId, Zone};
 
 /// Bounds a call, before the allowance for its content.
-const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest transfer that does not time out, in bytes per second.
 const MIN_TRANSFER_RATE: u64 = 4 << 20;
 /// Bounds a listing, which may take many pages.
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
-/// For this time, a replica that failed or was slow is tried last, and a slow one is not waited for.
+/// For this time, a store that failed or was slow is tried last, and a slow one is not waited for.
 /// One that fails promptly is waited for, since a full store must still list and delete.
 const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 /// Bounds the content that calls retain after their caller has returned, in MiB. A call counts as
 /// at least 1 MiB and at most the whole budget.
 const BACKGROUND_BUDGET_MIB: u32 = 64;
 
-/// Which calls may reach a store. Any other call fails with the text as its reason.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StoreAccess {
-    /// All calls.
-    Full,
-    /// Reads and listings.
-    ReadOnly(String),
-    /// No call, so the store is also no evidence that a blob is absent.
-    Denied(String),
-}
-
-/// A blob that distinguishes a store's disk from the mount point below it.
-#[derive(Clone, Copy, Debug)]
-pub struct DiskMarker {
-    /// The blob's directory, which should hold few others.
-    pub directory: &'static str,
-    /// The blob's digest, or `None` if any blob in `directory` suffices.
-    pub digest: Option<[u8; 32]>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CallEffect {
-    Read,
-    Write,
-}
-
-pub(super) struct Replica {
+pub(super) struct StoreClient {
     pub id: StoreId,
+    /// The store's address.
     pub name: String,
-    pub backend: Arc<dyn Backend>,
-    /// Calls wait while this is `None`.
-    pub access: watch::Sender<Option<StoreAccess>>,
-    pub disk_marker: Mutex<Option<DiskMarker>>,
+    pub zone: Zone,
+    backend: Arc<dyn Backend>,
+    pub health_key: Mutex<HealthKey>,
     failing_until: Mutex<Instant>,
     slow_until: Mutex<Instant>,
     /// The latest failure of a write other than the health check's.
@@ -71,14 +47,14 @@ pub(super) struct Replica {
     write_locks: Mutex<HashMap<BlobName, Weak<RwLock<()>>>>,
 }
 
-impl Replica {
-    pub fn new(id: StoreId, backend: Arc<dyn Backend>) -> Self {
+impl StoreClient {
+    pub fn new(id: StoreId, name: String, zone: Zone, backend: Arc<dyn Backend>) -> Self {
         Self {
             id,
-            name: backend.get_name(),
+            name,
+            zone,
             backend,
-            access: watch::Sender::new(Some(StoreAccess::Full)),
-            disk_marker: Mutex::default(),
+            health_key: Mutex::default(),
             failing_until: Mutex::new(Instant::now()),
             slow_until: Mutex::new(Instant::now()),
             write_error: Mutex::default(),
@@ -107,53 +83,22 @@ impl Replica {
         let guard = lock.try_read_owned().ok();
         async move {
             let _guard = guard;
-            self.check_access(CallEffect::Write).await?;
             let timeout = get_transfer_timeout(content.len());
             let result = (self.run_call(timeout, self.backend.put(&name, content))).await;
-            if result.is_err() && !is_health_blob(&name) {
+            if result.is_err() && !is_internal_blob(&name) {
                 *self.write_error.lock() = result.clone().err();
             }
             result
         }
     }
 
-    /// Like [`Self::put`], and fails unless the store has its [`DiskMarker`] before and after the write.
-    pub fn put_on_marked_disk(
-        self: Arc<Self>,
-        name: BlobName,
-        content: Bytes,
-    ) -> impl Future<Output = Result<(), BackendError>> + use<> {
-        let write = self.clone().put(name, content);
-        async move {
-            // The first check of a store sets its marker before its access.
-            self.check_access(CallEffect::Write).await?;
-            self.check_disk_marker().await?;
-            write.await?;
-            self.check_disk_marker().await
-        }
-    }
-
-    async fn check_disk_marker(&self) -> Result<(), BackendError> {
-        let Some(DiskMarker { directory, digest }) = *self.disk_marker.lock() else {
-            return Ok(());
-        };
-        let names = self.list_small_directory(directory).await?;
-        let is_marker = |name: &BlobName| digest.is_none_or(|digest| digest == name.digest);
-        (names.iter().any(is_marker).then_some(())).ok_or_else(|| {
-            BackendError::Failed(
-                "its disk has changed, which no aggregator has recorded yet; check its mount"
-                    .into(),
-            )
-        })
-    }
-
     pub fn take_write_error(&self) -> Option<BackendError> {
         self.write_error.lock().take()
     }
 
-    /// Returns the content of this replica's copy if it matches the digest in `name`.
+    /// Returns the content of this store's copy if it matches the digest in `name`.
     pub async fn get(self: Arc<Self>, name: BlobName) -> Result<Bytes, BackendError> {
-        self.check_access(CallEffect::Read).await?;
+        self.silence.check_read()?;
         // The size is unknown. Network backends detect a stalled transfer much sooner.
         let timeout = get_transfer_timeout(MAX_BLOB_SIZE);
         let content = self.run_call(timeout, self.backend.get(&name)).await?;
@@ -164,13 +109,13 @@ impl Replica {
         Ok(content)
     }
 
-    /// Returns all of `range` of this replica's copy. A copy that is too short is corrupt.
+    /// Returns all of `range` of this store's copy. A copy that is too short is corrupt.
     pub async fn get_range(
         self: Arc<Self>,
         name: BlobName,
         range: Range<usize>,
     ) -> Result<Bytes, BackendError> {
-        self.check_access(CallEffect::Read).await?;
+        self.silence.check_read()?;
         let size = range.len();
         let read = self.backend.get_range(&name, range);
         let content = self.run_call(get_transfer_timeout(size), read).await?;
@@ -179,7 +124,7 @@ impl Replica {
             .ok_or(BackendError::Corrupt)
     }
 
-    /// Succeeds if this replica has a copy of `name`, whose directory should hold few other blobs.
+    /// Succeeds if this store has a copy of `name`, whose directory should hold few other blobs.
     pub async fn check_copy(self: Arc<Self>, name: BlobName) -> Result<(), BackendError> {
         let names = self.list_small_directory(&name.directory).await?;
         (names.contains(&name).then_some(())).ok_or(BackendError::Missing)
@@ -190,20 +135,19 @@ impl Replica {
         &self,
         directory: &str,
     ) -> Result<Vec<BlobName>, BackendError> {
-        self.check_access(CallEffect::Read).await?;
+        self.silence.check_read()?;
         self.run_call(BASE_TIMEOUT, self.backend.list(directory))
             .await
     }
 
     pub async fn list(self: Arc<Self>, directory: String) -> Result<Vec<BlobName>, BackendError> {
-        self.check_access(CallEffect::Read).await?;
+        self.silence.check_read()?;
         self.run_call(LIST_TIMEOUT, self.backend.list(&directory))
             .await
     }
 
     /// Deletes the copy after this process's writes of it, which would otherwise recreate it.
     pub async fn delete(self: Arc<Self>, name: BlobName) -> Result<(), BackendError> {
-        self.check_access(CallEffect::Write).await?;
         let call = async {
             if let Some(lock) = self.get_write_lock(&name) {
                 drop(lock.write().await);
@@ -244,30 +188,12 @@ impl Replica {
     }
 
     pub fn describe_failure(&self, error: BackendError) -> BackendFailure {
-        let name = self.name.clone();
-        BackendFailure { name, error }
+        let (id, name) = (self.id, self.name.clone());
+        BackendFailure { id, name, error }
     }
 
     fn get_write_lock(&self, name: &BlobName) -> Option<Arc<RwLock<()>>> {
         self.write_locks.lock().get(name)?.upgrade()
-    }
-
-    async fn check_access(&self, effect: CallEffect) -> Result<(), BackendError> {
-        if effect == CallEffect::Read {
-            self.silence.check_read()?;
-        }
-        let mut receiver = self.access.subscribe();
-        let access = tokio::time::timeout(BASE_TIMEOUT, receiver.wait_for(Option::is_some)).await;
-        match access.ok().and_then(|access| access.ok()?.clone()) {
-            Some(StoreAccess::Full) => Ok(()),
-            Some(StoreAccess::ReadOnly(_)) if effect == CallEffect::Read => Ok(()),
-            Some(StoreAccess::ReadOnly(reason) | StoreAccess::Denied(reason)) => {
-                Err(BackendError::Failed(reason))
-            }
-            None => Err(BackendError::Failed(
-                "its binding has not been checked".into(),
-            )),
-        }
     }
 
     async fn run_call<T>(
@@ -276,12 +202,12 @@ impl Replica {
         call: impl Future<Output = Result<T, BackendError>>,
     ) -> Result<T, BackendError> {
         let start_time = Instant::now();
-        let result = tokio::time::timeout(timeout, call).await;
-        let result = result.unwrap_or(Err(BackendError::Timeout(timeout)));
+        let result = apply_timeout(timeout, call).await;
         let failure = (result.as_ref().err()).filter(|error| !error.is_absent_copy());
         self.silence.record_call(failure, start_time.elapsed());
         if let Some(error) = failure {
             if !self.is_degraded() {
+                let error = self.describe_failure(error.clone());
                 tracing::warn!(backend = self.name, %error, "blob backend failed");
             }
             *self.failing_until.lock() = Instant::now() + DEGRADED_DURATION;
@@ -291,6 +217,14 @@ impl Replica {
         }
         result
     }
+}
+
+pub(super) async fn apply_timeout<T>(
+    timeout: Duration,
+    call: impl Future<Output = Result<T, BackendError>>,
+) -> Result<T, BackendError> {
+    let result = tokio::time::timeout(timeout, call).await;
+    result.unwrap_or(Err(BackendError::Timeout(timeout)))
 }
 
 /// Returns the time allowed for storing or fetching `content_size` bytes.
