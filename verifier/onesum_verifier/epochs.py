@@ -3,9 +3,9 @@
 from dataclasses import dataclass, replace
 
 from .codec import Reader, decode_document
-from .ed25519 import is_strong_key, is_valid_signature
-from .errors import VerificationError, require
-from .trust import REPLICA_COUNT, Epoch, Task, Trust, parse_task
+from .ed25519 import is_valid_signature
+from .errors import require
+from .trust import REPLICA_COUNT, Epoch, Task, Trust
 
 MAX_EPOCH_COUNT = 64
 SIGNER_COUNT = 2
@@ -16,7 +16,7 @@ class SignedEpoch:
     """One unverified link of a chain."""
 
     epoch: Epoch
-    task_fields: dict[str, object]  # As the `[task]` table of a trust file has them.
+    encoded_task: bytes
     signatures: list[tuple[bytes, bytes]]  # Each is a signer and a signature.
 
 
@@ -68,19 +68,19 @@ def _verify_link(previous: Task, link: SignedEpoch, owner_keys: list[bytes], nam
         "epoch_range",
         f"recovery_count, first_round, gap_start or absent_replica of {name} is out of range",
     )
-    try:
-        task = parse_task(link.task_fields, version=2)
-    except VerificationError as error:
-        raise VerificationError("epoch_task", f"in {name}, {error.detail}") from error
-    for key in [task.enrolment_key, *task.voting_keys]:
-        require(is_strong_key(key), "epoch_task", f"{key.hex()} in {name} is not a strong key")
-    return replace(task, epoch=epoch, predecessor=previous)
+    task = replace(previous, first_round=epoch.first_round, epoch=epoch, predecessor=previous)
+    require(
+        link.encoded_task == task.encode(),
+        "epoch_task",
+        f"{name} changes a task parameter other than first_round",
+    )
+    return task
 
 
 def _read_signed_epoch(reader: Reader) -> SignedEpoch:
     start = reader.offset
     previous_digest, recovery_count = reader.read_bytes(32), reader.read_integer(8)
-    task_fields, first_round = _read_task_fields(reader)
+    encoded_task, first_round = _read_task(reader)
     gap_start, last_outcome_digest = reader.read_integer(8), reader.read_bytes(32)
     absent_replica = reader.read_integer(1) if reader.read_tag("absent_replica tag", 2) else None
     reader.read_bytes(32)  # Only the digest depends on the nonce.
@@ -95,19 +95,17 @@ def _read_signed_epoch(reader: Reader) -> SignedEpoch:
     )
     reader.read_tag("authorization", 1)
     signatures = [(reader.read_bytes(32), reader.read_bytes(64)) for _ in range(SIGNER_COUNT)]
-    return SignedEpoch(epoch, task_fields, signatures)
+    return SignedEpoch(epoch, encoded_task, signatures)
 
 
-def _read_task_fields(reader: Reader) -> tuple[dict[str, object], int]:
-    """Reads a `Task`, and returns its fields and its `first_round`."""
-    names = ["dimension", "value_bits", "max_clients", "selection_ppm"]
-    fields: dict[str, object] = {name: reader.read_integer(4) for name in names}
+def _read_task(reader: Reader) -> tuple[bytes, int]:
+    """Reads a `Task`, and returns its encoding and its `first_round`."""
+    start = reader.offset
+    reader.read_bytes(4 * 4)
     if reader.read_tag("schema_digest tag", 2):
-        fields["schema_digest"] = reader.read_bytes(32).hex()
-    fields["enrolment_key"] = reader.read_bytes(32).hex()
-    fields["voting_keys"] = [reader.read_bytes(32).hex() for _ in range(REPLICA_COUNT)]
-    fields["min_member_count"] = reader.read_integer(4)
+        reader.read_bytes(32)
+    reader.read_bytes(32 + 32 * REPLICA_COUNT + 4)
     if reader.read_tag("norm_bound tag", 2):
-        fields["norm_bound"] = reader.read_integer(8)
-    fields["first_round"] = first_round = reader.read_integer(8)
-    return fields, first_round
+        reader.read_bytes(8)
+    first_round = reader.read_integer(8)
+    return reader.get_bytes_since(start), first_round

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Digest, Document, Hashable, Outcome, PublicKey, REPLICA_COUNT, RoundNumber, Signature,
-    SigningKey, Task, TaskError, TaskParameters, Trust, Version,
+    SigningKey, Task, TaskParameters, Trust, Version,
 };
 
 /// How many of the trust file's `owner_keys` authorize an epoch.
@@ -26,7 +26,7 @@ pub struct Epoch {
     pub previous_digest: Digest,
     /// Above that of the preceding epoch, and of every other chain that the owners know.
     pub recovery_count: u64,
-    /// The policy. Its `first_round` is the epoch's first round, and ends the gap.
+    /// Those of the preceding epoch, except for `first_round`, which ends the gap.
     pub parameters: TaskParameters,
     /// The first round whose outcome the owners did not have.
     pub gap_start: RoundNumber,
@@ -106,7 +106,15 @@ impl SignedEpoch {
         {
             return Err(EpochError::OutOfRange(number));
         }
-        (previous.append_epoch(self)).map_err(|source| EpochError::InvalidTask { number, source })
+        // Owners who could name the voting or enrolment keys could certify any sum by themselves.
+        let expected_parameters = TaskParameters {
+            first_round,
+            ..previous.parameters().clone()
+        };
+        if epoch.parameters != expected_parameters {
+            return Err(EpochError::ChangedParameters(number));
+        }
+        Ok(previous.append_epoch(self))
     }
 }
 
@@ -189,8 +197,8 @@ pub enum EpochError {
         "recovery_count, first_round, gap_start or absent_replica of epoch {0} is out of range"
     )]
     OutOfRange(u64),
-    #[error("the task of epoch {number} is invalid: {source}")]
-    InvalidTask { number: u64, source: TaskError },
+    #[error("epoch {0} changes a task parameter other than first_round")]
+    ChangedParameters(u64),
     #[error("the chain ends at epoch {offered}, but epoch {known} is already known")]
     Outdated { offered: u64, known: u64 },
     #[error("the chain lacks an epoch that is already known, and has no higher recovery_count")]

@@ -134,13 +134,14 @@ impl Task {
     }
 
     /// Returns the task of the epoch that the verified `link` begins.
-    pub(crate) fn append_epoch(&self, link: &SignedEpoch) -> Result<Self, TaskError> {
-        Ok(Self {
+    pub(crate) fn append_epoch(&self, link: &SignedEpoch) -> Self {
+        Self {
+            parameters: link.epoch.parameters.clone(),
             digest: link.epoch.digest(),
             link: Some(Arc::new(link.clone())),
             predecessor: Some(Arc::new(self.clone())),
-            ..Self::new(link.epoch.parameters.clone())?
-        })
+            ..self.clone()
+        }
     }
 
     /// The protocol version.

@@ -93,7 +93,7 @@ impl From<EpochError> for Step {
             EpochError::BrokenLink(_) => Self::EpochLink,
             EpochError::Unauthorized(_) => Self::EpochSignature,
             EpochError::OutOfRange(_) => Self::EpochRange,
-            EpochError::InvalidTask { .. } => Self::EpochTask,
+            EpochError::ChangedParameters(_) => Self::EpochTask,
             EpochError::Outdated { .. } | EpochError::Forked => Self::EpochSuccessor,
         }
     }
@@ -164,13 +164,6 @@ fn build_chain_cases(chain: &EpochChain) -> Vec<Case<ChainInput>> {
         (
             "absent replica",
             offer_edit(|epoch| epoch.absent_replica = Some(3)),
-        ),
-        (
-            "optional parameters",
-            offer_edit(|epoch| {
-                epoch.parameters.schema_digest = Some(Digest([7; 32]));
-                epoch.parameters.norm_bound = Some(1000);
-            }),
         ),
     ];
     let rejected = [
@@ -251,6 +244,24 @@ fn build_chain_cases(chain: &EpochChain) -> Vec<Case<ChainInput>> {
             "floor below 1,000",
             Step::EpochTask,
             offer_edit(|epoch| epoch.parameters.min_member_count = 999),
+        ),
+        (
+            "other voting_keys",
+            Step::EpochTask,
+            offer_edit(|epoch| epoch.parameters.voting_keys.reverse()),
+        ),
+        (
+            "other enrolment_key",
+            Step::EpochTask,
+            offer_edit(|epoch| epoch.parameters.enrolment_key = FIXTURE.trainer_key.public_key()),
+        ),
+        (
+            "added optional parameters",
+            Step::EpochTask,
+            offer_edit(|epoch| {
+                epoch.parameters.schema_digest = Some(Digest([7; 32]));
+                epoch.parameters.norm_bound = Some(1000);
+            }),
         ),
         (
             "replayed prefix",

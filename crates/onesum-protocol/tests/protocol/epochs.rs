@@ -3,8 +3,8 @@
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{
     Authorization, CertificateError, Digest, Epoch, EpochChain, EpochError, Hashable,
-    MAX_EPOCH_COUNT, MemberList, RoundNumber, SignedEpoch, Trust, VerificationError,
-    VerifiedOutcome, Witness, WitnessError,
+    MAX_EPOCH_COUNT, MemberList, RoundNumber, SignedEpoch, SigningKey, TaskParameters, Trust,
+    VerificationError, VerifiedOutcome, Witness, WitnessError,
 };
 
 fn abort_round(fixture: &Fixture, round: u64, previous_digest: Digest) -> VerifiedOutcome {
@@ -122,10 +122,6 @@ fn a_signed_epoch_with_impossible_fields_is_refused() {
             Err(EpochError::OutOfRange(1))
         );
     }
-    assert!(matches!(
-        verify_edited(&fixture, |epoch| epoch.parameters.min_member_count = 999),
-        Err(EpochError::InvalidTask { number: 1, .. })
-    ));
 }
 
 #[test]
@@ -228,9 +224,40 @@ fn counting_rounds_skips_every_gap() {
 }
 
 #[test]
-fn a_certificate_verifies_under_the_voting_keys_of_its_own_epoch() {
+fn two_owners_cannot_certify_a_round_with_their_own_voting_keys() {
     let fixture = Fixture::new(1);
-    let trust = verify_edited(&fixture, |epoch| epoch.parameters.voting_keys.reverse()).unwrap();
-    let certificate = fixture.certify(*fixture.derive_round(RoundNumber::FIRST).descriptor());
-    assert!(certificate.verify(&trust.task).is_ok());
+    let voting_keys = [1, 2, 3, 4].map(|byte| SigningKey::from_seed(&[byte; 32]));
+    let forged = verify_edited(&fixture, |epoch| {
+        epoch.parameters.first_round = RoundNumber(2);
+        epoch.parameters.voting_keys = voting_keys.each_ref().map(SigningKey::public_key);
+    });
+    let forged_round = forged.map(|trust| {
+        let mut forger = fixture.clone();
+        (forger.trust, forger.voting_keys) = (trust, voting_keys);
+        let outcome = abort_round(&forger, 2, forger.trust.task.digest());
+        (outcome.outcome().round(), outcome.verify_chain(None))
+    });
+    assert_eq!(forged_round, Err(EpochError::ChangedParameters(1)));
+}
+
+#[test]
+fn an_epoch_changes_no_parameter_but_first_round() {
+    let fixture = Fixture::new(1);
+    let edits: [fn(&mut TaskParameters); 9] = [
+        |parameters| parameters.dimension += 1,
+        |parameters| parameters.value_bits -= 1,
+        |parameters| parameters.max_clients += 1,
+        |parameters| parameters.selection_ppm -= 1,
+        |parameters| parameters.schema_digest = Some(Digest([7; 32])),
+        |parameters| parameters.enrolment_key = SigningKey::from_seed(&[1; 32]).public_key(),
+        |parameters| parameters.voting_keys.reverse(),
+        |parameters| parameters.min_member_count += 1,
+        |parameters| parameters.norm_bound = Some(1_000),
+    ];
+    for edit in edits {
+        assert_eq!(
+            verify_edited(&fixture, |epoch| edit(&mut epoch.parameters)),
+            Err(EpochError::ChangedParameters(1))
+        );
+    }
 }
