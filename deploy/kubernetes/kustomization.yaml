@@ -16,4 +16,4 @@ patches:
 images:
   - name: onesum
     newName: registry.example.com/onesum
-    newTag: 0.4.0
+    newTag: 0.5.0

@@ -212,8 +212,8 @@ impl Deployment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct DeploymentSpec {
-    /// Version 1 has the same keys. It marks the nodes' files as those of a release before 0.4.
-    pub version: layout::FormatVersion<4>,
+    /// A version below 5 marks the nodes' files as those of a release before 0.5.
+    pub version: layout::FormatVersion<5>,
     pub aggregator: AggregatorSettings,
     pub topology: Topology,
 }

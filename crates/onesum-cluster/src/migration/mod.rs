@@ -67,8 +67,8 @@ pub enum Release {
     V0_2,
     /// 0.3.0, whose deployment file has version 1.
     V0_3,
-    /// An earlier build of 0.4.0, whose deployment file has version 2 or 3.
-    V0_4EarlierBuild,
+    /// 0.4.0, whose deployment file has version 4, or 2 or 3 in its earlier builds.
+    V0_4,
     /// This one.
     Current,
 }
@@ -135,7 +135,7 @@ impl Deployment {
             // An interrupted call has not named the files that the hosts need.
             Release::V0_1 => [self.replace_enclave_binary(&binary)?, self.list_permits()].concat(),
             Release::V0_2 => self.upgrade_from_0_2(&binary)?,
-            Release::V0_3 | Release::V0_4EarlierBuild => self.replace_enclave_binary(&binary)?,
+            Release::V0_3 | Release::V0_4 => self.replace_enclave_binary(&binary)?,
             // A replica's directory can come back from a backup of an earlier release.
             Release::Current if self.has_incompatible_enclave_binary() => {
                 self.replace_enclave_binary(&binary)?
@@ -170,7 +170,7 @@ impl Deployment {
         } else if self.spec.version.get_number() == 1 {
             Release::V0_3
         } else if self.needs_migration() {
-            Release::V0_4EarlierBuild
+            Release::V0_4
         } else {
             Release::Current
         }

@@ -97,10 +97,10 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         Release::V0_3 if report.has_empty_ledger => format!(
             "The ledger is empty. Start every node, and run `onesum restore` if it was lost, or `onesum recover` if the task has never run. Give {trust_path} to every device."
         ),
-        Release::V0_4EarlierBuild if report.has_empty_ledger => format!(
+        Release::V0_4 if report.has_empty_ledger => format!(
             "The ledger is empty. Start every node, and run `onesum restore` if it was lost. Give {trust_path} to every device."
         ),
-        Release::V0_3 | Release::V0_4EarlierBuild => format!(
+        Release::V0_3 | Release::V0_4 => format!(
             "Start every node; the open round goes on. Devices need {trust_path}, unless they have the trust file from `onesum upgrade-enclave`."
         ),
         Release::Current if report.written_paths.is_empty() && report.had_old_ledger => {
