@@ -30,18 +30,12 @@ spec:
       labels: {onesum/role: etcd}
     spec:
       affinity:
-        # The loss of one machine must leave a quorum.
+        # The loss of one zone must leave a quorum.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
+            - topologyKey: topology.kubernetes.io/zone
               labelSelector:
                 matchLabels: {onesum/role: etcd}
-      topologySpreadConstraints:
-        - topologyKey: topology.kubernetes.io/zone
-          maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {onesum/role: etcd}
       containers:
         - name: node
           args: [etcd, --config, "/var/lib/onesum/host/$(POD_NAME)/etcd.yaml"]

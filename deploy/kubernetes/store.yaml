@@ -30,18 +30,12 @@ spec:
       labels: {onesum/role: store}
     spec:
       affinity:
-        # Any two stores may hold the only copies of a checkpoint.
+        # hosts.toml declares a zone for each store, and any two may hold the only copies of a checkpoint.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
+            - topologyKey: topology.kubernetes.io/zone
               labelSelector:
                 matchLabels: {onesum/role: store}
-      topologySpreadConstraints:
-        - topologyKey: topology.kubernetes.io/zone
-          maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels: {onesum/role: store}
       containers:
         - name: node
           args: [store, --config, "/var/lib/onesum/host/$(POD_NAME)/config.toml"]

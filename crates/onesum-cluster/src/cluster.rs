@@ -191,11 +191,16 @@ impl Cluster {
         Ok(())
     }
 
-    /// Forgets the stopped node `name` if the manifest is readable and no longer lists it. Returns
-    /// whether it did.
+    /// Lists the nodes that the manifest has dropped or changed. An unreadable manifest drops none.
+    pub(crate) fn list_unlisted_nodes(&self) -> Vec<Node> {
+        let listed = manifest::read_manifest(&self.directory);
+        let is_unlisted = |node: &&Node| listed.as_ref().is_ok_and(|nodes| !nodes.contains(node));
+        self.nodes.iter().filter(is_unlisted).cloned().collect()
+    }
+
+    /// Forgets the stopped node `name` if it is unlisted. Returns whether it did.
     pub(crate) fn remove_unlisted_node(&mut self, name: &str) -> bool {
-        let is_unlisted = manifest::read_manifest(&self.directory)
-            .is_ok_and(|nodes| nodes.iter().all(|node| node.name != name));
+        let is_unlisted = (self.list_unlisted_nodes().iter()).any(|node| node.name == name);
         if is_unlisted {
             self.nodes.retain(|node| node.name != name);
         }

@@ -10,9 +10,11 @@ use onesum_transport::pki::{Authority, CertificateUsage};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::host::Location;
 use crate::node_files::NodeWriter;
+use crate::other_tasks::OtherTasks;
 use crate::shared_settings::copy_shared_settings;
-use crate::topology::{Location, Placement, Topology};
+use crate::topology::{Placement, Topology};
 use crate::{Backend, ClusterError, Host, Node, Role, files, layout, manifest};
 
 /// A directory that [`create_deployment`](crate::create_deployment) wrote, locked for changes.
@@ -58,17 +60,14 @@ impl Deployment {
     pub fn add_aggregator(&mut self, host: Option<&Host>) -> Result<(PathBuf, Node), ClusterError> {
         self.require_current_release()?;
         let location = self.locate_host(host)?;
-        let mut spec = self.spec.clone();
-        let placement = spec.topology.add_node(Role::Aggregator, location)?;
+        let (spec, placement) = self.place_node(Role::Aggregator, location)?;
         let receipt_key =
             files::read_key(&self.authority_directory.join(layout::RECEIPT_KEY_FILE))?;
-        let challenge_key = (self
-            .find_challenge_key_path()
-            .map(|path| files::read_key(&path)))
-        .transpose()?;
+        let challenge_key =
+            files::read_key(&self.authority_directory.join(layout::CHALLENGE_KEY_FILE))?;
         let source_directory = self.find_aggregator_directory()?;
         self.write_node(spec, &placement, |writer| {
-            writer.write_aggregator(&placement, &receipt_key, challenge_key.as_ref())?;
+            writer.write_aggregator(&placement, &receipt_key, &challenge_key)?;
             source_directory.map_or(Ok(()), |source_directory| {
                 copy_shared_settings(
                     &source_directory,
@@ -76,6 +75,27 @@ impl Deployment {
                 )
             })
         })
+    }
+
+    /// Removes the aggregator `name`, and deletes its files in the deployment's directory. It gets no
+    /// later secret, and its port is free for another node. Returns the name of its separate host.
+    ///
+    /// On one host, a supervisor of the directory drains the aggregator.
+    pub fn remove_aggregator(&mut self, name: &str) -> Result<Option<String>, ClusterError> {
+        self.require_current_release()?;
+        let mut spec = self.spec.clone();
+        let placement = spec.topology.remove_aggregator(name)?;
+        let host = &placement.host;
+        let host_directory = host.resolve_directory(&self.directory);
+        if (spec.topology.nodes.iter()).any(|node| node.host.directory == host.directory) {
+            manifest::remove_from_manifest(&host_directory, name)?;
+            files::remove_directory(&placement.resolve_directory(&self.directory))?;
+        } else {
+            files::remove_directory(&host_directory)?;
+        }
+        // The deployment file is last, so that the call can be repeated after a crash.
+        self.replace_spec(spec)?;
+        Ok(host.is_separate_host().then(|| host.get_name()))
     }
 
     /// Like [`Self::add_aggregator`], for a store. It is also recorded in the ledger, so running
@@ -88,8 +108,7 @@ impl Deployment {
         self.require_current_release()?;
         let location = self.locate_host(host)?;
         self.check_new_store(&location)?;
-        let mut spec = self.spec.clone();
-        let mut placement = spec.topology.add_node(Role::Store, location)?;
+        let (mut spec, mut placement) = self.place_node(Role::Store, location)?;
         (spec.topology.archive_store_count).get_or_insert(placement.index);
         // The ledger comes first, so that a repetition after a failure replaces this entry.
         let (id, url) = (
@@ -114,6 +133,18 @@ impl Deployment {
 
     pub(crate) fn find_aggregator_directory(&self) -> Result<Option<PathBuf>, ClusterError> {
         self.spec.find_aggregator_directory(&self.directory)
+    }
+
+    /// Returns the deployment file with a further node, and that node.
+    fn place_node(
+        &self,
+        role: Role,
+        location: Location,
+    ) -> Result<(DeploymentSpec, Placement), ClusterError> {
+        let mut spec = self.spec.clone();
+        let placement = spec.topology.add_node(role, location)?;
+        OtherTasks::read(&self.authority_directory)?.check_replica_isolation(&placement)?;
+        Ok((spec, placement))
     }
 
     fn check_new_store(&self, location: &Location) -> Result<(), ClusterError> {
@@ -147,13 +178,18 @@ impl Deployment {
         let host_directory = placement.host.resolve_directory(&self.directory);
         let node = spec.describe_node(placement)?;
         manifest::append_to_manifest(&host_directory, node.clone())?;
-        files::write_toml(
-            &self.authority_directory.join(layout::DEPLOYMENT_FILE),
-            &spec,
-        )?;
-        files::sync_filesystem(&self.directory)?;
-        self.spec = spec;
+        self.replace_spec(spec)?;
         Ok((host_directory, node))
+    }
+
+    /// Makes the earlier writes durable, and then `spec`.
+    fn replace_spec(&mut self, spec: DeploymentSpec) -> Result<(), ClusterError> {
+        files::sync_filesystem(&self.directory)?;
+        let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
+        let text = files::format_toml(&path, &spec)?;
+        files::replace_files(&[path], text.as_bytes(), files::Mode::Public)?;
+        self.spec = spec;
+        Ok(())
     }
 
     /// Writes a server certificate for `names`, followed by its private key, to the new file
@@ -194,6 +230,7 @@ impl Deployment {
                     Some(known) if known.address == location.address => {
                         return Ok(Location {
                             listen: host.listen.unwrap_or(known.listen),
+                            zone: location.zone.or_else(|| known.zone.clone()),
                             ..location
                         });
                     }

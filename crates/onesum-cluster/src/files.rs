@@ -114,6 +114,14 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), ClusterError> 
         .map_err(map_io_error("create", path))
 }
 
+/// Deletes `path` with its contents, if it exists.
+pub(crate) fn remove_directory(path: &Path) -> Result<(), ClusterError> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(map_io_error("delete", path)),
+    }
+}
+
 pub(crate) fn build_private_directory() -> DirBuilder {
     let mut builder = DirBuilder::new();
     builder.mode(0o700);

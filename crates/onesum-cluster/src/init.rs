@@ -24,9 +24,10 @@ use crate::deployment::{
 use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, divide_host_memory, measure_spill_share};
 use crate::node_files::NodeWriter;
+use crate::other_tasks::OtherTasks;
 use crate::task_keys::TaskKeys;
 use crate::topology::{LOCAL_REPLICATION_FACTOR, Role, Topology};
-use crate::{Backend, ClusterError, Host, Link, Node, layout, manifest};
+use crate::{Backend, ClusterError, Deployment, Host, Link, Node, layout, manifest};
 
 /// The choices of a new deployment.
 #[derive(Clone, Debug)]
@@ -78,6 +79,8 @@ pub struct InitOptions {
     pub enclave_binary: Option<PathBuf>,
     /// The enrolment key file of an earlier deployment, whose devices' credentials then stay valid.
     pub enrolment_key: Option<PathBuf>,
+    /// A deployment that runs beside the new one. Neither may then use a machine of the other's replicas.
+    pub earlier_deployment: Option<PathBuf>,
 }
 
 impl InitOptions {
@@ -106,6 +109,7 @@ impl InitOptions {
         staging_spill_bytes: None,
         enclave_binary: None,
         enrolment_key: None,
+        earlier_deployment: None,
     };
 
     /// Returns the task's parameters, round settings and enrolment key of the deployment in
@@ -140,6 +144,7 @@ impl InitOptions {
             retained_rounds: settings.retained_rounds.unwrap_or(DEFAULT_RETAINED_ROUNDS),
             tls: spec.aggregator.tls,
             enrolment_key: Some(authority.join(layout::ENROLMENT_KEY_FILE)),
+            earlier_deployment: Some(directory.to_owned()),
             ..Self::DEFAULT
         })
     }
@@ -186,9 +191,30 @@ pub fn create_deployment_with_routes(
     route: &mut dyn FnMut(&Link) -> SocketAddr,
 ) -> Result<Vec<(PathBuf, Node)>, ClusterError> {
     let plan = Plan::generate(directory, options)?;
+    let earlier = (options.earlier_deployment.as_deref())
+        .filter(|_| options.hosts.is_some())
+        .map(Deployment::open)
+        .transpose()?;
+    let other_tasks = match &earlier {
+        Some(earlier) => OtherTasks::read(&earlier.authority_directory)?
+            .with_task(earlier.trust.task.digest(), &earlier.spec.topology),
+        None => OtherTasks::default(),
+    };
+    let topology = &plan.spec.topology;
+    (topology.nodes.iter()).try_for_each(|node| other_tasks.check_replica_isolation(node))?;
+
     claim_directory(directory)?;
-    plan.write(directory, route)
-        .inspect_err(|_| remove_contents(directory))
+    let mut write_files = || {
+        other_tasks.write(&directory.join(layout::AUTHORITY_DIRECTORY))?;
+        let nodes = plan.write(directory, route)?;
+        if let Some(earlier) = &earlier {
+            OtherTasks::read(&earlier.authority_directory)?
+                .with_task(plan.trust.task.digest(), topology)
+                .write(&earlier.authority_directory)?;
+        }
+        Ok(nodes)
+    };
+    write_files().inspect_err(|_| remove_contents(directory))
 }
 
 /// A validated deployment that exists only in memory.
@@ -316,11 +342,9 @@ impl Plan {
         let mut nodes = Vec::new();
         for placement in &self.spec.topology.nodes {
             match placement.role {
-                Role::Aggregator => writer.write_aggregator(
-                    placement,
-                    &self.receipt_key,
-                    Some(&self.challenge_key),
-                )?,
+                Role::Aggregator => {
+                    writer.write_aggregator(placement, &self.receipt_key, &self.challenge_key)?
+                }
                 Role::Enclave => {
                     writer.write_enclave(placement, &self.ceremony, &self.enclave_binary)?
                 }

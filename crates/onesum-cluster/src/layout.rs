@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 pub const TRUST_FILE: &str = "trust.toml";
 /// The trust file that `onesum migrate` replaced.
 pub const VERSION_1_TRUST_FILE: &str = "trust.v1.toml";
-/// The trust file without `has_models`, which the devices of release 0.2.0 refuse.
-pub const RELEASE_0_2_TRUST_FILE: &str = "trust.0.2.toml";
 /// The operator's keys, which no node reads.
 pub const AUTHORITY_DIRECTORY: &str = "authority";
 /// The parent of the directories of separate hosts.
@@ -47,7 +45,6 @@ pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.ke
 /// In the authority's and each aggregator's directory: the key that signs receipts.
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
 /// In the authority's and each aggregator's directory: the key from which challenges are derived.
-/// A deployment from before release 0.3 has none.
 pub const CHALLENGE_KEY_FILE: &str = "challenge.key";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
@@ -57,6 +54,7 @@ pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
 pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
+pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";
 pub(crate) const LOCK_FILE: &str = ".lock";
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Generate keys and config files | [`create_deployment`] |
 //! | Enrol devices | [`Enroller`] |
-//! | Add an aggregator, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
+//! | Add or remove a node, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
 //! | Keep a node from the host's secrets | [`confine_node`] |
@@ -29,6 +29,7 @@ mod enrolment;
 mod error;
 mod etcd;
 mod files;
+mod host;
 mod host_resources;
 mod init;
 pub mod layout;
@@ -37,6 +38,7 @@ mod logs;
 mod manifest;
 mod migration;
 mod node_files;
+mod other_tasks;
 mod permits;
 mod ports;
 mod process;
@@ -57,6 +59,7 @@ pub use enrolment::Enroller;
 pub use error::ClusterError;
 pub use etcd::find_etcd_program;
 pub use files::read_toml;
+pub use host::Host;
 pub use host_resources::measure_memory_share;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
@@ -65,4 +68,4 @@ pub use node_files::Link;
 pub use ports::PortReservation;
 pub use recovery::RecoveryOptions;
 pub use supervisor::{ProcessEntry, supervise};
-pub use topology::{Backend, Host, Role};
+pub use topology::{Backend, Role};

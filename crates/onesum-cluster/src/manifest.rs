@@ -60,6 +60,20 @@ pub(crate) fn append_to_manifest(host_directory: &Path, node: Node) -> Result<()
     };
     nodes.retain(|listed| listed.name != node.name);
     nodes.push(node);
+    write_manifest(host_directory, nodes)
+}
+
+/// Removes the node `name` from the host's manifest, if that exists.
+pub(crate) fn remove_from_manifest(host_directory: &Path, name: &str) -> Result<(), ClusterError> {
+    let mut nodes = match read_manifest(host_directory) {
+        Err(ClusterError::NoManifest(_)) => return Ok(()),
+        result => result?,
+    };
+    nodes.retain(|listed| listed.name != name);
+    write_manifest(host_directory, nodes)
+}
+
+fn write_manifest(host_directory: &Path, nodes: Vec<Node>) -> Result<(), ClusterError> {
     let manifest = Manifest {
         version: layout::FormatVersion::CURRENT,
         nodes,

@@ -7,10 +7,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::slice::from_ref;
 
 use onesum_launcher::{read_compatible_binary, read_enclave_binary};
-use onesum_protocol::{Digest, SigningKey, Trust};
+use onesum_protocol::{Digest, SigningKey};
 
 use crate::files::{self, Mode, replace_files};
 use crate::{ClusterError, Deployment, Role, layout};
@@ -42,16 +41,14 @@ impl Deployment {
             .ok_or_else(|| ClusterError::NotStaged("a new receipt key".into()))?;
         let mut paths = self.list_node_paths(Role::Aggregator, layout::RECEIPT_KEY_FILE);
         replace_files(&paths, &key.to_file_bytes(), Mode::Secret)?;
-        if let Some(authority_path) = self.find_challenge_key_path() {
-            let node_paths = self.list_node_paths(Role::Aggregator, layout::CHALLENGE_KEY_FILE);
-            let all_paths = [&node_paths[..], &[authority_path]].concat();
-            replace_files(
-                &all_paths,
-                &SigningKey::generate().to_file_bytes(),
-                Mode::Secret,
-            )?;
-            paths.extend(node_paths);
-        }
+        let node_paths = self.list_node_paths(Role::Aggregator, layout::CHALLENGE_KEY_FILE);
+        let authority_path = self.authority_directory.join(layout::CHALLENGE_KEY_FILE);
+        replace_files(
+            &[&node_paths[..], &[authority_path]].concat(),
+            &SigningKey::generate().to_file_bytes(),
+            Mode::Secret,
+        )?;
+        paths.extend(node_paths);
         let active_path = self.authority_directory.join(layout::RECEIPT_KEY_FILE);
         fs::rename(&staged_path, active_path)
             .map_err(files::map_io_error("rename", &staged_path))?;
@@ -120,23 +117,8 @@ impl Deployment {
         let paths: Vec<_> = (host_directories.iter().chain([&self.directory]))
             .map(|directory| directory.join(layout::TRUST_FILE))
             .collect();
-        let mut written_paths = Vec::new();
-        if self.directory.join(layout::RELEASE_0_2_TRUST_FILE).exists() {
-            written_paths.push(self.write_release_0_2_trust_file()?);
-        }
         replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
-        written_paths.extend(paths);
-        Ok(written_paths)
-    }
-
-    pub(crate) fn write_release_0_2_trust_file(&self) -> Result<PathBuf, ClusterError> {
-        let trust = Trust {
-            has_models: None,
-            ..self.trust.clone()
-        };
-        let path = self.directory.join(layout::RELEASE_0_2_TRUST_FILE);
-        replace_files(from_ref(&path), trust.to_toml().as_bytes(), Mode::Secret)?;
-        Ok(path)
+        Ok(paths)
     }
 
     fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {
@@ -144,10 +126,6 @@ impl Deployment {
         nodes
             .map(|node| node.resolve_directory(&self.directory).join(file_name))
             .collect()
-    }
-
-    pub(crate) fn find_challenge_key_path(&self) -> Option<PathBuf> {
-        Some(self.authority_directory.join(layout::CHALLENGE_KEY_FILE)).filter(|path| path.exists())
     }
 
     fn get_staged_key_path(&self) -> PathBuf {

@@ -74,6 +74,7 @@ struct NodeHistory {
     /// When the node was last started or, while it is down, when to start it next.
     start_time: Instant,
     is_running: bool,
+    is_draining: bool,
     consecutive_exit_count: u32,
     last_pid: Option<u32>,
 }
@@ -98,9 +99,22 @@ impl Supervisor {
     fn run_maintenance_if_due(&mut self, result: Result<(), ClusterError>) {
         if self.last_maintenance.elapsed() >= MAINTENANCE_INTERVAL {
             self.last_maintenance = Instant::now();
+            self.drain_unlisted_aggregators();
             let result = (result.and(self.rotate_logs())).and(self.cluster.load_added_nodes());
             if let Err(error) = result {
                 tracing::warn!("{error}");
+            }
+        }
+    }
+
+    fn drain_unlisted_aggregators(&mut self) {
+        for Node { name, role, .. } in self.cluster.list_unlisted_nodes() {
+            // A second signal would end the drain.
+            if let Some(history) = self.histories.get_mut(&name)
+                && role == Role::Aggregator
+                && !history.is_draining
+            {
+                history.is_draining = self.cluster.terminate(&name).is_ok();
             }
         }
     }
@@ -162,6 +176,7 @@ impl Supervisor {
                 .or_insert_with(|| NodeHistory {
                     start_time: Instant::now(),
                     is_running: self.cluster.get_child_pid(&name).is_some(),
+                    is_draining: false,
                     consecutive_exit_count: 0,
                     last_pid: None,
                 });
@@ -241,7 +256,7 @@ impl NodeHistory {
             .saturating_mul(factor)
             .min(MAX_RESTART_DELAY);
         self.consecutive_exit_count = self.consecutive_exit_count.saturating_add(1);
-        self.is_running = false;
+        (self.is_running, self.is_draining) = (false, false);
         self.start_time = Instant::now() + delay;
         delay
     }
@@ -256,6 +271,7 @@ mod tests {
         let mut history = NodeHistory {
             start_time: Instant::now(),
             is_running: true,
+            is_draining: false,
             consecutive_exit_count: 0,
             last_pid: None,
         };

@@ -46,6 +46,8 @@ enum Command {
     Enroll(commands::enroll::Arguments),
     /// Add an aggregator to a deployment
     AddAggregator(commands::add_node::Arguments),
+    /// Remove an aggregator, so that its port is free and it gets no later secret
+    RemoveAggregator(commands::add_node::RemovalArguments),
     /// Add a store to a deployment
     AddStore(commands::add_node::Arguments),
     /// Move a store's blobs to the others, and stop using it
@@ -130,6 +132,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
         Command::AddAggregator(arguments) => commands::add_node::run_add_aggregator(arguments),
+        Command::RemoveAggregator(arguments) => {
+            commands::add_node::run_remove_aggregator(arguments)
+        }
         Command::AddStore(arguments) => commands::add_node::run_add_store(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),

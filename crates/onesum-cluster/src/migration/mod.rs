@@ -134,8 +134,9 @@ impl Deployment {
             }
             // An interrupted call has not named the files that the hosts need.
             Release::V0_1 => [self.replace_enclave_binary(&binary)?, self.list_permits()].concat(),
-            Release::V0_2 => self.upgrade_from_0_2(&binary)?,
-            Release::V0_3 | Release::V0_4 => self.replace_enclave_binary(&binary)?,
+            Release::V0_2 | Release::V0_3 | Release::V0_4 => {
+                self.replace_enclave_binary(&binary)?
+            }
             // A replica's directory can come back from a backup of an earlier release.
             Release::Current if self.has_incompatible_enclave_binary() => {
                 self.replace_enclave_binary(&binary)?
@@ -250,13 +251,6 @@ impl Deployment {
     fn replace_enclave_binary(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
         self.add_measurement(binary);
         self.install_enclave_binary(binary)
-    }
-
-    fn upgrade_from_0_2(&mut self, binary: &[u8]) -> Result<Vec<PathBuf>, ClusterError> {
-        let paths = self.replace_enclave_binary(binary)?;
-        // The trust files' writer keeps this one up to date once it exists.
-        self.write_release_0_2_trust_file()?;
-        Ok(paths)
     }
 
     fn update_deployment_file(&mut self) -> Result<(), ClusterError> {

@@ -90,9 +90,7 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
             "Start every node, run `onesum recover`, and give {trust_path} to every device."
         ),
         Release::V0_2 => format!(
-            "Start every node; the open round goes on. Give {trust_path} to devices of this release.\n\
-             Devices of release 0.2.0 need {}, unless they have the trust file from `onesum upgrade-enclave`.",
-            show_path(layout::RELEASE_0_2_TRUST_FILE)
+            "Start every node; the open round goes on. Give {trust_path} to every device."
         ),
         Release::V0_3 if report.has_empty_ledger => format!(
             "The ledger is empty. Start every node, and run `onesum restore` if it was lost, or `onesum recover` if the task has never run. Give {trust_path} to every device."

@@ -93,7 +93,7 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         2,
         "its own machine",
     );
-    workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8");
+    workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8 --zone a");
     let mut added = start_host("host-h");
     let url = added.wait_until_ready().remove(0).url;
     assert_eq!(
@@ -122,6 +122,20 @@ fn invalid_hosts_files_write_nothing() {
         ("\"store\"", "\"store\", \"store\"", 2, "its own machine"),
         ("host-d", "host-c", 2, "two hosts are named host-c"),
         ("host-d", "../d", 2, "host name"),
+        (
+            "zone = \"a\"",
+            "zone = \"a b\"",
+            2,
+            "zone \"a b\" must consist",
+        ),
+        ("zone = \"a\"", "", 2, "host host-a has no zone"),
+        ("zone = \"d\"", "", 2, "host host-g has no zone"),
+        (
+            "192.0.2.2",
+            "192.0.2.1",
+            2,
+            "has the address of host host-a in zone a",
+        ),
         ("192.0.2.4", "192.0.2.4:80", 2, "without a scheme or port"),
         (
             "roles = [\"enclave\"]",
@@ -188,6 +202,122 @@ fn aggregator_is_not_added_to_a_replicas_machine() {
         workspace.expect_failure(&command, 2, "would share a machine with enclave-0");
     }
     assert_eq!(list_files(&workspace.resolve("task/hosts")), files);
+}
+
+#[test]
+fn added_node_has_the_zone_of_its_host() {
+    let workspace = create_hosts();
+    let command = "add-aggregator task --host host-h --address 127.0.1.8";
+    workspace.expect_failure(command, 2, "host host-h has no zone");
+    workspace.expect_success(&format!("{command} --zone e"));
+    workspace.expect_failure(&format!("{command} --zone a"), 2, "host host-h in zone e");
+    workspace.expect_success(command);
+
+    let file: toml::Table = (workspace
+        .read_text("task/authority/deployment.toml")
+        .parse())
+    .unwrap();
+    let nodes = file["topology"]["node"].as_array().unwrap().iter();
+    let zones = nodes.filter(|node| node["role"].as_str() == Some("aggregator"));
+    let zones = Vec::from_iter(zones.map(|node| node["host"]["zone"].as_str().unwrap()));
+    assert_eq!(zones, ["a", "b", "c", "e", "e"]);
+}
+
+#[test]
+fn removed_aggregator_frees_its_port_and_gets_no_new_secret() {
+    let workspace = create_hosts();
+    let add_aggregator = |host: &str, address: &str| {
+        let command = format!("add-aggregator task --host {host} --address {address} --zone a");
+        let output = workspace.expect_success(&command);
+        let url = format!("https://{address}:{};", workspace.get_base_port());
+        assert!(output.contains(&url), "{output}");
+    };
+    add_aggregator("first", "127.0.1.9");
+    for name in ["aggregator-3", "aggregator-0"] {
+        workspace.expect_success(&format!("remove-aggregator task {name}"));
+    }
+    assert!(!(workspace.read_text("task/hosts/host-a/nodes.toml")).contains("aggregator"));
+    add_aggregator("second", "127.0.1.9");
+    // The store and the etcd member of this host have higher ports.
+    add_aggregator("host-a", "127.0.1.1");
+
+    workspace.expect_success("rotate-receipt-key task");
+    workspace.expect_success("rotate-receipt-key task --activate");
+    for removed_path in ["first", "host-a/aggregator-0"] {
+        assert!(!workspace.resolve("task/hosts").join(removed_path).exists());
+    }
+    for name in ["aggregator-0", "store-0"] {
+        let command = format!("remove-aggregator task {name}");
+        workspace.expect_failure(&command, 2, "expected one of aggregator-1, aggregator-2");
+    }
+}
+
+#[test]
+fn tasks_that_run_side_by_side_share_no_machine_of_a_replica() {
+    let workspace = create_hosts();
+    let first_hosts = workspace.read_text("hosts.toml");
+    // Only the machines without a replica are those of the first task.
+    let move_replicas = |subnet: u8| {
+        (4..=7).fold(first_hosts.clone(), |hosts, number| {
+            hosts.replace(&format!("0.1.{number}"), &format!("0.{subnet}.{number}"))
+        })
+    };
+    let expect_refusal = |source: &str, hosts: String, other_node: &str| {
+        workspace.write_file("other.toml", hosts);
+        let command = format!("init refused --from {source} --hosts other.toml");
+        workspace.expect_failure(&command, 2, &format!("with {other_node} of task"));
+        assert!(!workspace.resolve("refused").exists());
+    };
+    let hosts = move_replicas(2);
+    expect_refusal("task", hosts.replace("0.1.1", "0.1.4"), "enclave-0");
+    expect_refusal("task", hosts.replace("0.2.5", "0.1.5"), "enclave-1");
+    let swapped_hosts = hosts.replace("0.1.1", "0.2.1").replace("0.2.4", "0.1.1");
+    expect_refusal("task", swapped_hosts, "aggregator-0");
+
+    workspace.write_file("second.toml", hosts);
+    workspace.expect_success("init second --from task --hosts second.toml --base-port 7500");
+    for (directory, address) in [("second", "127.0.1.7"), ("task", "127.0.2.7")] {
+        for command in ["add-aggregator", "add-store"] {
+            let command = format!("{command} {directory} --host new --address {address} --zone d");
+            workspace.expect_failure(&command, 2, "with enclave-3 of task");
+        }
+        let hosts = move_replicas(3).replace("127.0.1.1", address);
+        expect_refusal(directory, hosts, "enclave-3");
+    }
+    // The error names this file, for when the other task has ended.
+    fs::remove_file(workspace.resolve("second/authority/other-tasks.toml")).unwrap();
+    workspace.expect_success("add-aggregator second --host new --address 127.0.1.7 --zone d");
+}
+
+#[test]
+fn command_that_needs_a_missing_secret_fails_and_writes_nothing() {
+    let workspace = create_hosts();
+    let addition = "add-aggregator task --host host-h --address 127.0.1.8 --zone a";
+    for (name, command) in [
+        ("challenge.key", addition),
+        ("receipt.key", addition),
+        ("tls-authority.key", addition),
+        ("enrolment.key", "init next --from task"),
+    ] {
+        let path = workspace.resolve("task/authority").join(name);
+        fs::rename(&path, workspace.resolve(name)).unwrap();
+        let files = list_files(&workspace.resolve("task/hosts"));
+        workspace.expect_failure(command, 1, name);
+        assert_eq!(list_files(&workspace.resolve("task/hosts")), files);
+        fs::rename(workspace.resolve(name), &path).unwrap();
+    }
+}
+
+#[test]
+fn rotation_replaces_the_challenge_key_even_if_the_authority_has_lost_it() {
+    let workspace = create_hosts();
+    let read_key = |directory: &str| fs::read(workspace.resolve(directory).join("challenge.key"));
+    let old_key = read_key("task/authority").unwrap();
+    fs::remove_file(workspace.resolve("task/authority/challenge.key")).unwrap();
+    workspace.expect_success("rotate-receipt-key task");
+    workspace.expect_success("rotate-receipt-key task --activate");
+    let new_key = read_key("task/hosts/host-b/aggregator-1").unwrap();
+    assert!(new_key != old_key && new_key == read_key("task/authority").unwrap());
 }
 
 #[test]

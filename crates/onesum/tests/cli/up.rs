@@ -1,4 +1,4 @@
-//! `onesum up` and `onesum add-aggregator` on one host.
+//! `onesum up`, `add-aggregator` and `remove-aggregator` on one host.
 
 use std::fs;
 use std::net::TcpListener;
@@ -219,5 +219,30 @@ fn added_aggregator_joins_the_running_deployment() {
     assert_eq!((added.name.as_str(), processes), ("aggregator-1", before));
     wait_until("it offers the round", || {
         is_offering_round(&workspace, &added)
+    });
+}
+
+#[test]
+fn removed_aggregator_exits_and_the_next_one_takes_its_port() {
+    let workspace = Workspace::with_deployment("--aggregators 2");
+    let mut supervisor = workspace.start_supervisor("task");
+    let mut processes = supervisor.wait_until_ready();
+    let removed = processes.remove(0);
+
+    workspace.expect_success("remove-aggregator task aggregator-0");
+    workspace.expect_failure("remove-aggregator task aggregator-1", 2, "only aggregator");
+    wait_until("the aggregator is unlisted", || {
+        supervisor.read_processes() == processes
+    });
+    assert!(!is_alive(removed.pid) && !workspace.resolve("task/aggregator-0").exists());
+    let log = workspace.read_text("task/up.log");
+    assert!(
+        log.contains("aggregator-0 exited (exit status: 0)"),
+        "{log}"
+    );
+
+    workspace.expect_success("add-aggregator task");
+    wait_until("an aggregator offers the round at that port", || {
+        is_offering_round(&workspace, &removed)
     });
 }

@@ -4,7 +4,6 @@ use std::fs;
 use std::process::Command;
 
 use onesum_cluster::PortReservation;
-use onesum_protocol::Trust;
 
 use super::*;
 use crate::harness::{AGGREGATORS, CONFIG_ARGUMENT, empty_directory};
@@ -170,7 +169,7 @@ fn a_task_with_a_version_1_schema_is_told_to_move_to_a_new_task() {
 
 /// The parser of release 0.2.0 refuses `has_models`.
 #[test]
-fn old_devices_can_get_their_trust_file_before_the_stop_and_after_each_change() {
+fn enclave_binary_can_be_staged_but_not_activated_before_the_migration() {
     let workspace = extract_deployment(&["v2/local"], "task");
     workspace.expect_success("upgrade-enclave task");
     workspace.expect_failure("upgrade-enclave task --activate", 1, "onesum migrate");
@@ -178,42 +177,29 @@ fn old_devices_can_get_their_trust_file_before_the_stop_and_after_each_change() 
     assert!(!staged_text.contains("has_models"), "{staged_text}");
 
     workspace.expect_success("migrate task");
-    assert_eq!(workspace.read_text("task/trust.0.2.toml"), staged_text);
-    workspace.expect_success("rotate-receipt-key task");
-    let expected = Trust {
-        has_models: None,
-        ..workspace.read_trust()
-    };
-    assert_eq!(
-        workspace.read_text("task/trust.0.2.toml"),
-        expected.to_toml()
-    );
-    for name in ["task/trust.toml", "task/trust.0.2.toml"] {
-        assert_eq!(get_mode(&workspace.resolve(name)), 0o600);
-    }
+    assert_eq!(get_mode(&workspace.resolve("task/trust.toml")), 0o600);
 }
 
 #[test]
 fn migration_resumes_after_a_crash_and_is_then_a_no_op() {
-    for name in ["enclave-2/onesum-enclave", "trust.0.2.toml"] {
-        let workspace = extract_deployment(&["v2/local"], "task");
-        // A directory at a file's path stops the command at that file.
-        let path = workspace.resolve("task").join(name);
-        fs::create_dir(&path).unwrap();
-        workspace.expect_failure("migrate task", 1, name);
-        fs::remove_dir(&path).unwrap();
-        workspace.expect_failure("up task", 1, "onesum migrate");
+    let name = "enclave-2/onesum-enclave";
+    let workspace = extract_deployment(&["v2/local"], "task");
+    // A directory at a file's path stops the command at that file.
+    let path = workspace.resolve("task").join(name);
+    fs::create_dir(&path).unwrap();
+    workspace.expect_failure("migrate task", 1, name);
+    fs::remove_dir(&path).unwrap();
+    workspace.expect_failure("up task", 1, "onesum migrate");
 
-        workspace.expect_success("migrate task");
-        assert!(path.is_file());
-        let migrated = hash_files(&workspace);
-        assert!(
-            workspace
-                .expect_success("migrate task")
-                .contains("up to date")
-        );
-        assert_eq!(hash_files(&workspace), migrated);
-    }
+    workspace.expect_success("migrate task");
+    assert!(path.is_file());
+    let migrated = hash_files(&workspace);
+    assert!(
+        workspace
+            .expect_success("migrate task")
+            .contains("up to date")
+    );
+    assert_eq!(hash_files(&workspace), migrated);
 }
 
 #[test]
