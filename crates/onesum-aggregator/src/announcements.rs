@@ -9,7 +9,7 @@ use onesum_protocol::{
     Announcement, DESCRIPTOR_LOOKAHEAD, EnclaveIdentity, Round, RoundNumber, Trust,
 };
 use onesum_quorum::Quorum;
-use onesum_state::ledger::{Head, LedgerView, has_permit, read_announcement, read_ratchet_id};
+use onesum_state::ledger::{Head, LedgerView, read_announcement, read_ratchet_id};
 use onesum_state::retry::FailureLog;
 use onesum_storage::Ledger;
 use parking_lot::RwLock;
@@ -81,13 +81,11 @@ impl Announcements {
         Ok(self.quorum.generate_ratchet().await?)
     }
 
-    /// Returns whether the ledger permits a generation. In epoch 0 the replicas hold the permits.
+    /// Returns whether the ledger permits a generation. Each replica also needs its own permit.
     async fn check_permission(&self, head: &Head) -> Result<bool> {
-        let task = &self.trust.task;
         let is_permitted = self.first_announced_at.get().is_none()
             && head.ratchet.is_none()
-            && !self.has_announced_round(head).await?
-            && (task.epoch().is_none() || has_permit(&*self.ledger, task).await?);
+            && !self.has_announced_round(head).await?;
         if !is_permitted {
             self.first_announced_at.get_or_init(Instant::now);
         }

@@ -2,7 +2,6 @@
 
 use std::iter;
 use std::sync::Arc;
-use std::time::Duration;
 
 use onesum_protocol::api::{CheckInReply, UpcomingRound};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest};
@@ -17,7 +16,6 @@ use crate::round::{RoundTimer, estimate_intake_times_ms};
 
 pub(crate) struct CheckIns {
     pub has_models: bool,
-    pub round_duration: Duration,
     pub wall_clock: WallClock,
     pub view: Arc<LedgerView>,
     pub readiness: Arc<Readiness>,
@@ -34,7 +32,7 @@ impl CheckIns {
         let reply = CheckInReply {
             task_digest: head.schedule.value.task_digest,
             has_models: self.has_models,
-            round_duration_ms: self.round_duration.as_millis() as u64,
+            round_duration_ms: head.get_round_duration().as_millis() as u64,
             pending_round: head.pending_round(),
             models: (models.map(|(&round, model)| (round, model.value.0))).collect(),
             rounds: self.list_rounds(&head),
@@ -51,7 +49,7 @@ impl CheckIns {
         let remaining_ms = self.timer.estimate_min_remaining_ms(head);
         let later_times_ms = estimate_intake_times_ms(
             &head.clock.value,
-            self.round_duration.as_millis() as u64,
+            head.get_round_duration().as_millis() as u64,
             (self.wall_clock)().as_millis() as u64 + remaining_ms,
         );
         let mut deadline_in_ms = 0;

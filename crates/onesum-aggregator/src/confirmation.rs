@@ -73,7 +73,7 @@ impl StateConfirmer {
         for (index, _) in starts {
             match self.quorum.confirm_from_peers(index, &confirmed).await {
                 Ok(()) => confirmed_count += 1,
-                Err(error) => self.failures.report_failure("confirm", &error.into()),
+                Err(error) => self.failures.report_failure("confirm", &error),
             }
         }
         if confirmed_count < QUORUM_SIZE {
@@ -124,7 +124,8 @@ impl StateConfirmer {
             return Ok(false);
         }
         tracing::warn!(pending_round = %head.pending_round(), "{DELAY_REASON}");
-        self.view.refresh().await.map(|_| true)
+        self.view.refresh().await?;
+        Ok(true)
     }
 
     /// Whether `min_member_count` distinct devices have confirmed `start`, or have uploaded since.

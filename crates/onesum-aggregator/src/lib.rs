@@ -51,11 +51,9 @@ mod readiness;
 mod recovery;
 mod request_error;
 mod results;
-mod retention;
 mod round;
 mod service;
 mod status;
-mod store_monitor;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 #[cfg(test)]
@@ -63,12 +61,12 @@ mod tests;
 
 pub use config::{
     AggregatorConfig, DEFAULT_COMMIT_INTERVAL_MS, DEFAULT_RETAINED_ROUNDS, INITIAL_MAX_CONNECTIONS,
-    MemoryLimit, Settings, StagingConfig,
+    MemoryLimit, MovedKeys, Settings, StagingConfig,
 };
-pub use error::{AggregatorError, LedgerMismatch, StoreMismatch};
+pub use error::AggregatorError;
 pub use memory::MemoryBudget;
 pub use onesum_state::metered::CallMetrics;
-pub use onesum_state::{Dependencies, WallClock};
+pub use onesum_state::{Dependencies, LedgerMismatch, StateError, WallClock};
 pub use service::{Aggregator, run_aggregator, serve_aggregator};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::RoundControl;

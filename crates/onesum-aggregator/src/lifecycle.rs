@@ -4,10 +4,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use onesum_protocol::api::ErrorCode;
+use onesum_state::LedgerMismatch;
+use onesum_storage::StoreId;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::error::{LedgerMismatch, StoreMismatch};
 use crate::request_error::RequestError;
 
 #[derive(Default)]
@@ -17,8 +18,6 @@ pub(crate) struct Lifecycle {
     is_started: AtomicBool,
     /// Why the process does not finish starting, if its ledger is the cause.
     pub ledger_mismatch: Mutex<Option<LedgerMismatch>>,
-    /// Whether a majority of the archive is the ledger's, once that is known.
-    pub store_match: Mutex<Option<Result<(), StoreMismatch>>>,
 }
 
 impl Lifecycle {
@@ -33,7 +32,7 @@ impl Lifecycle {
 }
 
 /// Why a node takes no new uploads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Unready {
     #[error("the aggregator is shutting down")]
     Draining,
@@ -45,8 +44,10 @@ pub(crate) enum Unready {
     LedgerUnchecked,
     #[error(transparent)]
     LedgerMismatch(LedgerMismatch),
-    #[error(transparent)]
-    StoreMismatch(StoreMismatch),
+    #[error(
+        "the volume of {0} is empty or another store's; mount its own disk, or run `onesum set-store {0}` as the aggregator's log describes"
+    )]
+    WrongLabel(StoreId),
     #[error("the aggregator cannot write to its storage")]
     StorageFailing,
     #[error(
@@ -95,21 +96,4 @@ impl From<Unready> for RequestError {
     fn from(reason: Unready) -> Self {
         Self::new(ErrorCode::Unavailable, reason)
     }
-}
-
-/// Makes readiness name a missing ledger file, until there is one.
-pub(crate) async fn report_missing_file(
-    ledger: &dyn onesum_storage::Ledger,
-    lifecycle: &Lifecycle,
-) {
-    while ledger.get_path().is_some()
-        && matches!(
-            ledger.read_id().await,
-            Err(onesum_storage::LedgerError::Missing(_))
-        )
-    {
-        *lifecycle.ledger_mismatch.lock() = Some(LedgerMismatch::MissingFile);
-        tokio::time::sleep(onesum_state::retry::RETRY_INTERVAL).await;
-    }
-    *lifecycle.ledger_mismatch.lock() = None;
 }

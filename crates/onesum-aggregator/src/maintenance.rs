@@ -13,10 +13,9 @@ use onesum_state::blobs::{
     build_round_directory, list_outcome_groups, locate_checkpoint, needs_repair, parse_round,
 };
 use onesum_state::ledger::{Duty, Head, LedgerView, delete_finished_round, delete_refusals};
+use onesum_state::recovery::LedgerMarks;
 use onesum_state::retry::FailureLog;
-use onesum_storage::{
-    BlobError, BlobStore, CheckpointStore, CommitStatus, CopyCheck, Ledger, Transaction,
-};
+use onesum_storage::{BlobError, BlobStore, CheckpointStore, CopyCheck, Ledger};
 use prometheus::IntCounter;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -46,8 +45,7 @@ const MAX_INCOMPLETE_PASS_COUNT: u32 = 2;
 pub(crate) struct Maintenance {
     pub lease: Lease,
     pub task: Task,
-    pub node_name: String,
-    pub retained_rounds: u64,
+    pub marks: Arc<LedgerMarks>,
     pub ledger: Arc<dyn Ledger>,
     pub blobs: BlobStore,
     pub checkpoints: CheckpointStore,
@@ -112,7 +110,7 @@ impl Maintenance {
                 archive_and_relay_outcome(&self.archive, &self.quorum, &head).await
             }),
             self.repeat_step(|head, _| self.delete_finished_checkpoints(head)),
-            self.repeat_step(|_, _| self.delete_expired_results()),
+            self.repeat_step(|head, _| self.delete_expired_results(head)),
             self.repeat_step(|head, pass_index| async move {
                 let result = self.maintain_blobs(head, pass_index).await;
                 incomplete_passes.send_modify(|count| match result {
@@ -124,6 +122,7 @@ impl Maintenance {
             self.repeat_step(|head, _| self.maintain_ledger(head)),
             self.run_checkpoint_repair(),
             self.run_scrubber(),
+            self.run_map_repair(),
         )
         .map(drop)
     }
@@ -171,7 +170,7 @@ impl Maintenance {
                     Ok(copied_count) => self.repaired_blobs.inc_by(copied_count as u64),
                     // It was superseded meanwhile. If it is lost, the finalizer reports that.
                     Err(BlobError::NotFound(_)) => {}
-                    Err(error) => self.failures.report_failure("repair", &error.into()),
+                    Err(error) => self.failures.report_failure("repair", &error),
                 }
             }
             drop(repairs);
@@ -200,8 +199,8 @@ impl Maintenance {
     }
 
     async fn scrub_random_rounds(&self, head: &Head) -> Result<()> {
-        let [certified_round, retained_round] =
-            [u64::MAX, self.retained_rounds].map(|max_age| self.draw_finished_round(head, max_age));
+        let [certified_round, retained_round] = [u64::MAX, head.map.value.task.retained_rounds]
+            .map(|max_age| self.draw_finished_round(head, max_age));
         let directories = [
             certified_round.map(build_outcome_directory),
             retained_round.map(|round| build_round_directory(RESULTS, round)),
@@ -220,7 +219,7 @@ impl Maintenance {
     async fn maintain_ledger(&self, head: Arc<Head>) -> Result<()> {
         let deletion = delete_finished_round(&*self.ledger, &head).await;
         self.ledger.maintain().await?;
-        deletion
+        Ok(deletion?)
     }
 
     async fn delete_finished_checkpoints(&self, head: Arc<Head>) -> Result<()> {
@@ -262,34 +261,15 @@ impl Maintenance {
         Ok(report.unreachable_backends.is_empty())
     }
 
-    async fn delete_expired_results(&self) -> Result<()> {
-        // A restored ledger can hold an earlier, smaller setting until this node has replaced it.
-        let has_own_setting =
-            |head: &Head| (head.retention).has_setting(&self.node_name, self.retained_rounds);
-        let mut head = self.view.wait_for(has_own_setting).await;
-        if !head
-            .retention
-            .permits_deletion(&self.task, head.pending_round())
-        {
+    /// It needs no write to the ledger, whose disk may be full until the deletion frees it.
+    async fn delete_expired_results(&self, head: Arc<Head>) -> Result<()> {
+        if head.retention.first_retained_round.is_none() {
             return Ok(());
-        }
-        while !head.is_retention_recorded() {
-            let transaction = head.put_retention(Transaction::new(), &head.retention);
-            match self.ledger.commit(transaction).await {
-                Ok(CommitStatus::Applied(_)) => break,
-                Ok(CommitStatus::Conflict) => {
-                    self.view.refresh().await?;
-                    head = self.view.wait_for(has_own_setting).await;
-                }
-                // The disk may be full, and only the deletion frees it.
-                Err(error) => {
-                    self.failures.back_off("maintain", error.into()).await?;
-                    break;
-                }
-            }
         }
         // Every round has a member list, so the listing also names the rounds whose refusals expire.
         let results = self.blobs.list(RESULTS).await?;
+        // After any restore of the ledger, the replicas then show that the results expired and were not lost.
+        self.marks.persist_head(&head).await?;
         let is_expired = |round: &RoundNumber| head.retention.is_expired(*round);
         for round in BTreeSet::from_iter(results.iter().filter_map(parse_round).filter(is_expired))
         {
@@ -300,5 +280,20 @@ impl Maintenance {
         }
         let is_obsolete = |name: &_| parse_round(name).as_ref().is_some_and(is_expired);
         Ok(self.checkpoints.delete_where(RESULTS, is_obsolete).await?)
+    }
+
+    /// Writes each map to the stores until all have taken it. A command skips those that are down, and a
+    /// ledger that loses the map gets it back from a store.
+    async fn run_map_repair(&self) -> Result<()> {
+        loop {
+            let map = self.view.wait_for(|_| true).await.map.clone();
+            let write = self.blobs.stores().write_map(&map.value).await;
+            let change = self.view.wait_for(|head| head.map.version != map.version);
+            // The probe of the stores reports their failures.
+            match write.is_ok_and(|failures| failures.is_empty()) {
+                true => drop(change.await),
+                false => drop(timeout(MAINTENANCE_INTERVAL, change).await),
+            }
+        }
     }
 }

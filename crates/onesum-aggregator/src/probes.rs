@@ -9,13 +9,13 @@ use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_quorum::{Quorum, Refusal, ReplicaError, ReplicaState};
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
-use onesum_storage::{Ledger, StoreId, StoreSet};
+use onesum_storage::{Ledger, StoreId, StoreRecord, StoreSet, StoreState};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{AggregatorError, Result};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Lifecycle, Unready};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -47,6 +47,7 @@ impl LedgerProbe {
                     log_error(failures, "ledger probe", member.url.as_str(), &error);
                     REDACTED_ERROR.into()
                 }),
+                ..StoreStatus::default()
             });
             *self.0.lock() = statuses.collect();
             sleep(LEDGER_PROBE_INTERVAL).await;
@@ -55,64 +56,78 @@ impl LedgerProbe {
 }
 
 /// Decides readiness while no checkpoint is being written.
-#[derive(Default)]
-pub(crate) struct StoreProbe(Mutex<StoreReport>);
-
-#[derive(Default)]
-struct StoreReport {
-    /// Whether each store took its latest probe. One that has had none counts as working.
-    is_working: BTreeMap<StoreId, bool>,
-    archive_length: usize,
+pub(crate) struct StoreProbe {
+    stores: StoreSet,
+    /// Why each store that failed its latest probe did so. One that has had none counts as working.
+    faults: Mutex<BTreeMap<StoreId, Unready>>,
 }
 
 impl StoreProbe {
+    pub fn new(stores: StoreSet) -> Self {
+        Self {
+            stores,
+            faults: Mutex::default(),
+        }
+    }
+
+    /// Describes each store of the current map.
     pub fn list_statuses(&self) -> Vec<StoreStatus> {
-        let to_status = |(id, &is_working): (&StoreId, &bool)| StoreStatus {
+        let (map, faults) = (self.stores.get_map(), self.faults.lock());
+        let to_status = |(id, store): (&StoreId, &StoreRecord)| StoreStatus {
             name: id.to_string(),
-            error: (!is_working).then(|| REDACTED_ERROR.into()),
+            error: faults.get(id).map(|fault| match fault {
+                Unready::WrongLabel(_) => fault.to_string(),
+                _ => REDACTED_ERROR.into(),
+            }),
+            zone: Some(store.zone.to_string()),
+            is_archive: store.is_archive,
+            is_draining: store.state == StoreState::Draining,
+            has_label_mismatch: matches!(faults.get(id), Some(Unready::WrongLabel(_))),
         };
-        self.0.lock().is_working.iter().map(to_status).collect()
+        (map.iter().flat_map(|map| &map.stores).map(to_status)).collect()
     }
 
-    /// Whether a majority of the archive takes writes. Those stores suffice for checkpoints too.
-    pub fn has_majority(&self) -> bool {
-        let report = self.0.lock();
-        let archive = report.is_working.values().take(report.archive_length);
-        2 * archive.filter(|&is_working| !is_working).count() < report.archive_length.max(1)
+    /// Fails unless enough stores of the archive take writes, in enough zones. Those stores suffice for
+    /// checkpoints too.
+    pub fn check_stores(&self) -> Result<(), Unready> {
+        let faults = self.faults.lock();
+        if faults.is_empty() || (self.stores).can_store_results(|id| !faults.contains_key(&id)) {
+            return Ok(());
+        }
+        let mut faults =
+            (self.stores.list_archive_ids().into_iter()).filter_map(|id| faults.get(&id));
+        let wrong_label = faults.find(|fault| matches!(fault, Unready::WrongLabel(_)));
+        Err(wrong_label.cloned().unwrap_or(Unready::StorageFailing))
     }
 
-    /// Never returns.
-    pub async fn run(&self, stores: &StoreSet, failures: &FailureLog) -> Result<()> {
+    /// Never returns. A probe follows each change of the map.
+    pub async fn run(&self, view: &LedgerView, failures: &FailureLog) -> Result<()> {
         for probe_index in 0_usize.. {
-            let (ids, archive_length) = stores.list_ids();
-            let (archive, others) = ids.split_at(archive_length);
-            let previous = self.0.lock().is_working.clone();
-            let mut is_working: BTreeMap<_, _> = (ids.iter())
-                .map(|&id| (id, previous.get(&id) != Some(&false)))
-                .collect();
+            let map_version = view.wait_for(|_| true).await.map.version;
+            let archive = self.stores.list_archive_ids();
+            let mut others = self.stores.list_store_ids();
+            others.retain(|id| !archive.contains(id));
             let mut groups = others.chunks(ROTATING_STORE_COUNT);
             let group = (probe_index.checked_rem(groups.len())).and_then(|index| groups.nth(index));
-            let is_selected = |id| {
-                [archive, group.unwrap_or_default()]
-                    .iter()
-                    .any(|ids| ids.contains(&id))
-                    || is_working.get(&id) == Some(&false)
-            };
-            for backend in stores.check_backends(is_selected).await {
-                is_working.insert(backend.id, backend.error.is_none());
+            let failed_ids = Vec::from_iter(self.faults.lock().keys().copied());
+            let selected_ids = [&archive, group.unwrap_or_default(), &failed_ids].concat();
+            let mut faults = BTreeMap::new();
+            for backend in (self.stores.check_backends(|id| selected_ids.contains(&id))).await {
                 if let Some(error) = backend.error {
-                    log_error(failures, "store probe", &backend.name, &error);
+                    let (step, fault) = match backend.has_wrong_label {
+                        true => ("store label", Unready::WrongLabel(backend.id)),
+                        false => ("store probe", Unready::StorageFailing),
+                    };
+                    log_error(failures, step, &backend.name, &error);
+                    faults.insert(backend.id, fault);
                 } else if let Some(reason) = backend.write_error {
                     let name = backend.name;
-                    let error = AggregatorError::StoreWrite { name, reason };
-                    failures.report_failure("store", &error);
+                    failures.report_failure("store", &AggregatorError::StoreWrite { name, reason });
                 }
             }
-            *self.0.lock() = StoreReport {
-                is_working,
-                archive_length,
-            };
-            sleep(PROBE_INTERVAL).await;
+            *self.faults.lock() = faults;
+            let map_change = view.wait_for(|head| head.map.version != map_version);
+            let _ = timeout(PROBE_INTERVAL, map_change).await;
         }
         Ok(())
     }

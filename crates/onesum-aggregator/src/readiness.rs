@@ -9,10 +9,10 @@ use onesum_state::ledger::{Head, LedgerView};
 
 use crate::announcements::Announcements;
 use crate::commit::CommitProgress;
-use crate::error::LedgerMismatch;
 use crate::lifecycle::{Lifecycle, Unready};
 use crate::probes::{ReplicaProbe, StoreProbe};
 use crate::request_error::{RequestResult, StorageBudget};
+use onesum_state::LedgerMismatch;
 
 /// A view older than this turns uploads away. It outlasts an etcd election.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
@@ -75,6 +75,9 @@ impl Readiness {
         if (self.view.head()).is_some_and(|head| head.rollback.is_some()) {
             return Err(Unready::RolledBack);
         }
+        if let Some(absence) = self.view.explain_absence() {
+            return Err(Unready::LedgerMismatch(absence));
+        }
         let replicas = self.replica_probe.get_report().ok_or(Unready::Starting)?;
         if replicas.has_later_epoch() {
             return Err(Unready::LedgerMismatch(LedgerMismatch::LostEpoch));
@@ -123,26 +126,19 @@ impl Readiness {
         if replicas.count_working_replicas() < QUORUM_SIZE {
             return Err(Unready::ReplicasUnreachable);
         }
-        let store_match = *self.lifecycle.store_match.lock();
-        if !self.lifecycle.is_started() || store_match != Some(Ok(())) {
-            let mismatch = *self.lifecycle.ledger_mismatch.lock();
-            return Err(
-                match (
-                    mismatch.filter(|_| !self.lifecycle.is_started()),
-                    store_match,
-                ) {
-                    (Some(mismatch), _) => Unready::LedgerMismatch(mismatch),
-                    (None, Some(Err(mismatch))) => Unready::StoreMismatch(mismatch),
-                    _ if self.store_probe.has_majority() => Unready::Starting,
-                    _ => Unready::StorageFailing,
-                },
-            );
+        if !self.lifecycle.is_started() {
+            if let Some(mismatch) = self.lifecycle.ledger_mismatch.lock().clone() {
+                return Err(Unready::LedgerMismatch(mismatch));
+            }
+            self.store_probe.check_stores()?;
+            return Err(Unready::Starting);
         }
         let head = self.get_current_head()?;
         if head.pending_witness.is_some() {
             return Err(Unready::LedgerUnchecked);
         }
-        if self.commit_progress.is_failing() || !self.store_probe.has_majority() {
+        self.store_probe.check_stores()?;
+        if self.commit_progress.is_failing() {
             return Err(Unready::StorageFailing);
         }
         if (self.is_staging_failing)() {

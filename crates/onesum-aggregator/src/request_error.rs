@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::{ErrorCode, Problem};
+use onesum_state::StateError;
 use tokio::time::{Instant, timeout};
 
 use crate::error::AggregatorError;
@@ -59,7 +60,7 @@ impl From<AggregatorError> for RequestError {
             AggregatorError::OutcomeLost(_) | AggregatorError::ResultLost(_) => {
                 return Self::new(ErrorCode::OutcomeLost, error);
             }
-            AggregatorError::Quorum(_) => {
+            AggregatorError::State(StateError::Quorum(_)) => {
                 "too few enclave replicas answered the aggregator; retry here or at another node"
             }
             AggregatorError::OutcomeMissing(_) => {
@@ -75,6 +76,12 @@ impl From<AggregatorError> for RequestError {
             cause: Some(Arc::new(error)),
             ..problem.into()
         }
+    }
+}
+
+impl From<StateError> for RequestError {
+    fn from(error: StateError) -> Self {
+        AggregatorError::State(error).into()
     }
 }
 

@@ -259,6 +259,9 @@ pub struct Status {
     /// The number of epochs after the trust file's task.
     #[serde(default)]
     pub epoch: u64,
+    /// The version of the cluster map, once the aggregator has read the ledger.
+    #[serde(default)]
+    pub map_version: Option<u64>,
     /// The number of values in an update.
     pub dimension: u32,
     /// Why the aggregator takes no uploads, or `None` if it is ready.
@@ -331,12 +334,24 @@ pub struct ReplicaStatus {
 }
 
 /// A blob store or an etcd member in a [`Status`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
     /// Its name.
     pub name: String,
     /// Why the last probe failed, or `None` if it succeeded.
     pub error: Option<String>,
+    /// A store's zone.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// Whether a store holds results and certificates as well as checkpoints.
+    #[serde(default)]
+    pub is_archive: bool,
+    /// Whether a store is being removed.
+    #[serde(default)]
+    pub is_draining: bool,
+    /// Whether a store's volume lacks the label that the cluster map gives it. `error` names the remedy.
+    #[serde(default)]
+    pub has_label_mismatch: bool,
 }
 
 /// An error reply, in the RFC 9457 format.

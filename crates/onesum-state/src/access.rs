@@ -7,38 +7,31 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::FutureExt;
 use onesum_protocol::{REPLICA_COUNT, SigningKey, Trust};
 use onesum_quorum::{HttpLink, Quorum};
-use onesum_storage::{BackendConfig, BlobStore, Ledger, LedgerConfig, StoreSet};
-use onesum_transport::ClientTls;
+use onesum_storage::{
+    BlobStore, BucketConfig, Ledger, LedgerConfig, StoreOptions, StoreSet, VolumeOpener, Zone,
+    create_ledger, open_ledger,
+};
+use onesum_transport::{ClientTls, resolve_url_names};
 use rand::rngs::StdRng;
 use url::Url;
 use zeroize::Zeroizing;
 
-use crate::error::AggregatorError;
-use crate::ledger::{
-    RecoveryScope, assign_recorded_ids, load_epochs, read_ratchet_id, read_store_changes,
-};
-use crate::ledger_file::LedgerMarker;
+use crate::error::{Result, StateError};
+use crate::ledger::{load_epochs, read_map, read_ratchet_id};
 use crate::metered::CallMetrics;
-use crate::recovery::LedgerMarks;
-use crate::store_binding::assign_directory_ids;
 
 /// The part of an aggregator's configuration that reaches the ledger, the stores and the replicas.
+/// That configuration documents the fields.
 #[derive(Clone, Debug)]
-#[allow(
-    missing_docs,
-    reason = "the aggregator's configuration documents the fields"
-)]
 pub struct ClusterAccess {
     pub trust: PathBuf,
     pub receipt_key: PathBuf,
     pub enclave_urls: [Url; REPLICA_COUNT],
     pub internal_tls: ClientTls,
     pub ledger: LedgerConfig,
-    pub stores: Vec<BackendConfig>,
-    pub archive_store_count: Option<usize>,
-    pub round_seconds: u32,
-    pub retained_rounds: u64,
-    pub marker_directory: PathBuf,
+    pub zone: Option<Zone>,
+    pub storage_root: Option<PathBuf>,
+    pub buckets: Vec<BucketConfig>,
 }
 
 /// Returns the time since the Unix epoch. It only aligns deadlines, so it may be wrong or jump.
@@ -46,34 +39,66 @@ pub type WallClock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// Everything outside the process. Tests substitute versions that fail on demand.
 pub struct Dependencies {
-    /// The ledger.
     pub ledger: Arc<dyn Ledger>,
-    /// The blob stores.
+    /// The URLs at which this process reaches `ledger`. The cluster map must list each.
+    pub ledger_endpoints: Vec<String>,
+    /// The blob stores. They may have no map until the ledger has been read.
     pub blobs: BlobStore,
     /// The enclave replicas.
     pub quorum: Quorum,
     /// The source of the process id and of all jitter. No two processes may share its seed.
     pub rng: StdRng,
-    /// The wall clock.
     pub wall_clock: WallClock,
     /// The metrics of the calls to the ledger, the stores and the replicas.
     pub call_metrics: CallMetrics,
+}
+
+impl Dependencies {
+    /// Lets a write to `stores` check the map in `ledger`. The metrics are empty.
+    pub fn new(
+        ledger: Arc<dyn Ledger>,
+        ledger_endpoints: Vec<String>,
+        stores: StoreSet,
+        quorum: Quorum,
+        rng: StdRng,
+        wall_clock: WallClock,
+    ) -> Self {
+        let map_ledger = ledger.clone();
+        let read_current_map = move || {
+            let ledger = map_ledger.clone();
+            async move {
+                (read_map(&*ledger).await)
+                    .and_then(|map| map.ok_or(StateError::EmptyLedger))
+                    .map_err(|error| error.to_string())
+            }
+            .boxed()
+        };
+        Self {
+            ledger,
+            ledger_endpoints,
+            blobs: BlobStore::new(stores).with_map_reader(read_current_map),
+            quorum,
+            rng,
+            wall_clock,
+            call_metrics: CallMetrics::default(),
+        }
+    }
 }
 
 /// What [`ClusterAccess::open_dependencies_with`] does if it cannot read the ledger.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UnreachableLedger {
     Fail,
-    /// It keeps the configured epoch and stores. Only a node may do so: it follows the ledger's
-    /// stores, and its first read of a later epoch fails with [`AggregatorError::EpochChanged`].
+    /// It keeps the configured epoch, and no map. Only a node may do so: it follows the ledger's
+    /// map, and its first read of a later epoch fails with [`StateError::EpochChanged`].
     Ignore,
 }
 
 impl ClusterAccess {
-    pub fn load_receipt_key(&self, trust: &Trust) -> Result<SigningKey, AggregatorError> {
+    pub fn load_receipt_key(&self, trust: &Trust) -> Result<SigningKey, StateError> {
         let receipt_key = read_key_file(&self.receipt_key)?;
         if !trust.receipt_keys.contains(&receipt_key.public_key()) {
-            return Err(AggregatorError::Config(format!(
+            return Err(StateError::Config(format!(
                 "devices would reject this node's receipts; add \"{}\" to receipt_keys in {}",
                 receipt_key.public_key(),
                 self.trust.display()
@@ -82,33 +107,38 @@ impl ClusterAccess {
         Ok(receipt_key)
     }
 
-    pub fn load_trust(&self) -> Result<Trust, AggregatorError> {
+    pub fn load_trust(&self) -> Result<Trust, StateError> {
         let text =
             std::fs::read_to_string(&self.trust).map_err(describe_file_error(&self.trust))?;
         Trust::from_toml(&text).map_err(describe_file_error(&self.trust))
     }
 
-    pub fn locate_ledger_marker(&self, trust: &Trust) -> LedgerMarker {
-        LedgerMarker::new(&self.marker_directory, &trust.task)
+    /// Opens the ledger without reading it. This creates no file.
+    pub async fn open_ledger(&self) -> Result<Arc<dyn Ledger>> {
+        Ok(open_ledger(&self.ledger, Some(&self.internal_tls)).await?)
     }
 
-    /// Creates a SQLite file only if this node has never had one.
-    pub async fn open_ledger(&self, trust: &Trust) -> Result<Arc<dyn Ledger>, AggregatorError> {
-        let marker = self.locate_ledger_marker(trust);
-        marker.open_ledger(&self.ledger, &self.internal_tls).await
+    /// Like [`Self::open_ledger`], and creates a missing SQLite file. Only a command may do so.
+    pub async fn create_ledger(&self) -> Result<Arc<dyn Ledger>> {
+        Ok(create_ledger(&self.ledger, Some(&self.internal_tls)).await?)
     }
 
-    /// Also moves `trust` to the ledger's epoch, and applies the ledger's changes of the stores.
-    pub async fn open_dependencies(
-        &self,
-        trust: &mut Trust,
-    ) -> Result<Dependencies, AggregatorError> {
+    /// Returns what opens the address of a store with this node's paths and credentials.
+    pub fn open_volumes(&self) -> Result<VolumeOpener> {
+        let (root, tls) = (self.storage_root.as_deref(), Some(&self.internal_tls));
+        Ok(VolumeOpener::new(root, &self.buckets, tls)?)
+    }
+
+    /// Also moves `trust` to the ledger's epoch, and applies the ledger's map, if it has one. It
+    /// compares nothing with the replicas.
+    pub async fn open_dependencies(&self, trust: &mut Trust) -> Result<Dependencies> {
         let dependencies = (self.open_dependencies_with(trust, UnreachableLedger::Fail)).await?;
-        let stores = dependencies.blobs.stores().list_handles();
-        let store_urls = Vec::from_iter(stores.iter().map(|store| store.name()));
+        let map = dependencies.blobs.stores().get_map();
+        let stores = map.iter().flat_map(|map| map.stores.values());
+        let addresses = Vec::from_iter(stores.map(|store| store.address.to_string()));
         tokio::join!(
-            onesum_transport::resolve_url_names(store_urls),
-            onesum_transport::resolve_url_names(&self.enclave_urls)
+            resolve_url_names(addresses),
+            resolve_url_names(&self.enclave_urls)
         );
         Ok(dependencies)
     }
@@ -118,73 +148,58 @@ impl ClusterAccess {
         &self,
         trust: &mut Trust,
         unreachable_ledger: UnreachableLedger,
-    ) -> Result<Dependencies, AggregatorError> {
-        let tls = &self.internal_tls;
-        let ledger = self.open_ledger(trust).await?;
-        let call_metrics = CallMetrics::default();
+    ) -> Result<Dependencies> {
+        let (ledger, call_metrics) = (self.open_ledger().await?, CallMetrics::default());
         let store_metrics = call_metrics.clone();
-        let meter_store = move |id, backend| store_metrics.meter_store(id, backend);
-        let stores = StoreSet::open_wrapped(
-            &self.stores,
-            self.archive_store_count,
-            Some(tls),
-            meter_store,
-        )?;
+        let options = StoreOptions {
+            zone: self.zone.clone(),
+            probe_id: rand::random(),
+            wrap_backend: Some(Arc::new(move |id, backend| {
+                store_metrics.meter_store(id, backend)
+            })),
+        };
+        let stores = StoreSet::new(self.open_volumes()?, options);
         let ratchet_id = match tokio::try_join!(
             load_epochs(&*ledger, trust),
-            read_store_changes(&*ledger),
+            read_map(&*ledger),
             read_ratchet_id(&*ledger),
-            assign_recorded_ids(&*ledger, &stores),
-            assign_directory_ids(&*ledger, &stores)
         ) {
-            Ok((latest_trust, changes, ratchet_id, (), ())) => {
+            Ok((latest_trust, map, ratchet_id)) => {
                 *trust = latest_trust;
-                stores.apply_changes(&changes)?;
+                if let Some(map) = map {
+                    stores.apply_map(&map)?;
+                }
                 ratchet_id
             }
-            Err(AggregatorError::Ledger(_)) if unreachable_ledger == UnreachableLedger::Ignore => {
-                None
-            }
+            Err(StateError::Ledger(_)) if unreachable_ledger == UnreachableLedger::Ignore => None,
             Err(error) => return Err(error),
         };
-        let links = HttpLink::connect_replicas(&self.enclave_urls, tls)?;
+        let links = HttpLink::connect_replicas(&self.enclave_urls, &self.internal_tls)?;
         let quorum = Quorum::with_links(trust.clone(), call_metrics.meter_links(links));
         if let Some(ratchet_id) = ratchet_id {
             quorum.require_ratchet(ratchet_id);
         }
-        // Only an aggregator ignores an unreachable ledger, and only it generates the ratchet.
-        let may_begin_epoch =
-            unreachable_ledger == UnreachableLedger::Ignore && ratchet_id.is_none();
-        if trust.task.epoch().is_some()
-            && let scope =
-                RecoveryScope::new(&*ledger, &trust.task, &self.trust, &self.enclave_urls).await?
-            && !(may_begin_epoch && scope.is_recorded(&*ledger).await?)
-        {
-            let predicate = LedgerMarks::build_foreign_mark_predicate(ledger.read_id().await?);
-            quorum.set_foreign_mark_predicate(Some(predicate));
-        }
-        let change_ledger = ledger.clone();
-        let read_changes = move || {
-            let ledger = change_ledger.clone();
-            async move { (read_store_changes(&*ledger).await).map_err(|error| error.to_string()) }
-                .boxed()
-        };
-        Ok(Dependencies {
-            ledger: call_metrics.meter_ledger(ledger),
-            blobs: BlobStore::new(stores).with_change_reader(read_changes),
+        let dependencies = Dependencies::new(
+            call_metrics.meter_ledger(ledger),
+            self.ledger.list_endpoints(),
+            stores,
             quorum,
+            rand::make_rng(),
+            Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+        );
+        Ok(Dependencies {
             call_metrics,
-            rng: rand::make_rng(),
-            wall_clock: Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+            ..dependencies
         })
     }
 }
 
-pub fn read_key_file(path: &Path) -> Result<SigningKey, AggregatorError> {
+/// Reads a signing key. An error names `path`.
+pub fn read_key_file(path: &Path) -> Result<SigningKey, StateError> {
     let bytes = Zeroizing::new(std::fs::read(path).map_err(describe_file_error(path))?);
     SigningKey::from_file_bytes(&bytes).map_err(describe_file_error(path))
 }
 
-fn describe_file_error<E: std::fmt::Display>(path: &Path) -> impl FnOnce(E) -> AggregatorError {
-    move |error| AggregatorError::Config(format!("cannot load {}: {error}", path.display()))
+fn describe_file_error<E: std::fmt::Display>(path: &Path) -> impl FnOnce(E) -> StateError {
+    move |error| StateError::Config(format!("cannot load {}: {error}", path.display()))
 }

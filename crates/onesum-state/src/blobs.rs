@@ -35,15 +35,6 @@ pub fn build_checkpoint_directory(round: RoundNumber, process: ProcessId, attemp
     )
 }
 
-/// Reads the attempt back from the name of a checkpoint, if `process` wrote it.
-pub fn parse_attempt(name: &BlobName, process: ProcessId) -> Option<u64> {
-    let (writer, attempt) = name.directory.rsplit('/').next()?.rsplit_once('-')?;
-    attempt
-        .parse()
-        .ok()
-        .filter(|_| writer == process.to_string())
-}
-
 pub fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> CheckpointLocation {
     let name = BlobName {
         directory: build_checkpoint_directory(round, checkpoint.process, checkpoint.attempt),
@@ -118,5 +109,5 @@ pub fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Ite
 /// A store that cannot delete still lists the results that the others have deleted.
 pub fn needs_repair(head: &Head, name: &BlobName) -> bool {
     !name.directory.starts_with(RESULTS)
-        || parse_round(name).is_none_or(|round| !head.get_recorded_retention().is_expired(round))
+        || parse_round(name).is_none_or(|round| !head.retention.is_expired(round))
 }

@@ -1,4 +1,4 @@
-//! The state that a deployment's aggregators and an operator's commands share: the ledger's records,
+//! The state that a deployment's aggregators and an operator's commands share: the ledger's records, the cluster map,
 //! the names of blobs, and the replicas' mark of the ledger.
 
 #![allow(
@@ -11,10 +11,9 @@ pub mod blobs;
 pub mod certificates;
 pub mod error;
 pub mod ledger;
-pub mod ledger_file;
 pub mod metered;
 pub mod recovery;
 pub mod retry;
-pub mod store_binding;
 
 pub use access::{ClusterAccess, Dependencies, UnreachableLedger, WallClock, read_key_file};
+pub use error::{LedgerMismatch, StateError, StepError};

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +26,7 @@ const CALL_BUCKETS_SECONDS: [f64; 10] = [0.002, 0.005, 0.01, 0.025, 0.1, 0.25, 0
 #[derive(Clone, Default)]
 pub struct CallMetrics {
     pub registry: Registry,
-    /// An added store is opened again at each change of the stores.
+    /// A store is opened again when the map changes its address or its volume.
     store_meters: Arc<Mutex<BTreeMap<StoreId, CallMeter>>>,
 }
 
@@ -129,14 +128,6 @@ impl Backend for Metered<dyn Backend> {
         self.inner.get_name()
     }
 
-    fn get_path(&self) -> Option<&Path> {
-        self.inner.get_path()
-    }
-
-    fn is_bucket(&self) -> bool {
-        self.inner.is_bucket()
-    }
-
     async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
         self.meter.measure_call(self.inner.put(name, content)).await
     }
@@ -198,14 +189,6 @@ impl Ledger for Metered<dyn Ledger> {
 
     async fn check_members(&self) -> Vec<MemberHealth> {
         self.inner.check_members().await
-    }
-
-    fn get_path(&self) -> Option<&Path> {
-        self.inner.get_path()
-    }
-
-    fn list_endpoints(&self) -> Vec<String> {
-        self.inner.list_endpoints()
     }
 
     fn count_received_bytes(&self) -> u64 {

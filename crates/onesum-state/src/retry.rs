@@ -1,6 +1,7 @@
 //! Logs and counts the failures that are retried.
 
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use parking_lot::Mutex;
 use prometheus::IntCounterVec;
 use tokio::time::{Instant, sleep};
 
-use crate::error::{AggregatorError, Result};
+use crate::error::{Result, StepError};
 
 /// The delay before a failed background step is tried again.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,7 +33,7 @@ impl FailureLog {
     }
 
     /// Passes a fatal error on. Any other is logged and counted, and the caller may retry on return.
-    pub async fn back_off(&self, step: &'static str, error: AggregatorError) -> Result<()> {
+    pub async fn back_off<E: StepError>(&self, step: &'static str, error: E) -> Result<(), E> {
         if error.is_fatal() {
             return Err(error);
         }
@@ -42,11 +43,11 @@ impl FailureLog {
     }
 
     /// Repeats `attempt` until it succeeds or its error is fatal.
-    pub async fn retry_step<T, F: Future<Output = Result<T>>>(
+    pub async fn retry_step<T, E: StepError, F: Future<Output = Result<T, E>>>(
         &self,
         step: &'static str,
         attempt: impl Fn() -> F,
-    ) -> Result<T> {
+    ) -> Result<T, E> {
         loop {
             match attempt().await {
                 Ok(value) => return Ok(value),
@@ -55,7 +56,7 @@ impl FailureLog {
         }
     }
 
-    pub fn report_failure(&self, step: &'static str, error: &AggregatorError) {
+    pub fn report_failure(&self, step: &'static str, error: &dyn Display) {
         self.failure_counts.with_label_values(&[step]).inc();
         if self.should_log(step) {
             tracing::warn!(step, %error, "step failed and will be retried");

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use onesum_protocol::{DeviceId, Entry};
+use onesum_state::StateError;
 use onesum_state::ledger::{Batch, BatchStatus, LedgerView, ProcessId, Revocations, RoundLog};
 use onesum_state::retry::FailureLog;
 use onesum_storage::{CommitStatus, Ledger, Transaction, Version};
@@ -59,7 +60,7 @@ impl Appender<'_> {
                 Ok(revoked) if revoked.is_empty() => {}
                 Ok(revoked) => return Ok(AppendResult::Revoked(revoked)),
                 Err(error) => {
-                    self.back_off("append", error).await?;
+                    self.back_off("append", error.into()).await?;
                     continue;
                 }
             }
@@ -118,7 +119,7 @@ impl Appender<'_> {
             Some(result) => Ok(Some(result)),
             None if head.open_round() > log.round() => Ok(Some(AppendResult::Closed)),
             None if head.revocation_fence != revocation_fence => Ok(None),
-            None => Err(AggregatorError::LedgerRewound),
+            None => Err(StateError::LedgerRewound.into()),
         }
     }
 }

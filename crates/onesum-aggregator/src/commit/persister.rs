@@ -7,10 +7,9 @@ use std::time::Duration;
 use onesum_protocol::Entry;
 use onesum_quorum::Exclusion;
 use onesum_state::ledger::{Batch, Extent, NewMembers, RoundLog};
-use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::BlobBuffer;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::appender::{AppendResult, Appender};
 use super::checker::{AdderPool, CheckedBatch};
@@ -194,12 +193,8 @@ impl Persister<'_> {
             (batch.accepted.drain(..).map(|upload| upload.pending.reply)).collect();
         self.metrics.committed_updates.inc_by(replies.len() as u64);
         (self.metrics.commit_seconds).observe(batch.started_at.elapsed().as_secs_f64());
-        // The removal of a store may have listed the checkpoints before this append.
-        while (self.appender.view.head())
-            .is_some_and(|head| !self.running_sum.has_removals_of(&head.get_store_changes()))
-        {
-            sleep(RETRY_INTERVAL).await;
-        }
+        // The removal of a store may have listed the checkpoints before this append. The view shows the
+        // append, so the stores have the map that preceded it.
         // This outlasts the round's deadline, because the result needs the checkpoint.
         while let Err(error) = self.running_sum.repair_checkpoint(&sum).await {
             self.appender.back_off("checkpoint", error).await?;

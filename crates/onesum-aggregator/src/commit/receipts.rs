@@ -12,6 +12,7 @@ use onesum_protocol::{
     DeviceId, Entry, Receipt, ReceiptStatement, RoundNumber, Signed, SigningKey, Task,
 };
 use onesum_quorum::Exclusion;
+use onesum_state::StateError;
 use onesum_state::ledger::{Extent, Head, LedgerView, RoundLog};
 use tokio::time::Instant;
 
@@ -57,7 +58,7 @@ impl Receipts {
             // The view drops a log only after it publishes the head with the round's outcome, so
             // fetching the log first leaves no moment at which neither is seen.
             let log = self.view.get_log(round);
-            let head = (self.view.head()).ok_or(AggregatorError::RoundNotLoaded(round))?;
+            let head = (self.view.head()).ok_or(StateError::RoundNotLoaded(round))?;
             if round > head.open_round() {
                 return Ok(Membership::NotOpen);
             }

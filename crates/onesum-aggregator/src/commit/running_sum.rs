@@ -12,7 +12,7 @@ use onesum_protocol::{Digest, RoundNumber};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::build_checkpoint_directory;
 use onesum_state::ledger::{Checkpoint, ProcessId};
-use onesum_storage::{BlobBuffer, CheckpointStore, StoreChanges, WrittenCheckpoint};
+use onesum_storage::{BlobBuffer, CheckpointStore, WrittenCheckpoint};
 use tokio::time::Instant;
 
 use crate::error::{AggregatorError, Result};
@@ -140,11 +140,6 @@ impl RunningSum {
             .await?;
         }
         Ok(())
-    }
-
-    /// Whether this process's stores reflect the removals in `changes`.
-    pub fn has_removals_of(&self, changes: &StoreChanges) -> bool {
-        self.store.stores().get_changes().has_same_removals(changes)
     }
 
     /// Like [`Self::repair_checkpoint`], but only for a delayed commit. The check after the append

@@ -1,60 +1,54 @@
-//! Decides when a checkpoint that no store has is lost for good.
+//! Decides when an operator's request aborts a round whose checkpoints are unreadable.
+//!
+//! Nothing else does: a store that lacks a checkpoint may have another disk for a while.
 
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
 use onesum_state::blobs::locate_checkpoint;
-use onesum_state::ledger::RoundLog;
-use onesum_storage::{BlobError, CheckpointStore};
+use onesum_state::ledger::{RoundLog, has_abort_request};
+use onesum_storage::{BlobError, CheckpointStore, Ledger};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::error::Result;
 
 /// How long reads must fail before the operator's request aborts a round. It outlasts a store's restart.
 const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 pub(crate) struct CheckpointLoss {
-    /// How long a checkpoint may be absent.
-    timeout: Duration,
-    /// The round of the latest checks, and the time since which each has found a checkpoint absent.
-    absent_since: Mutex<Option<(RoundNumber, Instant)>>,
-    /// That round, and the time of its first check.
+    /// The round of the latest failed read, and the time of its first.
     unreadable_since: Mutex<Option<(RoundNumber, Instant)>>,
 }
 
 impl CheckpointLoss {
-    pub fn new(timeout: Duration) -> Self {
-        Self {
-            timeout,
-            absent_since: Mutex::default(),
-            unreadable_since: Mutex::default(),
-        }
-    }
-
-    /// Whether every store answers that it has no intact copy of a checkpoint of `log`, and has done
-    /// so in each call for the timeout. Call it after each failed read.
+    /// Whether the round of `log` is to be aborted. Call it after each failed read.
     ///
-    /// With `is_abort_requested`, one such answer suffices, and so do failures for [`READ_FAILURE_TIMEOUT`].
+    /// That needs the operator's request, and either an absent checkpoint or failures for
+    /// [`READ_FAILURE_TIMEOUT`].
     pub async fn is_confirmed(
         &self,
+        ledger: &dyn Ledger,
         store: &CheckpointStore,
         log: &RoundLog,
-        is_abort_requested: bool,
-    ) -> bool {
-        let round = log.round();
-        if measure_time(&self.unreadable_since, round) >= READ_FAILURE_TIMEOUT && is_abort_requested
-        {
-            return true;
-        }
-        let is_absent = has_absent_checkpoint(store, log).await;
-        if !is_absent {
-            self.absent_since.lock().take();
-        }
-        is_absent && (is_abort_requested || measure_time(&self.absent_since, round) >= self.timeout)
+    ) -> Result<bool> {
+        let failure_duration = {
+            let mut start = self.unreadable_since.lock();
+            start.take_if(|(earlier_round, _)| *earlier_round != log.round());
+            start
+                .get_or_insert((log.round(), Instant::now()))
+                .1
+                .elapsed()
+        };
+        Ok(has_abort_request(ledger, log.round()).await?
+            && (failure_duration >= READ_FAILURE_TIMEOUT
+                || has_absent_checkpoint(store, log).await))
     }
 }
 
 /// Whether every store answers that it has no intact copy of a checkpoint of `log`.
-pub(super) async fn has_absent_checkpoint(store: &CheckpointStore, log: &RoundLog) -> bool {
+async fn has_absent_checkpoint(store: &CheckpointStore, log: &RoundLog) -> bool {
     for checkpoint in log.list_checkpoints() {
         let location = locate_checkpoint(log.round(), checkpoint);
         if matches!(store.get(&location).await, Err(BlobError::NotFound(_))) {
@@ -62,11 +56,4 @@ pub(super) async fn has_absent_checkpoint(store: &CheckpointStore, log: &RoundLo
         }
     }
     false
-}
-
-/// Returns the time since `start`, which it first sets unless it is that of `round`.
-fn measure_time(start: &Mutex<Option<(RoundNumber, Instant)>>, round: RoundNumber) -> Duration {
-    let mut start = start.lock();
-    start.take_if(|(earlier_round, _)| *earlier_round != round);
-    start.get_or_insert((round, Instant::now())).1.elapsed()
 }

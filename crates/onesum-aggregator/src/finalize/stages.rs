@@ -25,14 +25,13 @@ use onesum_protocol::{
 };
 use onesum_quorum::{Quorum, QuorumError, SharedMembers};
 use onesum_runtime::run_blocking;
-use onesum_state::blobs::build_result_name;
-use onesum_state::ledger::{Head, LedgerView, RoundLog, has_abort_request};
-use onesum_state::store_binding::StoreBinder;
+use onesum_state::StateError;
+use onesum_state::ledger::{Head, LedgerView, RoundLog};
 use onesum_storage::{BlobStore, Ledger};
 use tokio::time::{Instant, timeout};
 
-use super::checkpoints::{add_checkpoints, close_sum, has_superseded_checkpoint};
-use super::loss::{CheckpointLoss, has_absent_checkpoint};
+use super::checkpoints::{add_checkpoints, close_sum};
+use super::loss::CheckpointLoss;
 use super::ranges::CheckpointAdder;
 use crate::announcements::Announcements;
 use crate::commit::{Coverage, Watermarks};
@@ -69,7 +68,7 @@ impl OutcomeBuilder {
         let number = head.pending_round();
         let log = self.view.get_log(number)?;
         if !log.is_complete() {
-            return Err(AggregatorError::RoundNotLoaded(number));
+            return Err(StateError::RoundNotLoaded(number).into());
         }
         let announced = self.announcements.load_announcement(head, number).await?;
         let round = announced.round.clone().with_model(head.get_model(number));
@@ -96,7 +95,7 @@ impl OutcomeBuilder {
             if is_lost {
                 Ok(STORAGE_LOST)
             } else {
-                self.choose_verdict(head, &round, &log, addition).await
+                self.choose_verdict(&round, &log, addition).await
             }
         };
         let (verdict, list_digest, ()) = tokio::try_join!(
@@ -126,7 +125,6 @@ impl OutcomeBuilder {
 
     async fn choose_verdict(
         &self,
-        head: &Head,
         round: &Round,
         log: &RoundLog,
         addition: impl Future<Output = Result<RunningSum>>,
@@ -135,50 +133,18 @@ impl OutcomeBuilder {
             return Ok(build_abort(AbortReason::TooFewMembers));
         }
         match self.publish_sum(round, log, addition).await {
-            Err(AggregatorError::Quorum(QuorumError::OtherRelease)) => Ok(STORAGE_LOST),
+            Err(AggregatorError::State(StateError::Quorum(QuorumError::OtherRelease))) => {
+                Ok(STORAGE_LOST)
+            }
             // The operator's request counts only while the round really cannot be published.
             Err(error @ AggregatorError::CheckpointUnreadable { .. }) => {
-                let is_lost = self.has_lost_checkpoint(head, round, log).await?;
+                let is_lost = (self.checkpoint_loss)
+                    .is_confirmed(&*self.ledger, &self.adder.store, log)
+                    .await?;
                 is_lost.then_some(STORAGE_LOST).ok_or(error)
             }
             result => result,
         }
-    }
-
-    /// Whether a checkpoint of `log`, of which a read has just failed, is lost for good.
-    async fn has_lost_checkpoint(
-        &self,
-        head: &Head,
-        round: &Round,
-        log: &RoundLog,
-    ) -> Result<bool> {
-        let is_requested = has_abort_request(&*self.ledger, log.round()).await?;
-        let store = &self.adder.store;
-        let is_absent = ((self.checkpoint_loss.is_confirmed(store, log, is_requested)).await
-            && (is_requested || self.has_last_member_list(head).await?))
-            || (has_superseded_checkpoint(store, log).await).unwrap_or(false);
-        let binder = StoreBinder {
-            task: round.task().clone(),
-            ledger: Arc::clone(&self.ledger),
-            stores: store.stores().clone(),
-        };
-        // Only the operator knows whether a store's earlier disk can be mounted again. A mount may
-        // have returned since the reads above, so only those between two inspections count.
-        Ok(is_absent
-            && (is_requested
-                || (binder.has_kept_disks(head, log.round()).await?
-                    && has_absent_checkpoint(store, log).await
-                    && binder.has_kept_disks(head, log.round()).await?)))
-    }
-
-    /// Whether the archive has the member list of the last outcome, if any. An earlier copy of a
-    /// disk lacks it, although it has the disk's binding.
-    async fn has_last_member_list(&self, head: &Head) -> Result<bool> {
-        let Some(outcome) = head.last_certificate().map(|last| &last.statement) else {
-            return Ok(true);
-        };
-        let name = build_result_name(outcome.round(), outcome.list_digest);
-        Ok(self.blobs.list(&name.directory).await?.contains(&name))
     }
 
     /// Stores the final watermark of `log` at a quorum, after which no other member can get a
@@ -188,7 +154,7 @@ impl OutcomeBuilder {
         match timeout(WATERMARK_TIMEOUT, coverage).await {
             Ok(Coverage::Durable) => Ok(true),
             Ok(Coverage::LedgerBehind) => Ok(false),
-            Ok(Coverage::RoundFinished) => Err(AggregatorError::RoundNotLoaded(log.round())),
+            Ok(Coverage::RoundFinished) => Err(StateError::RoundNotLoaded(log.round()).into()),
             Err(_) => Err(AggregatorError::WatermarkTimeout(log.round())),
         }
     }

@@ -250,7 +250,8 @@ impl Submissions {
         if let Some(head) = self.view.head().filter(|head| head.read_at <= time) {
             sleep_until(head.read_at + READ_INTERVAL_PER_NODE * self.count_nodes() as u32).await;
         }
-        self.view.read_since(time).await.map(drop)
+        self.view.read_since(time).await?;
+        Ok(())
     }
 
     /// The future resolves when the upload has a verdict or can get none. Dropping it cancels nothing.

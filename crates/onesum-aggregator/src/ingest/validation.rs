@@ -203,9 +203,7 @@ impl ProofCheck {
                     });
                 }
                 Err(error) => {
-                    validation
-                        .failures
-                        .report_failure("validate", &error.into());
+                    validation.failures.report_failure("validate", &error);
                     sleep(RETRY_INTERVAL).await;
                 }
             }

@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use onesum_protocol::api::{ErrorCode, LAST_RECEIPT_HEADER};
 use onesum_protocol::{Hashable, Receipt, ReceiptStatement, Trust, Witness};
+use onesum_state::StateError;
 use onesum_state::ledger::LedgerView;
 use onesum_state::recovery::History;
 use onesum_state::recovery::LedgerMarks;
 use tokio::time::Instant;
 
-use crate::error::{AggregatorError, Result};
+use crate::error::Result;
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::readiness::Readiness;
 use crate::request_error::{RequestError, RequestResult};
@@ -63,7 +64,7 @@ impl ReceiptChecker {
         let round = receipt.round;
         // The view drops a log only after it publishes the head with the round's outcome.
         let log = self.view.get_log(round);
-        let head = (self.view.head()).ok_or(AggregatorError::RoundNotLoaded(round))?;
+        let head = (self.view.head()).ok_or(StateError::RoundNotLoaded(round))?;
         if head.unconfirmed_start.is_none()
             || head.rollback.is_some()
             || receipt.task_digest != self.trust.task.digest()

@@ -6,14 +6,15 @@ use std::time::Duration;
 use onesum_protocol::{Certificate, Outcome, QUORUM_SIZE, Trust};
 use onesum_quorum::{Quorum, ReplicaState, SharedMembers, Watermark};
 use onesum_state::ledger::{Clock, Head, LedgerView};
-use onesum_state::recovery::{HeldMarks, LedgerMarks, NewEndpoints};
+use onesum_state::recovery::{HeldMarks, LedgerMarks};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
+use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{CommitStatus, Ledger};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::plan::{Progress, plan_recovery};
 use crate::commit::is_authentic;
-use crate::error::{AggregatorError, LedgerMismatch, Result};
+use crate::error::{AggregatorError, Result};
 use crate::ledger_checks::{Absence, LedgerChecks};
 use crate::lifecycle::Lifecycle;
 use crate::probes::{ReplicaProbe, ReplicaReport};
@@ -24,7 +25,6 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Reconciler {
     pub trust: Trust,
-    pub round_duration: Duration,
     pub ledger: Arc<dyn Ledger>,
     pub quorum: Quorum,
     pub view: Arc<LedgerView>,
@@ -53,7 +53,8 @@ impl Reconciler {
                 if report.count_working_replicas() < QUORUM_SIZE {
                     return Ok(false);
                 }
-                self.marks.persist_head(&head).await.map(|()| true)
+                self.marks.persist_head(&head).await?;
+                Ok(true)
             };
             match attempt.await {
                 Ok(true) => {
@@ -73,7 +74,7 @@ impl Reconciler {
         loop {
             let attempt = async {
                 let (evidence, head) = self.reconcile_report(&report).await?;
-                self.marks.repair_marks(&evidence.marks, &head).await
+                Ok(self.marks.repair_marks(&evidence.marks, &head).await?)
             };
             if let Err(error) = attempt.await {
                 self.handle_failure(error).await?;
@@ -82,14 +83,14 @@ impl Reconciler {
         }
     }
 
-    /// Makes the comparisons for which requests and `onesum restore` wait, until a fatal error.
+    /// Makes the comparisons for which requests and `onesum activate` wait, until a fatal error.
     pub async fn serve_checks(self) -> Result<()> {
         let [outcomes, records] =
             [Absence::Outcome, Absence::Record].map(|kind| self.serve_kind(kind));
         tokio::try_join!(biased; outcomes, records, self.clear_contested_marks()).map(drop)
     }
 
-    /// Shows `onesum restore` that this ledger is in use, until [`Self::run`] takes that over.
+    /// Shows `onesum activate` that this ledger is in use, until [`Self::run`] takes that over.
     async fn clear_contested_marks(&self) -> Result<()> {
         let mut report = self.replica_probe.wait_for_report(None).await;
         while !self.lifecycle.is_started() {
@@ -98,7 +99,6 @@ impl Reconciler {
                 states.filter_map(|(index, state)| Some((index, state.as_ref().ok()?))),
             );
             if self.marks.has_contested_mark(&marks)
-                && self.marks.has_admitted_endpoints()
                 && let Some(head) = self.view.head()
                 && let Err(error) = self.marks.repair_marks(&marks, &head).await
             {
@@ -132,15 +132,15 @@ impl Reconciler {
     /// A process that has started exits on a mismatch, which stops its finalizer and its watermarks.
     /// One that has not waits for the operator.
     async fn handle_failure(&self, error: AggregatorError) -> Result<()> {
-        match error {
-            AggregatorError::LedgerMismatch(mismatch) if !self.lifecycle.is_started() => {
-                *self.lifecycle.ledger_mismatch.lock() = Some(mismatch);
-                self.failures.report_failure("reconcile", &error);
-                sleep(RETRY_INTERVAL).await;
-                Ok(())
-            }
-            error => self.failures.back_off("reconcile", error).await,
+        if let AggregatorError::State(StateError::LedgerMismatch(mismatch)) = &error
+            && !self.lifecycle.is_started()
+        {
+            *self.lifecycle.ledger_mismatch.lock() = Some(mismatch.clone());
+            self.failures.report_failure("reconcile", &error);
+            sleep(RETRY_INTERVAL).await;
+            return Ok(());
         }
+        self.failures.back_off("reconcile", error).await
     }
 
     async fn reconcile_report(&self, report: &ReplicaReport) -> Result<(Evidence, Arc<Head>)> {
@@ -179,11 +179,6 @@ impl Reconciler {
 
     /// Returns a head of the view that holds all of `evidence`.
     async fn reconcile_ledger(&self, evidence: &Evidence) -> Result<Arc<Head>> {
-        if !self.marks.has_admitted_endpoints() {
-            self.admit_endpoints().await?;
-            // This or another process may have raised the generation.
-            self.view.refresh().await?;
-        }
         // The view may be older than the evidence, so it can show that nothing is lost, but only a
         // new read can show a loss.
         if let Some(head) = self.view.head()
@@ -203,21 +198,6 @@ impl Reconciler {
                 return Ok(head);
             }
         }
-    }
-
-    /// A ledger at new endpoints that is behind the replicas is more likely a copy than a restore.
-    async fn admit_endpoints(&self) -> Result<()> {
-        let refusal = self.marks.admit_endpoints(NewEndpoints::Refuse).await;
-        let Err(AggregatorError::LedgerMismatch(LedgerMismatch::OtherEndpoints)) = refusal else {
-            return refusal.map(drop);
-        };
-        let states = self.quorum.fetch_replica_states(QUORUM_SIZE).await?;
-        let evidence = self.collect_evidence(states.iter().map(|(index, state)| (*index, state)));
-        let head = self.view.refresh().await?;
-        if (self.find_plan(&head, &evidence)).is_some_and(|plan| shows_restore(&head, &plan)) {
-            return refusal.map(drop);
-        }
-        (self.marks.admit_endpoints(NewEndpoints::AcceptIfIdle).await).map(drop)
     }
 
     /// Returns the progress that the ledger must reach, unless `head` has it.
@@ -251,7 +231,7 @@ impl Reconciler {
     /// which the view dropped while the plan was made.
     async fn apply_plan(&self, head: &Head, plan: &Progress, evidence: &Evidence) -> Result<()> {
         let mut transaction = if plan.open_round > head.open_round() {
-            head.build_close(plan.open_round, Clock::start(self.round_duration))
+            head.build_close(plan.open_round, Clock::start(head.get_round_duration()))
         } else {
             head.require_open_round()
         };

@@ -77,7 +77,7 @@ impl WitnessChecker {
             self.history.check_ledger_certificate().await?;
             self.view.refresh().await.map(drop)
         };
-        self.failures.retry_step("history", check).await
+        Ok(self.failures.retry_step("history", check).await?)
     }
 
     /// Compares the stores with the ledger. The view then shows any pending witness.
@@ -86,7 +86,7 @@ impl WitnessChecker {
             self.history.record_stored_certificate().await?;
             self.view.refresh().await.map(drop)
         };
-        self.failures.retry_step("history", check).await
+        Ok(self.failures.retry_step("history", check).await?)
     }
 
     /// Runs until a fatal error.

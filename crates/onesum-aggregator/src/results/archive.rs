@@ -19,7 +19,7 @@ use onesum_state::blobs::{
     RESULTS, build_outcome_directory, build_result_name, build_round_directory,
 };
 use onesum_state::certificates::find_latest_certificate;
-use onesum_state::ledger::{Head, LedgerView, Retention};
+use onesum_state::ledger::{Head, LedgerView};
 use onesum_storage::{BlobError, BlobName, BlobStore};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -252,8 +252,8 @@ impl Archive {
     /// Explains why every store lacks a file of `round`. The round may have expired since the request's
     /// head was read.
     async fn explain_missing_result(&self, round: RoundNumber) -> Result<AggregatorError> {
-        let retention = &self.view.refresh().await?.retention;
-        if retention.is_expired(round) || self.has_expired_in_gap(retention, round).await? {
+        let head = self.view.refresh().await?;
+        if head.retention.is_expired(round) || self.has_expired_in_gap(&head, round).await? {
             return Ok(AggregatorError::ResultExpired(round));
         }
         Ok(match self.lifecycle.is_started() {
@@ -263,11 +263,12 @@ impl Archive {
     }
 
     /// Whether the outcome with which `round` expired is in a gap. A recovery on an old ledger has lost
-    /// that boundary, and `retention` counts no round in a gap.
-    async fn has_expired_in_gap(&self, retention: &Retention, round: RoundNumber) -> Result<bool> {
-        let Some(expiry_round) = retention.find_expiry_in_gap(&self.task, round) else {
+    /// that boundary, and `head` counts no round in a gap.
+    async fn has_expired_in_gap(&self, head: &Head, round: RoundNumber) -> Result<bool> {
+        let expiry_round = round.advance_by(head.map.value.task.retained_rounds);
+        if self.task.find_gap(expiry_round).is_none() {
             return Ok(false);
-        };
+        }
         let task_digest = self.task.for_round(round).digest();
         let certificate = self.find_certificate(expiry_round).await?;
         Ok(certificate.is_some_and(|one| one.statement.task_digest() == task_digest))

@@ -29,6 +29,8 @@ pub(super) struct Observation<'a> {
     pub unix_time_ms: u64,
     pub round: RoundNumber,
     pub clock: Clock,
+    /// The duration of the next round.
+    pub round_duration: Duration,
     pub nodes: &'a BTreeMap<String, NodeRecord>,
     pub member_count: u32,
     pub min_member_count: u32,
@@ -76,8 +78,6 @@ pub(super) enum ClockWrite {
 pub(super) struct RoundMachine {
     name: String,
     process: ProcessId,
-    /// The duration of the rounds that this node opens.
-    round_duration: Duration,
     intake_time: IntakeTime,
     lease: LeaseObserver,
     /// This node's latest loss of uploads, with its round.
@@ -87,11 +87,10 @@ pub(super) struct RoundMachine {
 }
 
 impl RoundMachine {
-    pub fn new(name: String, process: ProcessId, round_duration: Duration) -> Self {
+    pub fn new(name: String, process: ProcessId) -> Self {
         Self {
             name,
             process,
-            round_duration,
             intake_time: IntakeTime::default(),
             lease: LeaseObserver::default(),
             last_loss: None,
@@ -229,7 +228,8 @@ impl RoundMachine {
         }
         if overdue_ms.is_some() && observation.must_stay_open {
             // The extensions grow until they leave a device that checks in the longest training time.
-            let max_extension_ms = self.round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD;
+            let max_extension_ms =
+                observation.round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD;
             clock.duration_ms =
                 recorded_deadline_ms.saturating_add(recorded_deadline_ms.min(max_extension_ms));
             return Some(ClockWrite::Update(clock));
@@ -244,7 +244,7 @@ impl RoundMachine {
 
     /// Returns the clock of the round that opens when that of `clock` closes.
     fn build_next_clock(&self, observation: &Observation, clock: &Clock) -> Clock {
-        let next = Clock::start(self.round_duration);
+        let next = Clock::start(observation.round_duration);
         let grid_phase_ms = (clock.grid_phase_ms)
             .filter(|_| next.duration_ms == clock.duration_ms && !observation.will_await_model);
         Clock {

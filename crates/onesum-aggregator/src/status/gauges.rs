@@ -83,6 +83,13 @@ pub(super) fn collect_gauges(
         "Spill space that holds bodies.",
         usage.spill_bytes as f64,
     );
+    if let Some(version) = status.map_version {
+        add(
+            "onesum_cluster_map_version",
+            "The version of the cluster map that this node uses.",
+            version as f64,
+        );
+    }
     if let Some(open) = &status.open_round {
         add(
             "onesum_open_round",
@@ -156,11 +163,18 @@ pub(super) fn collect_gauges(
         );
     }
     for store in &status.stores {
+        let labels = [("store", store.name.replace("store-", ""))];
         add_labelled(
             "onesum_store_up",
             "Whether a blob store takes writes.",
-            &[("store", store.name.replace("store-", ""))],
+            &labels,
             store.error.is_none().into(),
+        );
+        add_labelled(
+            "onesum_store_label_mismatch",
+            "Whether a blob store's volume lacks the label that the cluster map gives it.",
+            &labels,
+            store.has_label_mismatch.into(),
         );
     }
 

@@ -95,8 +95,9 @@ impl StatusReporter {
             version: env!("CARGO_PKG_VERSION").into(),
             task_digest: self.task.root().digest(),
             epoch: self.task.epoch_number(),
+            map_version: head.as_ref().map(|head| head.map.value.version),
             dimension: self.task.parameters().dimension,
-            unready_reason: unready.map(|reason| reason.to_string()),
+            unready_reason: unready.as_ref().map(Unready::to_string),
             has_ledger_mismatch: matches!(unready, Some(Unready::LedgerMismatch(_))),
             delay_reason: (head.as_ref())
                 .and_then(|head| head.unconfirmed_start.as_ref())

@@ -16,7 +16,6 @@ use onesum_storage::{
 use super::decisions::{Baseline, Decision, DecisionVersion, Decisions};
 use super::head::{Head, require_unchanged};
 use super::keys;
-use super::migration::EarlierSchedule;
 use super::records::Lineage;
 use super::revocations::{map_shards, read_shard_versions, write_fence};
 use super::versioned::Versioned;
@@ -166,14 +165,9 @@ pub async fn merge_decisions(ledger: &dyn Ledger, saved: &Decisions) -> Result<(
 
 /// Gives each record of an earlier build its version, and returns the lineage that `head` must get.
 /// Those builds read only the keys, so they can go on after an interruption. Returns `None` if one
-/// has run since `head`.
+/// has run since `head`. Call it only for a ledger whose schedule has a format version below 4.
 pub async fn migrate_decisions(ledger: &dyn Ledger, head: &Head) -> Result<Option<Lineage>> {
     let mut lineage = head.get_lineage();
-    // Every decision of a version 4 ledger has its version already.
-    let schedule = ledger.get(keys::SCHEDULE).await?;
-    if schedule.is_some_and(|record| EarlierSchedule::<4>::from_bytes(&record.value).is_ok()) {
-        return Ok(Some(lineage));
-    }
     let current_version =
         DecisionVersion::from_command_count(head.pending_round(), lineage.commands.migrated_count);
     let epoch_version = ledger.get(keys::EPOCHS).await?.map(|record| record.version);

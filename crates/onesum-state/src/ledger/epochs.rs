@@ -1,10 +1,13 @@
 //! The ledger's epoch: the chain, the change to a new epoch, and the evidence that demands one.
 
+use std::time::Duration;
+
 use onesum_protocol::{Document, Statement, Task, Trust, Witness};
-use onesum_storage::{Ledger, Transaction};
+use onesum_storage::{ClusterMap, Ledger, Transaction};
 
 use super::head::{Head, build_first_schedule, delete_leases, put_schedule, require_unchanged};
 use super::keys;
+use super::map::get_round_duration;
 use super::records::Clock;
 use super::versioned::{Versioned, read_epoch_chain};
 use crate::error::Result;
@@ -14,43 +17,35 @@ pub async fn load_epochs(ledger: &dyn Ledger, trust: &Trust) -> Result<Trust> {
     Ok(trust.with_epochs(&read_epoch_chain(ledger).await?)?)
 }
 
-/// Builds the transaction that drops every unfinished round of `head`, and opens the first round of
-/// the epoch `task`. It fails every later write of a process in the old epoch. `head` is `None` for
-/// an empty ledger. The evidence of a halt becomes the pending witness, for the new epoch to check.
-pub fn build_epoch_start(head: Option<&Head>, task: &Task, clock: Clock) -> Transaction {
-    build_witnessed_epoch_start(head, None, task, clock)
+/// Builds the transaction that gives an empty ledger `map`, and opens the first round of the epoch `task`.
+pub fn build_ledger_start(task: &Task, map: &ClusterMap) -> Transaction {
+    let start = (Transaction::new().require_absent(keys::SCHEDULE)).put(keys::MAP, map.encode());
+    put_first_round(start, task, get_round_duration(map))
 }
 
-/// Like [`build_epoch_start`], and adds `witness` to the pending witness.
-pub fn build_witnessed_epoch_start(
-    head: Option<&Head>,
-    witness: Option<Witness>,
-    task: &Task,
-    clock: Clock,
-) -> Transaction {
-    let schedule = head.map(|head| head.schedule.clone());
-    let mut unchanged = require_unchanged(Transaction::new(), keys::SCHEDULE, &schedule);
+/// Builds the transaction that drops every unfinished round of `head`, and opens the first round of
+/// the epoch `task`. It fails every later write of a process in the old epoch. The evidence of a halt
+/// and `witness` become the pending witness, for the new epoch to check.
+pub fn build_epoch_start(head: &Head, witness: Option<Witness>, task: &Task) -> Transaction {
+    let mut unchanged = head.require_same_witnesses(head.require_open_round());
     // No replica or device accepts an outcome of an epoch that the chain of `task` lacks.
-    let last_certificate = head.and_then(Head::last_certificate);
-    if last_certificate.is_some_and(|last| !last.statement.belongs_to(task)) {
+    if (head.last_certificate()).is_some_and(|last| !last.statement.belongs_to(task)) {
         unchanged = unchanged.delete(keys::OUTCOME);
     }
-    if let Some(head) = head {
-        unchanged = head.require_same_witnesses(unchanged);
-        // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
-        let mut lineage = head.get_lineage();
-        unchanged = match std::mem::take(&mut lineage.generation) {
-            0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
-            _ => head.put_lineage(unchanged, &lineage),
-        };
-    }
-    let witnesses = head
-        .and_then(Head::merge_witnesses)
-        .into_iter()
-        .chain(witness);
+    // Generations order the ledgers of one epoch. One from an earlier epoch must supersede none.
+    let mut lineage = head.get_lineage();
+    unchanged = match std::mem::take(&mut lineage.generation) {
+        0 => require_unchanged(unchanged, keys::LINEAGE, &head.lineage),
+        _ => head.put_lineage(unchanged, &lineage),
+    };
+    let witnesses = head.merge_witnesses().into_iter().chain(witness);
     if let Some(witness) = witnesses.reduce(|first, second| first.merge(&second)) {
         unchanged = unchanged.put(keys::PENDING_WITNESS, witness.to_bytes());
     }
+    put_first_round(unchanged, task, head.get_round_duration())
+}
+
+fn put_first_round(transaction: Transaction, task: &Task, duration: Duration) -> Transaction {
     let prefixes = [
         keys::ROUND_PREFIX,
         keys::LOST_PREFIX,
@@ -61,7 +56,11 @@ pub fn build_witnessed_epoch_start(
     ];
     (prefixes.into_iter())
         .fold(
-            put_schedule(delete_leases(unchanged), build_first_schedule(task), clock),
+            put_schedule(
+                delete_leases(transaction),
+                build_first_schedule(task),
+                Clock::start(duration),
+            ),
             Transaction::delete_prefix,
         )
         .delete(keys::ROLLBACK)

@@ -9,15 +9,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use onesum_protocol::Task;
-use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position};
+use onesum_storage::{Ledger, LedgerError, MIN_LEDGER_RATE, Position, StoreSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::endpoints::build_ledger_start;
 use super::mirror::{MIRRORED_PREFIXES, Mirror};
-use super::records::Clock;
 use super::view::LedgerView;
-use crate::error::{AggregatorError, Result};
+use crate::error::{LedgerMismatch, Result, StateError};
 use crate::retry::{FailureLog, RETRY_INTERVAL};
 
 /// The shortest time between two reads of the position. It bounds the load that requests cause.
@@ -35,8 +33,8 @@ const MAX_DELIVERY_TIME: Duration = Duration::from_secs(600);
 pub struct LedgerFollower {
     pub ledger: Arc<dyn Ledger>,
     pub task: Task,
-    /// The duration of the first round, if the ledger is empty.
-    pub round_duration: Duration,
+    /// It gets each map before the view does.
+    pub stores: StoreSet,
     pub view: Arc<LedgerView>,
     pub failures: FailureLog,
 }
@@ -51,12 +49,12 @@ struct WatchProgress {
 impl LedgerFollower {
     /// Runs until a fatal error.
     pub async fn run(self) -> Result<()> {
-        let mut mirror = Mirror::new(&*self.ledger, &self.task, &self.view);
+        let mut mirror = Mirror::new(&*self.ledger, &self.task, &self.stores, &self.view);
         loop {
             let started_at = Instant::now();
             match self.follow_history(&mut mirror).await {
                 // The next snapshot shows whether a restore has undone anything in the view.
-                Err(AggregatorError::Ledger(error @ LedgerError::PositionLost)) => {
+                Err(StateError::Ledger(error @ LedgerError::PositionLost)) => {
                     tracing::info!(%error, "reading a new snapshot of the ledger");
                     sleep_until(started_at + RETRY_INTERVAL).await;
                 }
@@ -66,15 +64,12 @@ impl LedgerFollower {
         }
     }
 
-    /// Applies a snapshot and all commits after it. Returns `Ok` after it has initialized an empty ledger.
+    /// Applies a snapshot and all commits after it. Returns only after an error.
     async fn follow_history(&self, mirror: &mut Mirror<'_>) -> Result<()> {
         let read_at = Instant::now();
         let snapshot = self.ledger.read_snapshot(&MIRRORED_PREFIXES).await?;
         if !mirror.apply_snapshot(snapshot.records, read_at).await? {
-            let start =
-                build_ledger_start(&*self.ledger, &self.task, Clock::start(self.round_duration));
-            let _read_back = self.ledger.commit(start).await?;
-            return Ok(());
+            return Err(StateError::EmptyLedger);
         }
         let progress = WatchProgress {
             positions: watch::Sender::new(vec![snapshot.position]),
@@ -110,7 +105,7 @@ impl LedgerFollower {
                         return Err(error.into());
                     }
                     Some(Err(error)) => {
-                        self.failures.report_failure("watch", &error.into());
+                        self.failures.report_failure("watch", &error);
                         break;
                     }
                     None => break,
@@ -171,8 +166,13 @@ impl LedgerFollower {
         }
     }
 
-    async fn handle_failure(&self, error: AggregatorError) -> Result<()> {
-        if let AggregatorError::Ledger(error) = &error {
+    async fn handle_failure(&self, error: StateError) -> Result<()> {
+        self.view.publish_absence(match error {
+            StateError::EmptyLedger => Some(LedgerMismatch::Unformatted),
+            StateError::Ledger(LedgerError::Missing(_)) => Some(LedgerMismatch::MissingFile),
+            _ => None,
+        });
+        if let StateError::Ledger(error) = &error {
             self.view.publish_failure(error.clone());
         }
         self.failures.back_off("read ledger", error).await

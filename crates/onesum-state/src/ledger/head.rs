@@ -1,6 +1,7 @@
 //! One snapshot of the records under `head/`, and the transactions that are conditional on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use onesum_protocol::{
@@ -8,22 +9,18 @@ use onesum_protocol::{
     RoundNumber, Task, Witness,
 };
 use onesum_storage::{
-    Ledger, MAX_TRANSACTION_OPERATIONS, Record, StoreChanges, Transaction, Version,
+    ClusterMap, Ledger, MAX_TRANSACTION_OPERATIONS, Record, Transaction, Version,
 };
 use tokio::time::Instant;
 
 use super::keys;
-use super::migration::{
-    ClockV1, ClockV2, EarlierSchedule, LineageV1, LineageV2, NodeRecordV1, ScheduleV1,
-};
 use super::records::{
     Clock, Duty, LeaseRecord, Lineage, NodeRecord, ProcessId, RoundModel, Schedule,
 };
 use super::replica_records::{RatchetRecord, UnconfirmedStart};
 use super::retention::Retention;
-use super::stores::{StoreCount, StoreRecord};
-use super::versioned::{Versioned, decode_migrated, read_epoch_chain};
-use crate::error::{AggregatorError, Result};
+use super::versioned::{Versioned, decode_map, read_epoch_chain};
+use crate::error::{Result, StateError};
 
 /// How many records of lost rounds and models an outcome deletes. A restore can leave more, which
 /// the next outcomes delete.
@@ -32,17 +29,14 @@ const MAX_DELETIONS_PER_OUTCOME: usize = MAX_TRANSACTION_OPERATIONS / 2;
 #[derive(Clone, Debug)]
 pub struct Head {
     pub schedule: Versioned<Schedule>,
-    /// Whether the schedule has the current format version. Only [`Self::read_any_release`] accepts another.
-    pub is_migrated: bool,
+    pub map: Versioned<Arc<ClusterMap>>,
     pub clock: Versioned<Clock>,
     /// The nodes that have recently taken uploads, by name.
     pub nodes: BTreeMap<String, NodeRecord>,
     /// The duties that have a record. The leader holds the others.
     pub leases: BTreeMap<Duty, Versioned<LeaseRecord>>,
-    pub stores: Option<Versioned<StoreRecord>>,
-    pub store_count: Option<Versioned<StoreCount>>,
-    retention_record: Option<Versioned<Retention>>,
-    /// The record's value, advanced to the pending round.
+    pub(super) retention_record: Option<Versioned<Retention>>,
+    /// The later of the recorded boundary and the one that follows from the map.
     pub retention: Retention,
     /// The rounds whose log a restore has left without members that a watermark covers.
     pub lost_rounds: BTreeSet<RoundNumber>,
@@ -70,29 +64,18 @@ pub struct Head {
 impl Head {
     /// Reads the head of the ledger of `task`, or `None` if the ledger is empty.
     pub async fn read(ledger: &dyn Ledger, task: &Task) -> Result<Option<Self>> {
-        Self::read_any_release(ledger, task)
-            .await
-            .and_then(require_migration)
-    }
-
-    /// Like [`Self::read`], but also accepts a ledger that awaits `onesum migrate`.
-    pub async fn read_any_release(ledger: &dyn Ledger, task: &Task) -> Result<Option<Self>> {
         let read_at = Instant::now();
         let records = ledger.scan(keys::HEAD_PREFIX, "").await?;
-        Self::decode_any_release(ledger, task, &records.iter().collect::<Vec<_>>(), read_at).await
+        Self::decode(ledger, task, &records.iter().collect::<Vec<_>>(), read_at).await
+    }
+
+    /// Like [`Self::read`], but an empty ledger is an error.
+    pub async fn read_required(ledger: &dyn Ledger, task: &Task) -> Result<Self> {
+        (Self::read(ledger, task).await?).ok_or(StateError::EmptyLedger)
     }
 
     /// Like [`Self::read`], for all `records` under `head/`. It reads `ledger` only to explain an error.
     pub async fn decode(
-        ledger: &dyn Ledger,
-        task: &Task,
-        records: &[&Record],
-        read_at: Instant,
-    ) -> Result<Option<Self>> {
-        (Self::decode_any_release(ledger, task, records, read_at).await).and_then(require_migration)
-    }
-
-    async fn decode_any_release(
         ledger: &dyn Ledger,
         task: &Task,
         records: &[&Record],
@@ -106,20 +89,21 @@ impl Head {
         let Some((schedule, clock)) = find(keys::SCHEDULE).zip(find(keys::CLOCK)) else {
             return Ok(None);
         };
-        let is_migrated = Schedule::from_bytes(&schedule.value).is_ok();
-        let schedule = decode_migrated::<EarlierSchedule<4>, Schedule>(schedule)
-            .or_else(|_| decode_migrated::<EarlierSchedule<3>, _>(schedule))
-            .or_else(|_| decode_migrated::<EarlierSchedule<2>, _>(schedule))
-            .or_else(|_| decode_migrated::<ScheduleV1, _>(schedule))?;
+        if (1..Schedule::VERSION)
+            .any(|version| schedule.value.get(Schedule::MAGIC.len()) == Some(&version))
+        {
+            return Err(StateError::UnmigratedLedger);
+        }
+        let schedule = Versioned::<Schedule>::decode(schedule)?;
         if schedule.value.task_digest != task.digest() {
             return Err(explain_task_mismatch(ledger, schedule.value.task_digest, task).await?);
         }
-        let nodes = list_under(keys::NODE_PREFIX).map(|(name, record)| {
-            Ok((
-                name.to_owned(),
-                decode_migrated::<NodeRecordV1, _>(record)?.value,
-            ))
-        });
+        let map = find(keys::MAP).ok_or_else(|| StateError::CorruptRecord {
+            key: keys::MAP.into(),
+            reason: "it is missing".into(),
+        })?;
+        let nodes = list_under(keys::NODE_PREFIX)
+            .map(|(name, record)| Ok((name.to_owned(), Versioned::decode(record)?.value)));
         let models = list_under(keys::MODEL_PREFIX)
             .filter_map(|(round, record)| Some((round.parse().ok()?, record)))
             .map(|(round, record)| Ok((round, Versioned::decode(record)?)));
@@ -128,13 +112,10 @@ impl Head {
             .map(|(duty, record)| Ok((duty, Versioned::decode(record)?)));
         let mut head = Self {
             schedule,
-            is_migrated,
-            clock: decode_migrated::<ClockV2, _>(clock)
-                .or_else(|_| decode_migrated::<ClockV1, _>(clock))?,
+            map: decode_map(map)?,
+            clock: Versioned::decode(clock)?,
             nodes: nodes.collect::<Result<_>>()?,
             leases: leases.collect::<Result<_>>()?,
-            stores: find(keys::STORES).map(Versioned::decode).transpose()?,
-            store_count: find(keys::STORE_COUNT).map(Versioned::decode).transpose()?,
             retention_record: find(keys::RETENTION).map(Versioned::decode).transpose()?,
             retention: Retention::default(),
             lost_rounds: list_under(keys::LOST_PREFIX)
@@ -144,12 +125,7 @@ impl Head {
             last_outcome: find(keys::OUTCOME).map(Versioned::decode).transpose()?,
             revocation_fence: find(keys::REVOCATION_FENCE).map(|record| record.version),
             revocations_version: find(keys::REVOCATIONS).map(|record| record.version),
-            lineage: find(keys::LINEAGE)
-                .map(|record| {
-                    decode_migrated::<LineageV2, _>(record)
-                        .or_else(|_| decode_migrated::<LineageV1, _>(record))
-                })
-                .transpose()?,
+            lineage: find(keys::LINEAGE).map(Versioned::decode).transpose()?,
             rollback: find(keys::ROLLBACK).map(Versioned::decode).transpose()?,
             pending_witness: find(keys::PENDING_WITNESS)
                 .map(Versioned::decode)
@@ -162,9 +138,11 @@ impl Head {
             upload_size: task.layout().upload_size(),
             read_at,
         };
-        if let Some(record) = &head.retention_record {
-            head.retention = record.value.clone().advance_to(task, head.pending_round());
-        }
+        let retained_rounds = head.map.value.task.retained_rounds;
+        let recorded =
+            (head.retention_record.as_ref()).and_then(|record| record.value.first_retained_round);
+        head.retention.first_retained_round =
+            recorded.max(task.count_back(head.pending_round(), retained_rounds));
         Ok(Some(head))
     }
 
@@ -231,40 +209,6 @@ impl Head {
             .put(keys::LINEAGE, lineage.to_bytes())
     }
 
-    pub fn get_store_changes(&self) -> StoreChanges {
-        (self.stores.as_ref()).map_or_else(StoreChanges::default, |record| record.value.0.clone())
-    }
-
-    /// Builds the transaction that replaces the changes of the stores, unless they have changed.
-    pub fn build_store_changes(&self, changes: StoreChanges) -> Transaction {
-        require_unchanged(Transaction::new(), keys::STORES, &self.stores)
-            .put(keys::STORES, StoreRecord(changes).to_bytes())
-    }
-
-    /// Extends `transaction` to replace the count of stores, and to fail if that has changed.
-    pub fn put_store_count(&self, transaction: Transaction, count: StoreCount) -> Transaction {
-        require_unchanged(transaction, keys::STORE_COUNT, &self.store_count)
-            .put(keys::STORE_COUNT, count.to_bytes())
-    }
-
-    /// Extends `transaction` to replace the retention record, and to fail if that has changed.
-    pub fn put_retention(&self, transaction: Transaction, retention: &Retention) -> Transaction {
-        require_unchanged(transaction, keys::RETENTION, &self.retention_record)
-            .put(keys::RETENTION, retention.to_bytes())
-    }
-
-    /// Returns the retention record as stored. After a restore its settings may be out of date, so only
-    /// a node that has checked its own may record the boundary that follows from them.
-    pub fn get_recorded_retention(&self) -> Retention {
-        (self.retention_record.as_ref())
-            .map_or_else(Retention::default, |record| record.value.clone())
-    }
-
-    /// Whether the retention record has the boundary of the pending round.
-    pub fn is_retention_recorded(&self) -> bool {
-        (self.retention_record.as_ref()).is_none_or(|record| record.value == self.retention)
-    }
-
     /// Whether the pending round is closed, and no witness halts or pauses the epoch.
     pub fn can_finalize(&self) -> bool {
         self.pending_round() < self.open_round()
@@ -303,6 +247,7 @@ impl Head {
         self.clock.version < other.clock.version
             || get_progress(self) < get_progress(other)
             || self.pending_round() < other.pending_round()
+            || self.map.value.version < other.map.value.version
             || (self.rollback.is_none() && other.rollback.is_some())
             || (other.models.range(self.pending_round()..))
                 .any(|(&round, model)| self.find_model(round) != Some(model.value.0))
@@ -356,16 +301,6 @@ impl Head {
         )
     }
 
-    /// Builds the transaction that rewrites the schedule in the current format version. It fails every
-    /// later write of an earlier release.
-    pub fn build_migration(&self) -> Transaction {
-        put_schedule(
-            self.require_open_round(),
-            self.schedule.value,
-            self.clock.value,
-        )
-    }
-
     /// Builds the transaction that takes or renews the lease of `duty`, unless that has changed.
     pub fn build_lease(&self, duty: Duty, holder: ProcessId) -> Transaction {
         let (key, lease) = (keys::get_lease_key(duty), self.leases.get(&duty).cloned());
@@ -404,24 +339,17 @@ impl Head {
     }
 }
 
-fn require_migration(head: Option<Head>) -> Result<Option<Head>> {
-    match head {
-        Some(head) if !head.is_migrated => Err(AggregatorError::UnmigratedLedger),
-        head => Ok(head),
-    }
-}
-
 async fn explain_task_mismatch(
     ledger: &dyn Ledger,
     ledger_digest: Digest,
     task: &Task,
-) -> Result<AggregatorError> {
+) -> Result<StateError> {
     let chain = read_epoch_chain(ledger).await?;
     let root_digest = (chain.0.first()).map_or(ledger_digest, |link| link.epoch.previous_digest);
     Ok(if root_digest == task.root().digest() {
-        AggregatorError::EpochChanged(chain)
+        StateError::EpochChanged(chain)
     } else {
-        AggregatorError::WrongTask {
+        StateError::WrongTask {
             ledger: root_digest,
             trust: task.root().digest(),
         }

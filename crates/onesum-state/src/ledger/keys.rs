@@ -4,31 +4,26 @@
 //! |---|---|---|
 //! | `decision-clock` | `DecisionClock` | before a series of changes under `revoked/` |
 //! | `confirmations/NONCE/DIGEST` | `ConfirmationBatch` | while `head/replicas/unconfirmed` exists, and deleted with it |
-//! | `directories/N` | `DirectoryToken` | when a node first sees store N, if that is a directory and the ledger is etcd |
-//! | `disk-changes/N` | `DiskChange` | when store N comes back empty, and at each later change of its disk |
-//! | `endpoints` | `EndpointRecord` | with etcd: by a process with a new endpoint, and before a contested mark is cleared |
 //! | `epochs` | the epoch chain | when an epoch begins |
 //! | `head/schedule` | `Schedule` | when a round closes; every batch requires its version |
 //! | `head/clock` | `Clock` | twice a second by the leader |
 //! | `head/nodes/NAME` | `NodeRecord` | by each node, at each deadline and after it loses uploads |
 //! | `head/announcer`, `head/finalizer`, `head/maintainer` | `LeaseRecord` | once a second by a node whose duty takes longer than that |
-//! | `head/lineage` | `Lineage` | by `onesum revoke` and `onesum restore` |
+//! | `head/lineage` | `Lineage` | by `onesum revoke`, `onesum restore` and `onesum activate` |
 //! | `head/lost/N` | empty | by recovery, if the log of round N lacks members |
+//! | `head/map` | the cluster map | by commands, and again after a restore has lost it |
 //! | `head/models/N` | `RoundModel` | once, for the trainer |
 //! | `head/outcome` | the latest outcome certificate | when a round ends |
 //! | `head/replicas/ratchet` | `RatchetRecord` | once in an epoch, before its first announcement |
 //! | `head/replicas/unconfirmed` | `UnconfirmedStart` | after a reboot of the replicas' hosts; deleted once their states are confirmed |
-//! | `head/retention` | `Retention` | by each node at its start and every `retained_rounds`; before results are deleted |
+//! | `head/retention` | `Retention` | with each change of the map, and after a restore has lowered the boundary |
 //! | `head/revocation-fence` | empty | after a series of revocations; every batch requires its version |
 //! | `head/revocations` | empty | with every change under `revoked/` |
-//! | `head/store-count` | `StoreCount` | before the first store is bound; when the archive grows; by `onesum restore` |
-//! | `head/stores` | `StoreRecord` | by `onesum add-store` and `onesum remove-store` |
 //! | `head/rollback` | a witness | if it shows that the replicas were rolled back |
 //! | `head/witness` | a witness | if it is ahead of the ledger; deleted once it is compared with the replicas |
 //! | `refusals/N/PROCESS/K` | `Refusals` | only by release 0.2; kept for `retained_rounds` |
 //! | `reinstated/DEVICE` | `DecisionVersion` | by `onesum revoke --undo` |
 //! | `restored-revocations` | a count | only by the first build of 0.4.0 |
-//! | `permit` | `PermitRecord` | by `onesum recover`, before its epoch begins |
 //! | `refusals/N/list` | `RefusalRecord` | before the outcome of a round with refusals; kept for `retained_rounds` |
 //! | `revocations/XX` | empty | with every change of a device whose id begins with the byte XX |
 //! | `revoked/DEVICE` | `DecisionVersion` | by `onesum revoke` |
@@ -37,7 +32,6 @@
 //! | `rounds/N/coverage` | `CoveredPrefix` | after each watermark, normally by the leader |
 //! | `rounds/N/ranges/I` | `RangeRecord` | after the close, by the node that adds range I of the checkpoints |
 //! | `rounds/N/abort` | empty | by the operator |
-//! | `stores/N` | `StoreIdentity` | when a process first finds store N at a path or URL |
 //! | `uncounted-merge` | empty | by `onesum restore`, until the devices that it changes count as a command |
 //!
 //! The transaction that records a round's outcome deletes `head/lost/N`, `head/models/N` and the
@@ -49,22 +43,18 @@ use super::records::{Duty, ProcessId};
 
 pub const DECISION_CLOCK: &str = "decision-clock";
 pub const CONFIRMATION_PREFIX: &str = "confirmations/";
-pub const ENDPOINTS: &str = "endpoints";
 pub const EPOCHS: &str = "epochs";
 pub const HEAD_PREFIX: &str = "head/";
 pub const SCHEDULE: &str = "head/schedule";
 pub const CLOCK: &str = "head/clock";
+pub const MAP: &str = "head/map";
 pub const OUTCOME: &str = "head/outcome";
 pub const RETENTION: &str = "head/retention";
 pub const REVOCATIONS: &str = "head/revocations";
 pub const REVOCATION_FENCE: &str = "head/revocation-fence";
 pub const LINEAGE: &str = "head/lineage";
-pub const STORES: &str = "head/stores";
-pub const STORE_COUNT: &str = "head/store-count";
 pub const ROLLBACK: &str = "head/rollback";
 pub const PENDING_WITNESS: &str = "head/witness";
-pub const PERMIT: &str = "permit";
-pub const RECOVERY_SCOPE: &str = "recovery-scope";
 pub const REPLICA_PREFIX: &str = "head/replicas/";
 pub const RATCHET: &str = "head/replicas/ratchet";
 pub const UNCONFIRMED_START: &str = "head/replicas/unconfirmed";
@@ -76,9 +66,6 @@ pub const REVOKED_PREFIX: &str = "revoked/";
 pub const REINSTATED_PREFIX: &str = "reinstated/";
 pub const UNCOUNTED_MERGE: &str = "uncounted-merge";
 pub const RESTORED_REVOCATIONS: &str = "restored-revocations";
-pub const STORE_IDENTITY_PREFIX: &str = "stores/";
-pub const DIRECTORY_PREFIX: &str = "directories/";
-pub const DISK_CHANGE_PREFIX: &str = "disk-changes/";
 pub const ROUND_PREFIX: &str = "rounds/";
 
 pub fn get_lease_key(duty: Duty) -> &'static str {

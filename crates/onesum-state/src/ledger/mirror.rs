@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use onesum_protocol::{RoundNumber, Task};
-use onesum_storage::{Change, Commit, Ledger, Record};
+use onesum_storage::{Change, Commit, Ledger, Record, StoreSet};
 use tokio::time::Instant;
 
 use super::head::Head;
 use super::keys::{self, RoundKey};
 use super::view::LedgerView;
-use crate::error::{AggregatorError, Result};
+use crate::error::{Result, StateError};
 
 /// The records that a [`Mirror`] needs.
 pub const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_PREFIX];
@@ -19,15 +19,22 @@ pub const MIRRORED_PREFIXES: [&str; 2] = [keys::HEAD_PREFIX, keys::ROUND_PREFIX]
 pub struct Mirror<'a> {
     ledger: &'a dyn Ledger,
     task: &'a Task,
+    stores: &'a StoreSet,
     view: &'a LedgerView,
     head_records: BTreeMap<String, Record>,
 }
 
 impl<'a> Mirror<'a> {
-    pub fn new(ledger: &'a dyn Ledger, task: &'a Task, view: &'a LedgerView) -> Self {
+    pub fn new(
+        ledger: &'a dyn Ledger,
+        task: &'a Task,
+        stores: &'a StoreSet,
+        view: &'a LedgerView,
+    ) -> Self {
         Self {
             ledger,
             task,
+            stores,
             view,
             head_records: BTreeMap::new(),
         }
@@ -48,7 +55,7 @@ impl<'a> Mirror<'a> {
             let prefix = keys::build_log_prefix(log.round());
             let stored = (round_records.iter()).filter(|record| record.key.starts_with(&prefix));
             if !log.is_prefix_of(stored) {
-                return Err(AggregatorError::LedgerRewound);
+                return Err(StateError::LedgerRewound);
             }
         }
         for record in round_records {
@@ -91,7 +98,7 @@ impl<'a> Mirror<'a> {
                 Some(record) => self.put_round_record(pending_round, record)?,
                 // Only a round's outcome deletes its log.
                 None if kind == RoundKey::Log && round >= pending_round => {
-                    return Err(AggregatorError::LedgerRewound);
+                    return Err(StateError::LedgerRewound);
                 }
                 None => {}
             }
@@ -102,14 +109,19 @@ impl<'a> Mirror<'a> {
         Ok(())
     }
 
-    /// Returns `None` only if the view has no head either.
+    /// Returns `None` only if the view has no head either. The stores follow the head's map.
     async fn decode_head(&self, read_at: Instant) -> Result<Option<Head>> {
         let records: Vec<_> = self.head_records.values().collect();
         let head = Head::decode(self.ledger, self.task, &records, read_at).await?;
         let is_rewound =
             |previous: Arc<Head>| head.as_ref().is_none_or(|head| head.is_behind(&previous));
         if self.view.head().is_some_and(is_rewound) {
-            return Err(AggregatorError::LedgerRewound);
+            return Err(StateError::LedgerRewound);
+        }
+        if let Some(head) = &head
+            && self.stores.get_map().as_ref() != Some(&head.map.value)
+        {
+            self.stores.apply_map(&head.map.value)?;
         }
         Ok(head)
     }

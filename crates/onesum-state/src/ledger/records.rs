@@ -34,7 +34,7 @@ impl Document for Schedule {
     const MAGIC: [u8; 4] = *b"1SLS";
     /// Every program reads this record before it writes, so this is also the ledger's version. Raise it
     /// whenever the previous release must not use the ledger; only `onesum migrate` accepts an earlier one.
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// The lease, and the leader's facts about the open round. Every time is in milliseconds of intake
@@ -172,7 +172,7 @@ impl Document for RoundModel {
 /// The counters by which the replicas' ledger mark shows that a ledger is superseded or incomplete.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
-    /// How often `onesum restore` has adopted a ledger.
+    /// How often `onesum activate` has replaced the ledger.
     pub generation: u64,
     pub commands: CommandHistory,
 }

@@ -1,11 +1,10 @@
-//! What the ledger records about the epoch's replicas: their ratchet, the permission to generate it,
+//! What the ledger records about the epoch's replicas: their ratchet,
 //! and the wait for evidence that their disks were not reverted.
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber, Task};
-use onesum_storage::{Ledger, LedgerId, Transaction};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, DeviceId, Digest, Document, RoundNumber};
+use onesum_storage::{Ledger, Transaction};
 
 use super::head::{Head, require_unchanged};
 use super::keys;
@@ -14,47 +13,6 @@ use super::versioned::Versioned;
 use crate::error::Result;
 
 const NONCE_CONTEXT: &str = "onesum v4 confirmation nonce";
-
-/// Lets one ledger, and no copy of it, have the ratchet of an epoch after the first generated.
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-struct PermitRecord {
-    task_digest: Digest,
-    ledger_id: LedgerId,
-}
-
-impl Document for PermitRecord {
-    const NAME: &'static str = "permit record";
-    const MAGIC: [u8; 4] = *b"1SLY";
-}
-
-impl PermitRecord {
-    async fn new(ledger: &dyn Ledger, task: &Task) -> Result<Self> {
-        Ok(Self {
-            task_digest: task.digest(),
-            ledger_id: ledger.read_id().await?,
-        })
-    }
-}
-
-/// Permits the generation of the ratchet of the epoch `task`, and of no other epoch after the first.
-pub async fn write_permit(ledger: &dyn Ledger, task: &Task) -> Result<()> {
-    let permit = PermitRecord::new(ledger, task).await?;
-    let _unconditional = ledger
-        .commit(Transaction::new().put(keys::PERMIT, permit.to_bytes()))
-        .await?;
-    Ok(())
-}
-
-/// Whether [`write_permit`] was last called with this very ledger and `task`.
-pub async fn has_permit(ledger: &dyn Ledger, task: &Task) -> Result<bool> {
-    let Some(record) = ledger.get(keys::PERMIT).await? else {
-        return Ok(false);
-    };
-    Ok(
-        Versioned::<PermitRecord>::decode(&record)?.value
-            == PermitRecord::new(ledger, task).await?,
-    )
-}
 
 /// Reads the ratchet id of the ledger's epoch, if it has recorded one.
 pub async fn read_ratchet_id(ledger: &dyn Ledger) -> Result<Option<Digest>> {

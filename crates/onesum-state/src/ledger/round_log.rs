@@ -20,7 +20,7 @@ use super::keys;
 use super::migration::{BatchV1, Refusals};
 use super::records::{Batch, Checkpoint, CoveredPrefix, ProcessId};
 use super::versioned::{Versioned, decode_migrated};
-use crate::error::{AggregatorError, Result};
+use crate::error::{Result, StateError};
 
 const REFUSAL_CHAIN_CONTEXT: &str = "onesum v4 refusal chain";
 
@@ -286,7 +286,7 @@ impl RoundLog {
             let mut members = self.members.write();
             (new.entries.into_iter())
                 .try_for_each(|entry| members.push(entry))
-                .map_err(|error| AggregatorError::CorruptRecord {
+                .map_err(|error| StateError::CorruptRecord {
                     key: record.key.clone(),
                     reason: error.to_string(),
                 })?;

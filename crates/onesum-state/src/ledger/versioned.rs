@@ -1,10 +1,12 @@
 //! Decodes a stored record into its value.
 
+use std::sync::Arc;
+
 use onesum_protocol::{Document, EpochChain};
-use onesum_storage::{Ledger, Record, Version};
+use onesum_storage::{ClusterMap, Ledger, Record, Version};
 
 use super::keys;
-use crate::error::{AggregatorError, Result};
+use crate::error::{Result, StateError};
 
 /// A decoded record with the version that a transaction can require.
 #[derive(Clone, Debug)]
@@ -15,15 +17,26 @@ pub struct Versioned<T> {
 
 impl<T: Document> Versioned<T> {
     pub fn decode(record: &Record) -> Result<Self> {
-        let value =
-            T::from_bytes(&record.value).map_err(|error| AggregatorError::CorruptRecord {
-                key: record.key.clone(),
-                reason: error.to_string(),
-            })?;
+        let value = T::from_bytes(&record.value).map_err(describe_corruption(record))?;
         Ok(Self {
             value,
             version: record.version,
         })
+    }
+}
+
+pub fn decode_map(record: &Record) -> Result<Versioned<Arc<ClusterMap>>> {
+    let map = ClusterMap::decode(&record.value).map_err(describe_corruption(record))?;
+    Ok(Versioned {
+        value: Arc::new(map),
+        version: record.version,
+    })
+}
+
+fn describe_corruption<E: ToString>(record: &Record) -> impl FnOnce(E) -> StateError {
+    |error| StateError::CorruptRecord {
+        key: record.key.clone(),
+        reason: error.to_string(),
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::head::Head;
 use super::round_log::RoundLog;
-use crate::error::{AggregatorError, Result};
+use crate::error::{LedgerMismatch, Result, StateError};
 
 /// How long a caller waits for the watch to deliver a write before it has the ledger read.
 const WATCH_DELAY: Duration = Duration::from_millis(100);
@@ -34,6 +34,8 @@ pub struct LedgerView {
     read_request: watch::Sender<Option<Instant>>,
     /// The latest failure of such a read.
     read_failure: watch::Sender<Option<LedgerError>>,
+    /// Why the latest read found no ledger, if it found none.
+    absence: Mutex<Option<LedgerMismatch>>,
     /// The version of the latest clock record that this process failed to replace, and when it first tried.
     clock_failure: Mutex<Option<(Version, Instant)>>,
 }
@@ -48,6 +50,7 @@ impl LedgerView {
             version: Default::default(),
             read_request: Default::default(),
             read_failure: Default::default(),
+            absence: Default::default(),
             clock_failure: Default::default(),
         }
     }
@@ -55,6 +58,14 @@ impl LedgerView {
     /// The latest head, once the ledger has been read.
     pub fn head(&self) -> Option<Arc<Head>> {
         self.head.borrow().clone()
+    }
+
+    /// Returns why there has been no head so far, if the ledger is empty or its file is missing.
+    pub fn explain_absence(&self) -> Option<LedgerMismatch> {
+        self.absence
+            .lock()
+            .clone()
+            .filter(|_| self.head().is_none())
     }
 
     /// Waits until the latest head satisfies `predicate`.
@@ -123,7 +134,7 @@ impl LedgerView {
             .lock()
             .get(&round)
             .cloned()
-            .ok_or(AggregatorError::RoundNotLoaded(round))
+            .ok_or(StateError::RoundNotLoaded(round))
     }
 
     pub fn list_logs_from(&self, first_round: RoundNumber) -> Vec<Arc<RoundLog>> {
@@ -236,6 +247,10 @@ impl LedgerView {
 
     pub fn publish_version(&self, version: Version) {
         self.version.send_replace(Some(version));
+    }
+
+    pub fn publish_absence(&self, absence: Option<LedgerMismatch>) {
+        *self.absence.lock() = absence;
     }
 
     pub fn publish_failure(&self, error: LedgerError) {

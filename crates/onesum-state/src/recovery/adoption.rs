@@ -1,15 +1,15 @@
 //! Makes a ledger the task's, for `onesum restore`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_protocol::{Digest, QUORUM_SIZE, RoundNumber};
-use onesum_storage::{CommitStatus, StoreId};
+use onesum_storage::CommitStatus;
 use tokio::time::{Instant, sleep};
 
-use super::marks::{LedgerMarks, NewEndpoints, describe_replica_error};
+use super::marks::{LedgerMarks, build_first_models, describe_replica_error};
 use super::summary::LedgerSummary;
-use crate::error::{AggregatorError, LedgerMismatch, Result};
+use crate::error::{LedgerMismatch, Result, StateError};
 use crate::ledger::{CommandHistory, Head, Lineage, hash_revoked_devices, read_revoked_devices};
 use crate::retry::RETRY_INTERVAL;
 
@@ -20,7 +20,7 @@ const CONTEST_DURATION: Duration = Duration::from_secs(8);
 /// What [`LedgerMarks::adopt_ledger`] does if the ledger lacks acknowledged revocations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LostRevocations {
-    /// It fails with [`AggregatorError::RevocationsLost`].
+    /// It fails with [`StateError::RevocationsLost`].
     Refuse,
     /// It goes on without them.
     Accept,
@@ -38,7 +38,6 @@ impl LedgerMarks {
         loop {
             let mut marks = self.fetch_marks().await?;
             let attempt = async {
-                is_adopted |= self.admit_endpoints(NewEndpoints::AcceptIfIdle).await?;
                 self.persist_head(&self.reconcile_ledger(&marks).await?)
                     .await
             };
@@ -81,33 +80,22 @@ impl LedgerMarks {
                     .await?;
                 is_adopted |= status != CommitStatus::Conflict;
             } else {
-                self.restore_first_models(&head, &models).await?;
+                let _read_back = self
+                    .ledger
+                    .commit(build_first_models(&head, &models))
+                    .await?;
             }
         }
     }
 
-    /// Returns no store if fewer than a quorum answer. The adoption then fails.
-    pub async fn fetch_removed_stores(&self) -> Result<BTreeSet<StoreId>> {
-        let marks = self.fetch_marks().await.unwrap_or_default();
-        let mut summaries = Vec::from_iter(self.find_summary_before_recovery(&marks));
-        for held in marks.values() {
-            summaries.extend(self.open_mark(held)?);
-        }
-        let latest = (summaries.into_iter())
-            .max_by_key(|marked| (marked.lineage.generation, marked.store_change_count));
-        Ok(latest
-            .map(|marked| marked.removed_stores)
-            .unwrap_or_default())
-    }
-
     /// Contests the marks that may name another ledger than that of `head`. Fails with
-    /// [`AggregatorError::OtherLedgerInUse`] if an aggregator clears one within `CONTEST_DURATION`.
+    /// [`StateError::OtherLedgerInUse`] if an aggregator clears one within `CONTEST_DURATION`.
     pub async fn require_idle_other_ledger(&self, head: &Head) -> Result<()> {
         let ledger_id = self.summarize(head).await?.ledger_id;
         let may_be_other = |marked: &LedgerSummary| {
             marked.ledger_id != ledger_id
                 || marked.lineage.generation > head.get_lineage().generation
-                || !self.has_admitted_endpoints()
+                || self.check_ledger_in_map(&ledger_id, head).is_err()
         };
         let (mut contested, mut deadline) = (BTreeMap::new(), Instant::now() + CONTEST_DURATION);
         loop {
@@ -123,7 +111,7 @@ impl LedgerMarks {
                 if (contested.get(&index))
                     .is_some_and(|&first| !marked.is_contested || first != sequence)
                 {
-                    return Err(AggregatorError::OtherLedgerInUse);
+                    return Err(StateError::OtherLedgerInUse);
                 }
                 if !std::mem::replace(&mut marked.is_contested, true) {
                     let new = self.sign_mark(
@@ -135,7 +123,7 @@ impl LedgerMarks {
                     match (self.quorum.swap_ledger_mark(index, expected, new.clone())).await {
                         Ok(held) if held.as_ref() == Some(&new) => {}
                         Ok(_) => {
-                            last_error = Some(AggregatorError::MarkContended(index));
+                            last_error = Some(StateError::MarkContended(index));
                             continue;
                         }
                         Err(error) => {
@@ -165,11 +153,12 @@ impl LedgerMarks {
 /// Whether `result` is a mismatch that an adoption resolves. Any other error is passed on.
 fn needs_adoption(result: Result<()>) -> Result<bool> {
     match result {
-        Err(AggregatorError::LedgerMismatch(
-            LedgerMismatch::OtherLedger
-            | LedgerMismatch::OtherEndpoints
+        Err(StateError::LedgerMismatch(
+            LedgerMismatch::OtherLedger(_)
+            | LedgerMismatch::OtherEndpoints(_)
             | LedgerMismatch::LostRevocations(_)
-            | LedgerMismatch::LostStoreChanges
+            | LedgerMismatch::LostMap(_)
+            | LedgerMismatch::OtherMap(_)
             | LedgerMismatch::OtherModel(_),
         )) => Ok(true),
         result => result.map(|()| false),
@@ -195,7 +184,7 @@ fn plan_lineage(
     }
     let lost_count = own.commands.count_lost_commands(&marked);
     if lost_count > 0 && lost_revocations == LostRevocations::Refuse {
-        return Err(AggregatorError::RevocationsLost(lost_count));
+        return Err(StateError::RevocationsLost(lost_count));
     }
     marked.merge(&own.commands);
     Ok(Lineage {

@@ -1,13 +1,6 @@
 //! Decides the epoch that ends a halt, as a pure function of what is still known.
 
-use std::sync::Arc;
-
 use onesum_protocol::{Epoch, Hashable, Outcome, RoundNumber, Statement, Task, TaskParameters};
-use onesum_quorum::ForeignMarkPredicate;
-use onesum_storage::LedgerId;
-
-use super::marks::LedgerMarks;
-use super::summary::LedgerSummary;
 
 /// A recovery begins at the round after a multiple of this.
 const ROUND_BLOCK_SIZE: u64 = 1_000_000;
@@ -74,18 +67,6 @@ pub fn plan_epoch<'a>(
 pub fn compute_first_round(last_round: RoundNumber) -> RoundNumber {
     let block_count = (last_round.advance_by(MIN_GAP_ROUND_COUNT).0).div_ceil(ROUND_BLOCK_SIZE);
     RoundNumber(block_count.saturating_mul(ROUND_BLOCK_SIZE)).next()
-}
-
-impl LedgerMarks {
-    /// Returns the test that keeps the replicas of another ledger out of the epoch of `ledger_id`.
-    pub fn build_foreign_mark_predicate(ledger_id: LedgerId) -> ForeignMarkPredicate {
-        Arc::new(move |mark| {
-            let is_foreign = LedgerSummary::decode(&mark.content)
-                .is_ok_and(|marked| marked.ledger_id != ledger_id);
-            // A file copy of etcd has the original's id.
-            (is_foreign || !matches!(ledger_id, LedgerId::Etcd { .. })).then_some(is_foreign)
-        })
-    }
 }
 
 #[cfg(test)]

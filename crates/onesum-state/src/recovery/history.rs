@@ -20,8 +20,8 @@ use onesum_storage::{BlobStore, CommitStatus, Ledger};
 use super::epoch::compute_first_round;
 use crate::blobs::build_outcome_directory;
 use crate::certificates::{find_latest_certificate, read_certificates};
-use crate::error::{AggregatorError, Result};
-use crate::ledger::{Head, build_halt};
+use crate::error::{Result, StateError};
+use crate::ledger::{Head, build_halt, run_transaction};
 
 /// The caller has verified the signatures of every witness that it passes.
 pub struct History {
@@ -94,18 +94,18 @@ impl History {
 
     /// Returns a head without a pending witness, after halting the epoch if that demanded it.
     pub async fn resolve_pending_witness(&self) -> Result<Head> {
-        loop {
-            let head = self.read_head().await?;
+        let plan_step = |head: Arc<Head>| async move {
             let Some(witness) = head.pending_witness.as_ref().map(|record| &record.value) else {
-                return Ok(head);
+                return Ok::<_, StateError>(None);
             };
             if head.rollback.is_some() || self.is_refuted_by_replicas(witness).await? {
                 self.halt_epoch(witness).await?;
             } else if let Some(certificate) = &witness.outcome {
                 self.archive_earlier_certificate(certificate, &head).await?;
             }
-            let _read_back = (self.ledger.commit(head.build_pending_witness_deletion())).await?;
-        }
+            Ok(Some(head.build_pending_witness_deletion()))
+        };
+        (run_transaction(&*self.ledger, &self.task, plan_step).await).map(Arc::unwrap_or_clone)
     }
 
     /// Whether the chain of `witness` is neither this epoch's nor superseded by it.
@@ -216,19 +216,18 @@ impl History {
     }
 
     pub async fn halt_epoch(&self, witness: &Witness) -> Result<()> {
-        loop {
-            let head = self.read_head().await?;
+        let plan_step = |head: Arc<Head>| async move {
             if is_halted_by(witness, &head) {
-                return Ok(());
+                return Ok(None);
             }
-            if self.ledger.commit(build_halt(&head, witness)).await? != CommitStatus::Conflict {
-                tracing::error!(
-                    open_round = %head.open_round(),
-                    witnessed_round = witness.find_last_round().map(|round| round.0),
-                    "the replicas lack or contradict a certificate; the task is halted until `onesum recover`"
-                );
-            }
-        }
+            tracing::error!(
+                open_round = %head.open_round(),
+                witnessed_round = witness.find_last_round().map(|round| round.0),
+                "the replicas lack or contradict a certificate; the task is halted until `onesum recover`"
+            );
+            Ok(Some(build_halt(&head, witness)))
+        };
+        (run_transaction(&*self.ledger, &self.task, plan_step).await).map(drop)
     }
 
     fn compute_next_round(&self, last_outcome: Option<&Certificate<Outcome>>) -> RoundNumber {
@@ -239,7 +238,7 @@ impl History {
     }
 
     async fn read_head(&self) -> Result<Head> {
-        (Head::read(&*self.ledger, &self.task).await?).ok_or(AggregatorError::EmptyLedger)
+        Head::read_required(&*self.ledger, &self.task).await
     }
 }
 

@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,20 +14,18 @@ use onesum_protocol::{
     Trust,
 };
 use onesum_quorum::{LedgerMark, Quorum, QuorumError, ReplicaError, ReplicaState};
-use onesum_storage::{CommitStatus, Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, Transaction};
+use onesum_storage::{Ledger, LedgerId, MAX_TRANSACTION_OPERATIONS, StoreSet, Transaction};
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
 
+use super::marked_map::MarkedMap;
 use super::summary::{LedgerSummary, LostRecords, MAX_EARLIER_KEY_COUNT};
 use super::watermark_signers::WatermarkSigners;
-use crate::error::{AggregatorError, LedgerMismatch, Result};
-use crate::ledger::{Head, Lineage, build_halt};
+use crate::access::Dependencies;
+use crate::error::{LedgerMismatch, Result, StateError, StepError};
+use crate::ledger::{Head, Lineage, build_halt, run_transaction};
 
 /// Swaps in a row that may lose to other writers before an attempt fails.
 const MAX_SWAP_COUNT: usize = 8;
-
-/// Bounds how long the answer to a contest delays the clearing of the mark.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A model takes a condition and a put, and their transaction has one more condition.
 const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
@@ -36,42 +33,27 @@ const MAX_MODELS_PER_TRANSACTION: usize = (MAX_TRANSACTION_OPERATIONS - 1) / 2;
 /// What the replicas that answered hold, by replica index.
 pub type HeldMarks = BTreeMap<u8, Option<Signed<LedgerMark>>>;
 
-/// When a process may use a ledger that has recorded none of its endpoints.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum NewEndpoints {
-    /// Only if no mark names that ledger.
-    Refuse,
-    /// Also if a running aggregator shares it.
-    AcceptIfShared,
-    /// Also if no aggregator runs. The ledger is then adopted, which excludes any other with its id.
-    AcceptIfIdle,
-}
-
 pub struct LedgerMarks {
     pub trust: Trust,
     receipt_key: SigningKey,
     pub quorum: Quorum,
     pub ledger: Arc<dyn Ledger>,
+    pub ledger_endpoints: Vec<String>,
+    pub stores: StoreSet,
     ledger_id: OnceCell<LedgerId>,
-    /// The result of [`Self::admit_endpoints`].
-    pub endpoint_admission: OnceCell<bool>,
     watermark_signers: WatermarkSigners,
 }
 
 impl LedgerMarks {
-    pub fn new(
-        trust: Trust,
-        receipt_key: SigningKey,
-        quorum: Quorum,
-        ledger: Arc<dyn Ledger>,
-    ) -> Self {
+    pub fn new(trust: Trust, receipt_key: SigningKey, dependencies: &Dependencies) -> Self {
         Self {
             trust,
             receipt_key,
-            quorum,
-            ledger,
+            quorum: dependencies.quorum.clone(),
+            ledger: dependencies.ledger.clone(),
+            ledger_endpoints: dependencies.ledger_endpoints.clone(),
+            stores: dependencies.blobs.stores().clone(),
             ledger_id: OnceCell::new(),
-            endpoint_admission: OnceCell::new(),
             watermark_signers: WatermarkSigners::default(),
         }
     }
@@ -85,60 +67,57 @@ impl LedgerMarks {
     /// Returns the difference from `marks` that only an operator can resolve. It writes nothing.
     pub async fn find_mismatch(&self, marks: &HeldMarks) -> Result<Option<LedgerMismatch>> {
         let Some(head) = Head::read(&*self.ledger, &self.trust.task).await? else {
-            return Ok((marks.values().any(Option::is_some)).then_some(LedgerMismatch::OtherLedger));
+            return Ok((marks.values().any(Option::is_some)).then_some(LedgerMismatch::Unformatted));
         };
         Ok((self.find_lost_records(&self.summarize(&head).await?, &head, marks)).err())
     }
 
-    /// Returns a head that includes `marks`, after writing the halt, retention and models that the ledger has
-    /// lost. Any other difference is an [`AggregatorError::LedgerMismatch`].
+    /// Returns a head that includes `marks`, after writing the map, the halt, the retention boundary and
+    /// the models that the ledger has lost. The stores then follow its map. Any other difference is a
+    /// [`StateError::LedgerMismatch`].
     pub async fn reconcile_ledger(&self, marks: &HeldMarks) -> Result<Head> {
-        self.admit_endpoints(NewEndpoints::AcceptIfShared).await?;
-        self.restore_lost_records(marks).await
+        let plan_step = |head: Arc<Head>| async move { self.plan_repair(&head, marks).await };
+        let head = run_transaction(&*self.ledger, &self.trust.task, plan_step).await?;
+        self.stores.apply_map(&head.map.value)?;
+        Ok(Arc::unwrap_or_clone(head))
     }
 
-    /// Like [`Self::reconcile_ledger`], without the check of the endpoints.
-    pub async fn restore_lost_records(&self, marks: &HeldMarks) -> Result<Head> {
-        loop {
-            let head = self.read_head().await?;
-            let lost = self.find_lost_records(&self.summarize(&head).await?, &head, marks)?;
-            if let Some(witness) = &lost.halt {
-                if self.ledger.commit(build_halt(&head, witness)).await? != CommitStatus::Conflict {
-                    tracing::error!("restored the halt that the ledger had lost");
-                }
-            } else if let Some(setting) = &lost.retention {
-                let mut retention = head.get_recorded_retention();
-                retention.restore_setting(setting);
-                let change = head.put_retention(Transaction::new(), &retention);
-                if self.ledger.commit(change).await? != CommitStatus::Conflict {
-                    tracing::warn!(?setting, "restored the retention that the ledger had lost");
-                }
-            } else if lost.models.is_empty() {
-                return Ok(head);
+    /// Builds the next write that gives `head` a record which `marks` show as lost.
+    async fn plan_repair(&self, head: &Head, marks: &HeldMarks) -> Result<Option<Transaction>> {
+        let lost = self.find_lost_records(&self.summarize(head).await?, head, marks)?;
+        // The map comes first, since it says whether this process may use the ledger.
+        Ok(
+            if let Some(MarkedMap::Stored {
+                version, digest, ..
+            }) = lost.map
+            {
+                self.stores.apply_map(&head.map.value)?;
+                let map = self.stores.find_map(digest).await.map_err(|error| {
+                    tracing::debug!(version, %error, "cannot read the cluster map from the stores");
+                    LedgerMismatch::LostMap(version)
+                })?;
+                tracing::warn!(
+                    version,
+                    "restoring the cluster map that the ledger has lost"
+                );
+                Some(head.put_map(Transaction::new(), &map))
+            } else if let Some(witness) = &lost.halt {
+                tracing::error!("restoring the halt that the ledger has lost");
+                Some(build_halt(head, witness))
+            } else if let Some(round) = lost.first_retained_round {
+                tracing::warn!(%round, "restoring the first retained round, which the ledger has lost");
+                Some(head.build_retention_raise(round))
+            } else if !lost.models.is_empty() {
+                let rounds: Vec<_> = lost.models.keys().map(|round| round.0).collect();
+                tracing::warn!(
+                    ?rounds,
+                    "restoring the model assignments that the ledger has lost"
+                );
+                Some(build_first_models(head, &lost.models))
             } else {
-                self.restore_first_models(&head, &lost.models).await?;
-            }
-        }
-    }
-
-    /// Writes as many of `models` as fit in one transaction.
-    pub async fn restore_first_models(
-        &self,
-        head: &Head,
-        models: &BTreeMap<RoundNumber, ModelDigest>,
-    ) -> Result<()> {
-        let models = models.iter().take(MAX_MODELS_PER_TRANSACTION);
-        let rounds: Vec<_> = models.clone().map(|(round, _)| round.0).collect();
-        let put_model =
-            |transaction: Transaction, (&round, &model)| Head::put_model(transaction, round, model);
-        let transaction = models.fold(head.require_open_round(), put_model);
-        if self.ledger.commit(transaction).await? != CommitStatus::Conflict {
-            tracing::warn!(
-                ?rounds,
-                "restored the model assignments that the ledger had lost"
-            );
-        }
-        Ok(())
+                None
+            },
+        )
     }
 
     /// Returns once [`QUORUM_SIZE`] replicas hold a mark that includes `head`.
@@ -167,12 +146,14 @@ impl LedgerMarks {
                 return Ok(());
             }
         }
-        Err(AggregatorError::MarkUnconfirmed)
+        Err(StateError::MarkUnconfirmed)
     }
 
     /// Writes a mark to each replica in `marks` whose own does not include `head`.
     pub async fn repair_marks(&self, marks: &HeldMarks, head: &Head) -> Result<()> {
-        let (target, mut result) = (self.summarize(head).await?, Ok(()));
+        let (mut target, mut result) = (self.summarize(head).await?, Ok(()));
+        // The boundary moves with every round, and only the node that deletes results needs it marked.
+        target.first_retained_round = head.get_recorded_retention().first_retained_round;
         for (&index, held) in marks {
             if !(self.open_mark(held)?).is_some_and(|marked| marked.includes(&target)) {
                 let current = self.summarize(&self.reconcile_ledger(marks).await?).await?;
@@ -235,10 +216,6 @@ impl LedgerMarks {
                     .summarize(&self.reconcile_ledger(&marks).await?)
                     .await?;
             }
-            if marked.as_ref().is_some_and(|marked| marked.is_contested) {
-                // A ledger that takes no write is still in use.
-                let _optional = timeout(ANSWER_TIMEOUT, self.answer_contest()).await;
-            }
             // A mark of an earlier receipt key is replaced, since the trust file may drop that key.
             let is_own = (held.iter()).any(|held| held.signer == self.receipt_key.public_key());
             let is_included = marked.is_some_and(|marked| marked.includes(target));
@@ -247,7 +224,7 @@ impl LedgerMarks {
                 return Ok(was_held);
             }
             if !current.includes(target) {
-                return Err(AggregatorError::LedgerRewound);
+                return Err(StateError::LedgerRewound);
             }
             let used_keys = self.list_used_keys(&marks);
             let new = self.sign_mark(current.clone(), used_keys, self.choose_sequence(&marks));
@@ -258,7 +235,7 @@ impl LedgerMarks {
                 return Ok(was_held);
             }
         }
-        Err(AggregatorError::MarkContended(replica_index))
+        Err(StateError::MarkContended(replica_index))
     }
 
     /// Returns a sequence number above those of `marks`, so that an empty replica adopts the new mark.
@@ -332,22 +309,28 @@ impl LedgerMarks {
         let mut all_lost = LostRecords::default();
         for held in marks.values() {
             if let Some(marked) = self.open_mark(held)? {
-                let lost = summary.find_lost_records(&marked, head.open_round())?;
-                all_lost.models.extend(lost.models);
-                all_lost.retention = (all_lost.retention.into_iter().chain(lost.retention))
-                    .max_by_key(|setting| setting.last_round);
-                all_lost.halt = all_lost.halt.or(lost.halt);
+                all_lost.merge(summary.find_lost_records(&marked, head.open_round())?);
+                if marked.lineage.generation == summary.lineage.generation
+                    && marked.map.has_change_missing_from(&head.map.value)
+                {
+                    return Err(LedgerMismatch::LostMap(marked.map.get_version()));
+                }
             }
         }
         if let Some(marked) = self.find_summary_before_recovery(marks) {
-            all_lost.retention =
-                Some(marked.retention).filter(|one| summary.retention.has_lost(one));
-            // Only an adoption in this epoch raises the generation.
-            if marked.store_change_count > summary.store_change_count
-                && summary.lineage.generation == 0
-            {
-                return Err(LedgerMismatch::LostStoreChanges);
+            all_lost.first_retained_round = summary.find_lost_boundary(&marked);
+            let is_map_lost = match marked.map {
+                // The recovery has raised the version, so the map that it changed was an older one.
+                MarkedMap::Stored { version, .. } => version >= head.map.value.version,
+                MarkedMap::Unmigrated { .. } => marked.map.has_change_missing_from(&head.map.value),
+            };
+            // Only an activation in this epoch raises the generation.
+            if is_map_lost && summary.lineage.generation == 0 {
+                return Err(LedgerMismatch::LostMap(marked.map.get_version()));
             }
+        }
+        if all_lost.map.is_none() {
+            self.check_ledger_in_map(&summary.ledger_id, head)?;
         }
         let earlier_lineages = self.list_earlier_lineages(marks);
         match (earlier_lineages
@@ -358,6 +341,23 @@ impl LedgerMarks {
             Some(lost_count @ 1..) => Err(LedgerMismatch::LostRevocations(lost_count)),
             _ => Ok(all_lost),
         }
+    }
+
+    /// Fails unless the map of `head` names `ledger_id` and each of this process's endpoints. A file copy
+    /// of etcd has the id of the original, and other endpoints.
+    pub fn check_ledger_in_map(
+        &self,
+        ledger_id: &LedgerId,
+        head: &Head,
+    ) -> Result<(), LedgerMismatch> {
+        let map = &head.map.value;
+        if map.ledger_id != *ledger_id {
+            return Err(LedgerMismatch::OtherLedger(map.ledger_id.clone()));
+        }
+        if !(self.ledger_endpoints.iter()).all(|url| map.ledger_endpoints.contains(url)) {
+            return Err(LedgerMismatch::OtherEndpoints(map.ledger_id.clone()));
+        }
+        Ok(())
     }
 
     /// Returns the latest authentic summary, unless this epoch has one.
@@ -413,8 +413,14 @@ impl LedgerMarks {
     }
 
     pub async fn read_head(&self) -> Result<Head> {
-        (Head::read(&*self.ledger, &self.trust.task).await?).ok_or(AggregatorError::EmptyLedger)
+        Head::read_required(&*self.ledger, &self.trust.task).await
     }
+}
+
+/// Builds the transaction that writes as many of `models` as fit in one.
+pub fn build_first_models(head: &Head, models: &BTreeMap<RoundNumber, ModelDigest>) -> Transaction {
+    let put_model = |transaction, (&round, &model)| Head::put_model(transaction, round, model);
+    (models.iter().take(MAX_MODELS_PER_TRANSACTION)).fold(head.require_open_round(), put_model)
 }
 
 /// Runs `call_replica` for every replica, and returns the first [`QUORUM_SIZE`] results.

@@ -1,9 +1,10 @@
 //! Compares the ledger with what the replicas hold.
 
 mod adoption;
-mod endpoints;
+mod earlier_summaries;
 mod epoch;
 mod history;
+mod marked_map;
 mod marks;
 mod summary;
 mod watermark_signers;
@@ -11,5 +12,6 @@ mod watermark_signers;
 pub use adoption::LostRevocations;
 pub use epoch::{KnownState, plan_epoch};
 pub use history::{History, build_witness, is_halted_by};
-pub use marks::{HeldMarks, LedgerMarks, NewEndpoints};
-pub use summary::MAX_LEAD_ROUND_COUNT;
+pub use marked_map::MarkedMap;
+pub use marks::{HeldMarks, LedgerMarks};
+pub use summary::{LedgerSummary, MAX_LEAD_ROUND_COUNT};

@@ -1,21 +1,20 @@
 //! The content of a ledger mark, and its comparison with a ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{Document, ModelDigest, PublicKey, RoundNumber, Witness};
-use onesum_storage::{LedgerId, StoreId};
+use onesum_storage::LedgerId;
 
+use super::marked_map::MarkedMap;
 use crate::error::LedgerMismatch;
-use crate::ledger::{Head, LargestSetting, Lineage, LineageV1, LineageV2};
+use crate::ledger::{Head, Lineage};
 
 /// Only the keys that sign the watermarks of the unfinished rounds matter, and those are kept first.
 pub const MAX_EARLIER_KEY_COUNT: usize = onesum_protocol::DESCRIPTOR_LOOKAHEAD as usize;
 
 /// How many rounds after the open one can have a model. They are part of every head.
 pub const MAX_LEAD_ROUND_COUNT: u64 = 64;
-
-const MAX_REMOVED_STORE_COUNT: usize = 64;
 
 /// Which ledger the task uses, and the acknowledged writes that no watermark covers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,88 +26,20 @@ pub struct LedgerSummary {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     /// One certificate of the witness that halted the epoch. Its chain would not fit in a mark.
     pub halt: Option<Witness>,
-    /// Whether `onesum restore` is about to adopt another ledger. An aggregator on this one clears it.
+    /// Whether `onesum activate` is about to switch to another ledger. An aggregator on this one clears it.
     pub is_contested: bool,
     /// The keys that signed earlier marks. Watermarks under them count, also for a node
     /// whose trust file has retired one or has yet to list it.
     pub earlier_keys: Vec<PublicKey>,
-    pub retention: LargestSetting,
-    /// How many stores have been added, plus how many removed.
-    pub store_change_count: u64,
-    /// The removed stores with the highest ids.
-    pub removed_stores: BTreeSet<StoreId>,
+    pub map: MarkedMap,
+    /// The results of every earlier round may have been deleted.
+    pub first_retained_round: Option<RoundNumber>,
 }
 
 impl Document for LedgerSummary {
     const NAME: &'static str = "ledger summary";
     const MAGIC: [u8; 4] = *b"1SLU";
-    const VERSION: u8 = 3;
-}
-
-/// The fields of [`LedgerSummary`] before `retention`, with an earlier lineage.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct LedgerSummaryV2 {
-    ledger_id: LedgerId,
-    lineage: LineageV2,
-    pending_round: RoundNumber,
-    models: BTreeMap<RoundNumber, ModelDigest>,
-    halt: Option<Witness>,
-    is_contested: bool,
-    earlier_keys: Vec<PublicKey>,
-}
-
-impl Document for LedgerSummaryV2 {
-    const NAME: &'static str = LedgerSummary::NAME;
-    const MAGIC: [u8; 4] = LedgerSummary::MAGIC;
-    const VERSION: u8 = 2;
-}
-
-impl From<LedgerSummaryV2> for LedgerSummary {
-    fn from(old: LedgerSummaryV2) -> Self {
-        Self {
-            ledger_id: old.ledger_id,
-            lineage: old.lineage.into(),
-            pending_round: old.pending_round,
-            models: old.models,
-            halt: old.halt,
-            is_contested: old.is_contested,
-            earlier_keys: old.earlier_keys,
-            retention: LargestSetting::default(),
-            store_change_count: 0,
-            removed_stores: BTreeSet::new(),
-        }
-    }
-}
-
-/// The fields of [`LedgerSummary`] before `halt`.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct LedgerSummaryV1(
-    LedgerId,
-    LineageV1,
-    RoundNumber,
-    BTreeMap<RoundNumber, ModelDigest>,
-);
-
-impl Document for LedgerSummaryV1 {
-    const NAME: &'static str = LedgerSummary::NAME;
-    const MAGIC: [u8; 4] = LedgerSummary::MAGIC;
-}
-
-impl From<LedgerSummaryV1> for LedgerSummary {
-    fn from(LedgerSummaryV1(ledger_id, lineage, pending_round, models): LedgerSummaryV1) -> Self {
-        Self {
-            ledger_id,
-            lineage: lineage.into(),
-            pending_round,
-            models,
-            halt: None,
-            is_contested: false,
-            earlier_keys: Vec::new(),
-            retention: LargestSetting::default(),
-            store_change_count: 0,
-            removed_stores: BTreeSet::new(),
-        }
-    }
+    const VERSION: u8 = 4;
 }
 
 /// What a ledger lacks, and gets back from a mark without an operator.
@@ -116,44 +47,42 @@ impl From<LedgerSummaryV1> for LedgerSummary {
 pub struct LostRecords {
     pub models: BTreeMap<RoundNumber, ModelDigest>,
     pub halt: Option<Witness>,
-    pub retention: Option<LargestSetting>,
+    pub map: Option<MarkedMap>,
+    pub first_retained_round: Option<RoundNumber>,
 }
 
 impl LostRecords {
     pub fn is_empty(&self) -> bool {
-        self.models.is_empty() && self.halt.is_none() && self.retention.is_none()
+        self.models.is_empty()
+            && self.halt.is_none()
+            && self.map.is_none()
+            && self.first_retained_round.is_none()
+    }
+
+    /// Adds what another mark shows as lost.
+    pub fn merge(&mut self, other: Self) {
+        self.models.extend(other.models);
+        self.halt = self.halt.take().or(other.halt);
+        self.map =
+            (self.map.take().into_iter().chain(other.map)).max_by_key(MarkedMap::get_version);
+        self.first_retained_round = self.first_retained_round.max(other.first_retained_round);
     }
 }
 
 impl LedgerSummary {
     pub fn new(ledger_id: LedgerId, head: &Head) -> Self {
         let models = head.models.range(head.pending_round()..);
-        let changes = head.get_store_changes();
         Self {
             ledger_id,
             lineage: head.get_lineage(),
             pending_round: head.pending_round(),
             models: (models.map(|(&round, model)| (round, model.value.0))).collect(),
             halt: (head.rollback.as_ref()).map(|witness| truncate_witness(&witness.value)),
-            retention: head.get_recorded_retention().find_largest_setting(),
-            store_change_count: (changes.added.len() + changes.removed.len()) as u64,
-            removed_stores: (changes
-                .removed
-                .into_iter()
-                .rev()
-                .take(MAX_REMOVED_STORE_COUNT))
-            .collect(),
+            map: MarkedMap::new(&head.map.value),
+            first_retained_round: head.retention.first_retained_round,
             is_contested: false,
             earlier_keys: Vec::new(),
         }
-    }
-
-    /// Decodes any version.
-    pub fn decode(content: &[u8]) -> Result<Self, LedgerMismatch> {
-        (LedgerSummaryV1::from_bytes(content).map(Self::from))
-            .or_else(|_| LedgerSummaryV2::from_bytes(content).map(Self::from))
-            .or_else(|_| Self::from_bytes(content))
-            .map_err(|_| LedgerMismatch::UnknownFormat)
     }
 
     /// Whether this summary can stand for `other`: it holds every write that still matters.
@@ -168,7 +97,7 @@ impl LedgerSummary {
         (self.find_lost_records(marked, first_round)).is_ok_and(|lost| lost.is_empty())
     }
 
-    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt, the retention and the models
+    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt, the map, the retention boundary and the models
     /// from `first_round` on that the ledger lacks, or else the difference that only an operator can resolve.
     pub fn find_lost_records(
         &self,
@@ -180,24 +109,32 @@ impl LedgerSummary {
         if marked.measure_halt() > self.measure_halt() {
             lost.halt = marked.halt.clone();
         }
-        if self.retention.has_lost(&marked.retention) {
-            lost.retention = Some(marked.retention.clone());
-        }
+        lost.first_retained_round = self.find_lost_boundary(marked);
         if marked.lineage.generation < self.lineage.generation {
             return Ok(lost);
         }
-        if marked.lineage.generation > self.lineage.generation || marked.ledger_id != self.ledger_id
+        let cluster_ids = self.map.get_cluster_id().zip(marked.map.get_cluster_id());
+        if marked.lineage.generation > self.lineage.generation
+            || marked.ledger_id != self.ledger_id
+            || cluster_ids.is_some_and(|(own_id, marked_id)| own_id != marked_id)
         {
-            return Err(LedgerMismatch::OtherLedger);
+            return Err(LedgerMismatch::OtherLedger(marked.ledger_id.clone()));
         }
         let lost_count = (self.lineage.commands).count_lost_commands(&marked.lineage.commands);
         if lost_count > 0 {
             return Err(LedgerMismatch::LostRevocations(lost_count));
         }
-        let has_lost_removal = self.removed_stores.len() < MAX_REMOVED_STORE_COUNT
-            && !marked.removed_stores.is_subset(&self.removed_stores);
-        if has_lost_removal || marked.store_change_count > self.store_change_count {
-            return Err(LedgerMismatch::LostStoreChanges);
+        let marked_version = marked.map.get_version();
+        match (&self.map, &marked.map) {
+            // A summary does not list the stores, so the caller compares this one with the ledger's map.
+            (_, MarkedMap::Unmigrated { .. }) => {}
+            (MarkedMap::Stored { version, .. }, _) if *version > marked_version => {}
+            (MarkedMap::Stored { version, .. }, _) if *version == marked_version => {
+                if self.map != marked.map {
+                    return Err(LedgerMismatch::OtherMap(marked_version));
+                }
+            }
+            _ => lost.map = Some(marked.map.clone()),
         }
         for (&round, &model) in marked.models.range(first_round..) {
             match self.models.get(&round) {
@@ -207,6 +144,11 @@ impl LedgerSummary {
             }
         }
         Ok(lost)
+    }
+
+    /// Returns the retention boundary of `marked`, if it is later than this one.
+    pub fn find_lost_boundary(&self, marked: &Self) -> Option<RoundNumber> {
+        (marked.first_retained_round).filter(|&round| Some(round) > self.first_retained_round)
     }
 
     /// Orders halts, so that merging the witnesses of two gives one that is below neither.
@@ -231,7 +173,7 @@ mod tests {
     use onesum_quorum::MAX_LEDGER_MARK_BYTES;
 
     use super::*;
-    use crate::ledger::{CommandHistory, DecisionVersion, Retention};
+    use crate::ledger::{CommandHistory, DecisionVersion};
 
     /// More than a published outcome exceeds an aborted one by.
     const MAX_VERDICT_BYTES: usize = 160;
@@ -243,9 +185,6 @@ mod tests {
         let round = fixture.derive_round(RoundNumber::FIRST);
         let outcome =
             fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
-        let mut retention = Retention::default();
-        let (name, task) = ("\u{10000}".repeat(1_000), &fixture.trust.task);
-        retention.renew_setting(&name, 1, task, RoundNumber::FIRST);
         // The epochs of the task, and as many of a fork.
         let mut commands = CommandHistory::from_count(0, Some(Digest::default()));
         (0..130).for_each(|epoch| {
@@ -268,70 +207,19 @@ mod tests {
             }),
             is_contested: false,
             earlier_keys: vec![fixture.receipt_key.public_key(); MAX_EARLIER_KEY_COUNT],
-            retention: retention.find_largest_setting(),
-            store_change_count: 0,
-            removed_stores: (0..).map(StoreId).take(MAX_REMOVED_STORE_COUNT).collect(),
+            // Release 0.4.0 listed at most 64 removed stores.
+            map: MarkedMap::Unmigrated {
+                change_count: 0,
+                removed_stores: (0..64).map(onesum_storage::StoreId).collect(),
+            },
+            first_retained_round: Some(RoundNumber::FIRST),
         };
         assert!(summary.to_bytes().len() + MAX_VERDICT_BYTES <= MAX_LEDGER_MARK_BYTES);
     }
 
     #[test]
-    fn other_store_changes_do_not_hide_a_lost_removal() {
-        let ledger_id = LedgerId::Etcd {
-            cluster_id: 7,
-            key_prefix: "k".into(),
-        };
-        let content = borsh::to_vec(&(*b"1SLU\x01", ledger_id, [0_u64; 3], 0_u32)).unwrap();
-        let mut summary = LedgerSummary::decode(&content).unwrap();
-        summary.store_change_count = 2;
-        let mut marked = summary.clone();
-        marked.removed_stores.insert(StoreId(0));
-        let error = summary.find_lost_records(&marked, RoundNumber::FIRST);
-        assert_eq!(error.unwrap_err(), LedgerMismatch::LostStoreChanges);
-        assert!(marked.includes(&summary));
-    }
-
-    #[test]
     fn no_format_changes_without_its_version() {
         let actual = fingerprint_layout::<LedgerSummary>();
-        assert_eq!(actual, "ledger summary 3: b42f762f");
-        let actual = fingerprint_layout::<LedgerSummaryV2>();
-        assert_eq!(actual, "ledger summary 2: 30a68b50");
-    }
-
-    #[test]
-    fn earlier_versions_are_decoded_and_a_later_version_is_refused() {
-        let ledger_id = LedgerId::Etcd {
-            cluster_id: 7,
-            key_prefix: "k".into(),
-        };
-        let counters = [2_u64, 3, 4].map(u64::to_le_bytes).concat();
-        let encoded_id = borsh::to_vec(&ledger_id).unwrap();
-        let mut content = [b"1SLU\x01", &encoded_id[..], &counters, &[0; 4]].concat();
-        let summary = LedgerSummary::decode(&content).unwrap();
-        assert_eq!(summary.ledger_id, ledger_id);
-        assert_eq!(summary.lineage.commands.migrated_count, 3);
-
-        let lineage = (2_u64, 0_u64, Some([9_u8; 32]));
-        let fields = (
-            *b"1SLU\x02",
-            &ledger_id,
-            lineage,
-            4_u64,
-            0_u32,
-            0_u8,
-            true,
-            0_u32,
-        );
-        let summary = LedgerSummary::decode(&borsh::to_vec(&fields).unwrap()).unwrap();
-        assert_eq!(
-            summary.lineage.commands.uncounted_digest,
-            Some(Digest([9; 32]))
-        );
-        assert!(summary.is_contested);
-
-        content[4] = LedgerSummary::VERSION + 1;
-        let error = LedgerSummary::decode(&content).unwrap_err();
-        assert_eq!(error, LedgerMismatch::UnknownFormat);
+        assert_eq!(actual, "ledger summary 4: b42f762f");
     }
 }

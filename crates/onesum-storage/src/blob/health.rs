@@ -30,6 +30,8 @@ pub struct BackendHealth {
     /// The cause of the failure, or `None` if the write succeeded. For a wrong label it is the whole
     /// text of the [`BackendFailure`], with the remedy.
     pub error: Option<String>,
+    /// Whether that cause is a volume without this store's label.
+    pub has_wrong_label: bool,
     /// The cause of the latest other write that has failed since the previous check. A full disk can
     /// still take the test write.
     pub write_error: Option<String>,
@@ -64,11 +66,20 @@ impl StoreSet {
             BackendHealth {
                 id: client.id,
                 name: client.name.clone(),
+                has_wrong_label: matches!(result, Err(BackendError::WrongLabel(_))),
                 error: result.err().map(describe_error),
                 write_error,
             }
         }))
         .await
+    }
+
+    /// Returns whether the stores that are `is_working` suffice for a result, in number and in zones.
+    pub fn can_store_results(&self, is_working: impl Fn(StoreId) -> bool) -> bool {
+        self.get_list().is_ok_and(|stores| {
+            let working = stores.archive.iter().filter(|client| is_working(client.id));
+            (stores.archive_requirement).is_met(&Vec::from_iter(working.map(|client| &client.zone)))
+        })
     }
 
     /// Returns the failure of each store that does not answer or has a wrong label. It writes nothing.

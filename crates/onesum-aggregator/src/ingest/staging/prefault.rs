@@ -26,10 +26,10 @@ const MAX_STAGED_ROUND_SHARE: f64 = 1.0 / 12.0;
 impl Staging {
     /// Keeps memory resident for the open uploads and, after a restart, for the load of the last
     /// round in `view`. It never returns.
-    pub async fn run_prefaulter(&self, view: &LedgerView, round_duration: Duration) -> Result<()> {
+    pub async fn run_prefaulter(&self, view: &LedgerView) -> Result<()> {
         let head = view.wait_for(|_| true).await;
         let member_count = f64::from(head.count_last_members()) / head.nodes.len().max(1) as f64;
-        let round_share = STAGED_DURATION.div_duration_f64(round_duration);
+        let round_share = STAGED_DURATION.div_duration_f64(head.get_round_duration());
         let upload_count = member_count * round_share.min(MAX_STAGED_ROUND_SHARE);
         self.pool.expect_uploads(upload_count as usize);
 

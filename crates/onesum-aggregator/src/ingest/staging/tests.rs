@@ -113,8 +113,8 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
             spill_bytes: (further_chunk_count - shared_chunk_count) * chunk_size,
             spill_directory: directory.path().to_owned(),
         };
-        let staging = Staging::new(&config, memory_bytes, layout, Duration::from_secs(180));
-        let staging = staging.unwrap();
+        let staging = Staging::new(&config, memory_bytes, layout).unwrap();
+        staging.set_round_duration(Duration::from_secs(180));
         let mut run = Run {
             seed,
             rng: StdRng::seed_from_u64(seed),

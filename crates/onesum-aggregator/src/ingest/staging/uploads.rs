@@ -41,7 +41,8 @@ const SPARE_FREE_DIVISOR: usize = 4;
 pub(crate) struct Staging {
     pub(super) pool: Arc<ChunkPool>,
     layout: Layout,
-    round_duration: Duration,
+    /// It follows the cluster map, and is set before the first upload.
+    round_duration: Mutex<Duration>,
     devices: Mutex<HashMap<UploadKey, DeviceState>>,
     /// Locked after `devices`.
     waiting: Mutex<WaitingDevices>,
@@ -56,17 +57,12 @@ enum DeviceState {
 }
 
 impl Staging {
-    pub fn new(
-        config: &StagingConfig,
-        memory_bytes: u64,
-        layout: &Layout,
-        round_duration: Duration,
-    ) -> Result<Self> {
+    pub fn new(config: &StagingConfig, memory_bytes: u64, layout: &Layout) -> Result<Self> {
         let pool = Arc::new(ChunkPool::new(config, memory_bytes, layout)?);
         Ok(Self {
             pool,
             layout: *layout,
-            round_duration,
+            round_duration: Mutex::default(),
             devices: Mutex::default(),
             waiting: Mutex::default(),
             has_refused_since_sweep: false.into(),
@@ -137,11 +133,18 @@ impl Staging {
         }
     }
 
+    /// Sets the duration from which the minimum rate of each later upload follows.
+    pub fn set_round_duration(&self, duration: Duration) {
+        *self.round_duration.lock() = duration;
+    }
+
     /// Sweeps periodically, and as soon as `view` shows that a round has closed. It never returns.
     pub async fn run_sweeper(&self, view: &LedgerView) -> Result<()> {
         let mut swept_round = RoundNumber::FIRST;
         loop {
-            let open_round = view.wait_for(|_| true).await.open_round();
+            let head = view.wait_for(|_| true).await;
+            let open_round = head.open_round();
+            self.set_round_duration(head.get_round_duration());
             self.sweep(open_round);
             if std::mem::replace(&mut swept_round, open_round) != open_round {
                 self.pool.release_unused_memory();
@@ -176,7 +179,7 @@ impl Staging {
     }
 
     fn start_pace(&self) -> Pace {
-        let max_duration = self.round_duration * MAX_UPLOAD_ROUND_COUNT;
+        let max_duration = *self.round_duration.lock() * MAX_UPLOAD_ROUND_COUNT;
         Pace::new(self.upload_size() as f64 / max_duration.as_secs_f64())
     }
 

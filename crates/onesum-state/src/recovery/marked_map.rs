@@ -1,0 +1,54 @@
+//! What a ledger mark says about the cluster map.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use onesum_storage::{ClusterId, ClusterMap, StoreId};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MarkedMap {
+    /// The ledger, the stores and each backup hold the map with `digest`.
+    Stored {
+        cluster_id: ClusterId,
+        version: u64,
+        digest: [u8; 32],
+    },
+    /// The mark is from a release without a map.
+    Unmigrated {
+        /// How many stores had been added, plus how many removed.
+        change_count: u64,
+        removed_stores: BTreeSet<StoreId>,
+    },
+}
+
+impl MarkedMap {
+    pub fn new(map: &ClusterMap) -> Self {
+        Self::Stored {
+            cluster_id: map.cluster_id,
+            version: map.version,
+            digest: map.compute_digest(),
+        }
+    }
+
+    /// `onesum migrate` gives the first map the version that counts the earlier changes of the stores.
+    pub fn get_version(&self) -> u64 {
+        match self {
+            Self::Stored { version, .. } => *version,
+            Self::Unmigrated { change_count, .. } => change_count.saturating_add(1),
+        }
+    }
+
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        match self {
+            Self::Stored { cluster_id, .. } => Some(*cluster_id),
+            Self::Unmigrated { .. } => None,
+        }
+    }
+
+    /// Whether `map` was migrated from a ledger that had lost a change of the stores which this counts.
+    pub fn has_change_missing_from(&self, map: &ClusterMap) -> bool {
+        matches!(self, Self::Unmigrated { removed_stores, .. }
+            if self.get_version() > map.version
+                || removed_stores.iter().any(|id| map.stores.contains_key(id)))
+    }
+}
