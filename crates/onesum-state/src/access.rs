@@ -1,5 +1,6 @@
 //! Opens the ledger, the stores and the replicas that an aggregator's configuration names.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -8,11 +9,12 @@ use futures::FutureExt;
 use onesum_protocol::{REPLICA_COUNT, SigningKey, Trust};
 use onesum_quorum::{HttpLink, Quorum};
 use onesum_storage::{
-    BlobStore, BucketConfig, Ledger, LedgerConfig, StoreOptions, StoreSet, VolumeOpener, Zone,
-    create_ledger, open_ledger,
+    BlobStore, BucketConfig, Ledger, LedgerConfig, StoreAddress, StoreOptions, StoreSet,
+    VolumeOpener, Zone, create_ledger, open_ledger,
 };
 use onesum_transport::{ClientTls, resolve_url_names};
 use rand::rngs::StdRng;
+use serde::Deserialize;
 use url::Url;
 use zeroize::Zeroizing;
 
@@ -21,8 +23,8 @@ use crate::ledger::{load_epochs, read_map, read_ratchet_id};
 use crate::metered::CallMetrics;
 
 /// The part of an aggregator's configuration that reaches the ledger, the stores and the replicas.
-/// That configuration documents the fields.
-#[derive(Clone, Debug)]
+/// That configuration documents the fields. Parsing ignores its other keys.
+#[derive(Clone, Debug, Deserialize)]
 pub struct ClusterAccess {
     pub trust: PathBuf,
     pub receipt_key: PathBuf,
@@ -31,7 +33,10 @@ pub struct ClusterAccess {
     pub ledger: LedgerConfig,
     pub zone: Option<Zone>,
     pub storage_root: Option<PathBuf>,
+    #[serde(default)]
     pub buckets: Vec<BucketConfig>,
+    #[serde(default)]
+    pub routes: BTreeMap<Url, Url>,
 }
 
 /// Returns the time since the Unix epoch. It only aligns deadlines, so it may be wrong or jump.
@@ -115,18 +120,41 @@ impl ClusterAccess {
 
     /// Opens the ledger without reading it. This creates no file.
     pub async fn open_ledger(&self) -> Result<Arc<dyn Ledger>> {
-        Ok(open_ledger(&self.ledger, Some(&self.internal_tls)).await?)
+        Ok(open_ledger(&self.route_ledger(), Some(&self.internal_tls)).await?)
     }
 
     /// Like [`Self::open_ledger`], and creates a missing SQLite file. Only a command may do so.
     pub async fn create_ledger(&self) -> Result<Arc<dyn Ledger>> {
-        Ok(create_ledger(&self.ledger, Some(&self.internal_tls)).await?)
+        Ok(create_ledger(&self.route_ledger(), Some(&self.internal_tls)).await?)
     }
 
     /// Returns what opens the address of a store with this node's paths and credentials.
     pub fn open_volumes(&self) -> Result<VolumeOpener> {
         let (root, tls) = (self.storage_root.as_deref(), Some(&self.internal_tls));
-        Ok(VolumeOpener::new(root, &self.buckets, tls)?)
+        let (opener, routes) = (
+            VolumeOpener::new(root, &self.buckets, tls)?,
+            self.routes.clone(),
+        );
+        Ok(VolumeOpener::from_fn(move |address| {
+            let route = address
+                .to_string()
+                .parse()
+                .ok()
+                .and_then(|url| routes.get(&url));
+            let routed: Option<StoreAddress> = route.and_then(|url| url.as_str().parse().ok());
+            opener.open(routed.as_ref().unwrap_or(address))
+        }))
+    }
+
+    /// Returns the ledger at the endpoints that this node dials.
+    fn route_ledger(&self) -> LedgerConfig {
+        let mut ledger = self.ledger.clone();
+        if let LedgerConfig::Etcd { endpoints, .. } = &mut ledger {
+            for endpoint in endpoints {
+                *endpoint = self.routes.get(endpoint).unwrap_or(endpoint).clone();
+            }
+        }
+        ledger
     }
 
     /// Also moves `trust` to the ledger's epoch, and applies the ledger's map, if it has one. It

@@ -27,5 +27,5 @@ pub use ledger::{
     Position, Record, Snapshot, Transaction, Version, create_ledger, open_ledger,
 };
 pub use names::{ParseError, StoreAddress, StoreId, Zone};
-pub use placement::{ZoneLoss, assess_zone_losses, select_archive};
+pub use placement::{ZoneLoss, assess_store_loss, assess_zone_losses, select_archive};
 pub use volume::{ClusterId, LabelCondition, LabelMismatch, Volume, VolumeId, VolumeLabel};

@@ -100,23 +100,38 @@ pub fn select_archive(zones: &[Zone], archive_count: usize) -> Vec<bool> {
 /// each store that is not draining, and whether that store is in the archive.
 pub fn assess_zone_losses<'a>(stores: impl IntoIterator<Item = (&'a Zone, bool)>) -> Vec<ZoneLoss> {
     let stores = Vec::from_iter(stores);
-    let all = Vec::from_iter(stores.iter().map(|&(zone, _)| zone));
-    let archive = Vec::from_iter(stores.iter().filter(|store| store.1).map(|store| store.0));
-    let assess_loss = |lost: &Zone| {
-        let [all_left, archive_left] = [&all, &archive]
-            .map(|zones| Vec::from_iter(zones.iter().copied().filter(|&zone| zone != lost)));
-        // The only store of an archive acknowledges a checkpoint by itself.
-        let takes_checkpoints =
-            archive.len() == 1 || Requirement::for_checkpoint(&all).is_met(&all_left);
-        ZoneLoss {
-            zone: lost.clone(),
-            keeps_data: !archive_left.is_empty(),
-            keeps_writing: takes_checkpoints
-                && Requirement::for_archive(archive.len(), &archive).is_met(&archive_left),
-        }
+    let zones = BTreeSet::from_iter(stores.iter().map(|&(zone, _)| zone));
+    Vec::from_iter(
+        zones
+            .into_iter()
+            .map(|zone| assess_store_loss(&stores, zone, |_| true)),
+    )
+}
+
+/// Like [`assess_zone_losses`], for the loss of those stores of `zone` whose index meets `is_lost`.
+pub fn assess_store_loss(
+    stores: &[(&Zone, bool)],
+    zone: &Zone,
+    is_lost: impl Fn(usize) -> bool,
+) -> ZoneLoss {
+    let list_zones = |is_selected: &dyn Fn(bool, bool) -> bool| {
+        let stores = stores.iter().enumerate();
+        let selected = stores
+            .filter(|&(index, store)| is_selected(store.1, store.0 == zone && is_lost(index)));
+        Vec::from_iter(selected.map(|(_, store)| store.0))
     };
-    let zones = BTreeSet::from_iter(all.iter().copied());
-    zones.into_iter().map(assess_loss).collect()
+    let (all, all_left) = (list_zones(&|_, _| true), list_zones(&|_, is_lost| !is_lost));
+    let archive = list_zones(&|is_archive, _| is_archive);
+    let archive_left = list_zones(&|is_archive, is_lost| is_archive && !is_lost);
+    // The only store of an archive acknowledges a checkpoint by itself.
+    let takes_checkpoints =
+        archive.len() == 1 || Requirement::for_checkpoint(&all).is_met(&all_left);
+    ZoneLoss {
+        zone: zone.clone(),
+        keeps_data: !archive_left.is_empty(),
+        keeps_writing: takes_checkpoints
+            && Requirement::for_archive(archive.len(), &archive).is_met(&archive_left),
+    }
 }
 
 fn count_zones(zones: &[&Zone]) -> usize {
