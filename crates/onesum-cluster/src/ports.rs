@@ -32,6 +32,11 @@ impl PortReservation {
         Self::acquire_ports(1)
     }
 
+    /// Reserves the block that begins at `base_port`, unless it is reserved or one of its ports is in use.
+    pub fn acquire_at(base_port: u16) -> Option<Self> {
+        Self::try_acquire(base_port, 1)
+    }
+
     /// Reserves the fewest consecutive blocks that have `port_count` ports, which are all free.
     pub(crate) fn acquire_ports(port_count: usize) -> Result<Self, ClusterError> {
         let base_ports = RESERVABLE_PORTS.step_by(Self::PORT_COUNT.into());

@@ -5,6 +5,7 @@ mod release_0_1;
 mod release_0_2;
 mod release_0_3;
 mod release_0_4;
+mod release_0_4_early;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -126,12 +127,12 @@ fn start_stores(workspace: &Workspace) -> [ChildGuard; 3] {
     })
 }
 
-/// Copies to `task` the files that the `output` of `migrate ceremony` names.
-fn copy_host_files(workspace: &Workspace, output: &str) {
+/// Copies the files that the `output` of `migrate` names from `source_prefix` to `host_prefix`.
+fn copy_host_files(workspace: &Workspace, output: &str, source_prefix: &str, host_prefix: &str) {
     for line in output.lines() {
         if let Some(line) = line.strip_suffix("; copy it to its host") {
             let path = line.strip_prefix("wrote ").unwrap();
-            let host_path = path.replace("ceremony/hosts/a/", "task/");
+            let host_path = path.replacen(source_prefix, host_prefix, 1);
             fs::copy(workspace.resolve(path), workspace.resolve(host_path)).unwrap();
         }
     }

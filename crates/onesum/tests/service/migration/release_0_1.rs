@@ -138,7 +138,7 @@ async fn separate_host_runs_with_the_files_that_migrate_names() {
     let repeated_output = workspace.expect_success("migrate ceremony");
     assert!(repeated_output.contains("up to date"), "{repeated_output}");
     drop(nodes);
-    copy_host_files(&workspace, &output);
+    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
     service.fill_round(3, 1).await;

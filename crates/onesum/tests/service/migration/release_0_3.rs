@@ -30,7 +30,7 @@ async fn open_round_on_a_separate_host_goes_on_and_is_published() {
     let members = start_etcd_members(&workspace);
     let output = workspace.expect_success("migrate ceremony");
     drop(members);
-    copy_host_files(&workspace, &output);
+    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
     check_migrated_deployment(workspace, 2).await;
 }
 
