@@ -4,12 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_admin::Admin;
-use onesum_aggregator::AggregatorConfig;
 use onesum_client::ClientOptions;
-use onesum_cluster::{Cluster, InitOptions, Role, layout, read_toml};
+use onesum_cluster::{Cluster, InitOptions, layout};
 use onesum_protocol::RoundNumber;
-use onesum_storage::{LedgerConfig, open_ledger};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -262,25 +259,9 @@ fn get_cluster(nodes: &mut ProcessLocal<Nodes>) -> PyResult<&mut Cluster> {
 }
 
 async fn write_close(cluster: &Cluster, round: RoundNumber) -> PyResult<()> {
-    let node = cluster
-        .get_nodes()
-        .iter()
-        .find(|node| node.role == Role::Aggregator);
-    let config_path = cluster.get_config_path(&node.expect("a deployment has an aggregator").name);
-    let mut config: AggregatorConfig = read_toml(&config_path).into_py_result()?;
-    // `Admin::connect` would resolve the config's paths against this process's working directory.
-    if let LedgerConfig::Sqlite { path } = &mut config.ledger {
-        *path = config_path.with_file_name(&path);
-    }
-    let ledger = open_ledger(&config.ledger, None)
-        .await
-        .map_err(convert_error)?;
-    let admin = Admin::new(ledger, cluster.get_trust().clone());
-    let next_duration = Duration::from_secs(config.round_seconds.into());
-    admin
-        .close_round(round, next_duration)
-        .await
-        .map_err(convert_error)
+    let admin = cluster.connect_admin().await.into_py_result()?;
+    let ledger = admin.verify_ledger().await.map_err(convert_error)?;
+    ledger.close_round(round).await.map_err(convert_error)
 }
 
 fn convert_error(error: impl ToString) -> PyErr {

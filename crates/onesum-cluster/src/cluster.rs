@@ -8,17 +8,20 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use onesum_admin::Admin;
 use onesum_protocol::Trust;
 use rustix::process::Signal;
 use tokio::time::sleep;
 use url::Url;
 
+use crate::files::make_absolute;
 use crate::process::NodeProcess;
 use crate::readiness::Prober;
+use crate::storage_plan::apply_pending_format;
 use crate::topology::count_one_host_ports;
 use crate::{
     ClusterError, InitOptions, Link, Node, PortReservation, Role, create_deployment_with_routes,
-    files, layout, logs, manifest,
+    files, layout, logs, manifest, read_cluster_access,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -133,6 +136,12 @@ impl Cluster {
         let file_name =
             (self.find_node(name)).map_or(layout::CONFIG_FILE, Node::get_config_file_name);
         self.directory.join(name).join(file_name)
+    }
+
+    /// Connects to the ledger, the stores and the replicas as the host's first aggregator does.
+    pub async fn connect_admin(&self) -> Result<Admin, ClusterError> {
+        let name = manifest::find_aggregator_name(&self.directory)?;
+        Ok(Admin::connect(&read_cluster_access(&self.get_config_path(&name))?).await?)
     }
 
     /// Returns the node's disk: an enclave's sealed state, a store's blobs, etcd's database or an
@@ -267,6 +276,7 @@ impl Cluster {
     }
 
     /// Waits until every started node listens and every started aggregator offers an open round.
+    /// At the deployment's first start, it formats the storage as soon as that answers.
     /// Fails at once, with the end of its log, if a node has exited without [`Self::kill`].
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), ClusterError> {
         let start_time = Instant::now();
@@ -278,7 +288,7 @@ impl Cluster {
                 .nodes
                 .iter()
                 .filter(|node| self.processes.contains_key(&node.name));
-            match self.check_readiness(started.collect()).await {
+            match self.advance_start(started.collect()).await? {
                 Ok(()) => return Ok(()),
                 Err(reason) if start_time.elapsed() >= timeout => {
                     return Err(ClusterError::NotReady { timeout, reason });
@@ -309,8 +319,30 @@ impl Cluster {
         }
     }
 
+    /// Makes an attempt at a pending format, and checks that `nodes` are ready. The inner error says
+    /// what to wait for, and the outer one that waiting cannot help.
+    pub(crate) async fn advance_start(
+        &self,
+        nodes: Vec<&Node>,
+    ) -> Result<Result<(), String>, ClusterError> {
+        let (aggregators, others): (Vec<_>, _) =
+            (nodes.into_iter()).partition(|node| node.role == Role::Aggregator);
+        if let Err(reason) = self.check_readiness(others).await {
+            return Ok(Err(reason));
+        }
+        for node in &aggregators {
+            match apply_pending_format(&self.get_config_path(&node.name)).await {
+                Err(ClusterError::Admin(error)) if error.is_transient() => {
+                    return Ok(Err(format!("the storage, in order to format it: {error}")));
+                }
+                result => result?,
+            }
+        }
+        Ok(self.check_readiness(aggregators).await)
+    }
+
     /// Returns the first of `nodes` that is not ready, with the reason.
-    pub(crate) async fn check_readiness(&self, nodes: Vec<&Node>) -> Result<(), String> {
+    async fn check_readiness(&self, nodes: Vec<&Node>) -> Result<(), String> {
         for node in nodes {
             let result = match self.get_pid(&node.name) {
                 Some(_) => self.prober.probe_node(node).await,
@@ -374,8 +406,4 @@ pub(crate) fn build_startup_error(host_directory: &Path, name: &str) -> ClusterE
 fn get_log_path(host_directory: &Path, name: &str) -> PathBuf {
     let log_directory = host_directory.join(layout::LOG_DIRECTORY);
     log_directory.join(format!("{name}.log"))
-}
-
-fn make_absolute(path: &Path) -> Result<PathBuf, ClusterError> {
-    std::path::absolute(path).map_err(files::map_io_error("resolve", path))
 }

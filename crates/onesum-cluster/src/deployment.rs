@@ -4,17 +4,19 @@ use std::fs::File;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
+use onesum_admin::{Admin, NewStore};
 use onesum_protocol::{SigningKey, Trust};
-use onesum_storage::StoreId;
 use onesum_transport::pki::{Authority, CertificateUsage};
-use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::access::open_directory_volume;
 use crate::host::Location;
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
 use crate::shared_settings::copy_shared_settings;
-use crate::topology::{Placement, Topology};
+use crate::spec::DeploymentSpec;
+use crate::storage_plan::build_store_address;
+use crate::topology::Placement;
 use crate::{Backend, ClusterError, Host, Node, Role, files, layout, manifest};
 
 /// A directory that [`create_deployment`](crate::create_deployment) wrote, locked for changes.
@@ -60,7 +62,7 @@ impl Deployment {
     pub fn add_aggregator(&mut self, host: Option<&Host>) -> Result<(PathBuf, Node), ClusterError> {
         self.require_current_release()?;
         let location = self.locate_host(host)?;
-        let (spec, placement) = self.place_node(Role::Aggregator, location)?;
+        let (spec, placement) = self.place_node(self.spec.clone(), Role::Aggregator, location)?;
         let receipt_key =
             files::read_key(&self.authority_directory.join(layout::RECEIPT_KEY_FILE))?;
         let challenge_key =
@@ -85,6 +87,17 @@ impl Deployment {
         self.require_current_release()?;
         let mut spec = self.spec.clone();
         let placement = spec.topology.remove_aggregator(name)?;
+        let config_path = placement
+            .resolve_directory(&self.directory)
+            .join(layout::CONFIG_FILE);
+        if config_path
+            .with_file_name(layout::PENDING_FORMAT_FILE)
+            .exists()
+        {
+            return Err(ClusterError::InvalidOption(format!(
+                "the first start of {name} formats the storage; remove it afterwards"
+            )));
+        }
         let host = &placement.host;
         let host_directory = host.resolve_directory(&self.directory);
         if (spec.topology.nodes.iter()).any(|node| node.host.directory == host.directory) {
@@ -98,8 +111,9 @@ impl Deployment {
         Ok(host.is_separate_host().then(|| host.get_name()))
     }
 
-    /// Like [`Self::add_aggregator`], for a store. It is also recorded in the ledger, so running
-    /// aggregators use it as soon as it answers. On one host, `program` starts stopped etcd members.
+    /// Like [`Self::add_aggregator`], for a store. Its directory is labelled and it enters the cluster
+    /// map, so running aggregators use it as soon as it answers. Three replicas must answer. On one
+    /// host, `program` starts stopped etcd members.
     pub async fn add_store(
         &mut self,
         program: &Path,
@@ -108,40 +122,77 @@ impl Deployment {
         self.require_current_release()?;
         let location = self.locate_host(host)?;
         self.check_new_store(&location)?;
-        let (mut spec, mut placement) = self.place_node(Role::Store, location)?;
-        (spec.topology.archive_store_count).get_or_insert(placement.index);
-        // The ledger comes first, so that a repetition after a failure replaces this entry.
-        let (id, url) = (
-            StoreId(placement.index as u16),
-            spec.describe_node(&placement)?.url,
-        );
+        // A refusal of the host needs no ledger.
+        self.place_node(self.spec.clone(), Role::Store, location.clone())?;
         let connection = self.connect_ledger(program).await?;
-        let id = (connection.admin.select_store_id(id, &url).await).map_err(Box::new)?;
-        placement.index = id.0.into();
+        let ledger = Admin::connect(&connection.access)
+            .await?
+            .verify_ledger()
+            .await?;
+        let map = ledger.get_map();
+        let is_removed = |node: &Placement| {
+            node.role == Role::Store && !map.stores.contains_key(&node.get_store_id())
+        };
+        let mut spec = self.spec.clone();
+        let store_count = spec.topology.select_nodes(Role::Store).count();
+        (spec.topology.archive_store_count).get_or_insert(store_count);
+        // A removed store keeps its port for as long as a supervisor runs it.
+        (spec.topology.nodes)
+            .retain(|node| !is_removed(node) || self.find_listed_node(node).is_ok());
+        let (mut spec, mut placement) = self.place_node(spec, Role::Store, location)?;
         spec.topology.nodes.pop();
-        spec.topology.nodes.push(placement.clone());
-        let changes = (connection.admin.read_store_changes().await).map_err(Box::new)?;
-        let is_removed = |other: &Placement| changes.removed.contains(&StoreId(other.index as u16));
+
+        // An interrupted call has entered the address under an id that the deployment file lacks.
+        let address = build_store_address(&placement)?;
+        let entered_id =
+            (map.stores.iter()).find_map(|(id, store)| (store.address == address).then_some(*id));
+        placement.index = entered_id.unwrap_or(map.next_store_id).0.into();
+        if spec
+            .topology
+            .select_nodes(Role::Store)
+            .any(|node| node.index == placement.index)
+        {
+            return Err(ClusterError::InvalidOption(format!(
+                "the cluster map has {} at {address}; choose another host",
+                placement.get_name()
+            )));
+        }
         spec.topology.check_copy_isolation(&placement, is_removed)?;
-        // A change of a ledger that has lost one would hide that loss.
-        let replica_urls = self.list_replica_urls()?;
-        let check = (connection.admin).check_ledger(&replica_urls, &connection.tls);
-        check.await.map_err(Box::new)?;
-        (connection.admin.add_store(id, &url).await).map_err(Box::new)?;
+        if entered_id.is_none() {
+            let directory = placement
+                .resolve_directory(&self.directory)
+                .join(layout::DATA_DIRECTORY);
+            files::create_private_directory(&directory)?;
+            let store = NewStore {
+                address,
+                zone: Some(placement.resolve_zone()),
+                expected_id: Some(placement.get_store_id()),
+                local_volume: Some(open_directory_volume(&directory)?),
+            };
+            ledger.add_store(store).await?;
+        }
+        spec.topology.nodes.push(placement.clone());
         self.write_node(spec, &placement, |writer| writer.write_store(&placement))
+    }
+
+    /// Returns the node at `placement` as its host's manifest lists it, which the operator may have edited.
+    pub(crate) fn find_listed_node(&self, placement: &Placement) -> Result<Node, ClusterError> {
+        let name = placement.get_name();
+        let nodes = manifest::read_manifest(&placement.host.resolve_directory(&self.directory))?;
+        (nodes.into_iter().find(|node| node.name == name)).ok_or(ClusterError::UnknownNode(name))
     }
 
     pub(crate) fn find_aggregator_directory(&self) -> Result<Option<PathBuf>, ClusterError> {
         self.spec.find_aggregator_directory(&self.directory)
     }
 
-    /// Returns the deployment file with a further node, and that node.
+    /// Returns `spec` with a further node, and that node.
     fn place_node(
         &self,
+        mut spec: DeploymentSpec,
         role: Role,
         location: Location,
     ) -> Result<(DeploymentSpec, Placement), ClusterError> {
-        let mut spec = self.spec.clone();
         let placement = spec.topology.add_node(role, location)?;
         OtherTasks::read(&self.authority_directory)?.check_replica_isolation(&placement)?;
         Ok((spec, placement))
@@ -152,7 +203,7 @@ impl Deployment {
         let has_name = |host: &Location| host.address.parse::<IpAddr>().is_err();
         let mut peers = (topology.nodes.iter()).filter(|node| node.role != Role::Aggregator);
         let reason = if topology.backend == Backend::Local {
-            "the local backend keeps its blobs in directories; only the cluster backend has stores"
+            "the local backend runs no store server; add a directory or a bucket with --config and --address"
         } else if has_name(location) && !peers.any(|node| has_name(&node.host)) {
             "the aggregators reach every node by IP address, so their confinement denies DNS; give the store's IP address"
         } else {
@@ -183,7 +234,7 @@ impl Deployment {
     }
 
     /// Makes the earlier writes durable, and then `spec`.
-    fn replace_spec(&mut self, spec: DeploymentSpec) -> Result<(), ClusterError> {
+    pub(crate) fn replace_spec(&mut self, spec: DeploymentSpec) -> Result<(), ClusterError> {
         files::sync_filesystem(&self.directory)?;
         let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
         let text = files::format_toml(&path, &spec)?;
@@ -242,81 +293,6 @@ impl Deployment {
             }
         };
         Err(ClusterError::InvalidOption(reason))
-    }
-}
-
-/// The deployment file: what a node that is added later must know about the others.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct DeploymentSpec {
-    /// A version below 5 marks the nodes' files as those of a release before 0.5.
-    pub version: layout::FormatVersion<5>,
-    pub aggregator: AggregatorSettings,
-    pub topology: Topology,
-}
-
-/// The settings that every aggregator starts with.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct AggregatorSettings {
-    pub tls: bool,
-    pub round_seconds: u32,
-    pub commit_interval_ms: u64,
-    pub retained_rounds: u64,
-    pub memory_budget_bytes: Option<u64>,
-    /// The operator sets it after changing the aggregators' `ledger.key_prefix`.
-    pub key_prefix: Option<String>,
-    pub staging: StagingLimits,
-}
-
-impl AggregatorSettings {
-    /// Returns the prefix of the ledger's keys in etcd.
-    pub fn resolve_key_prefix(&self) -> String {
-        self.key_prefix.as_deref().unwrap_or("onesum/").to_owned()
-    }
-}
-
-/// One aggregator's limits for uploads in progress.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct StagingLimits {
-    pub memory_bytes: Option<u64>,
-    pub resident_bytes: Option<u64>,
-    pub spill_bytes: u64,
-}
-
-impl DeploymentSpec {
-    /// Returns the directory of an aggregator whose config is in the deployment's `directory`, and
-    /// that its host's manifest has not dropped.
-    pub fn find_aggregator_directory(
-        &self,
-        directory: &Path,
-    ) -> Result<Option<PathBuf>, ClusterError> {
-        for placement in self.topology.select_nodes(Role::Aggregator) {
-            let node_directory = placement.resolve_directory(directory);
-            let host_directory = placement.host.resolve_directory(directory);
-            if node_directory.join(layout::CONFIG_FILE).exists()
-                && (!host_directory.join(layout::MANIFEST_FILE).exists()
-                    || (manifest::read_manifest(&host_directory)?.iter())
-                        .any(|node| node.name == placement.get_name()))
-            {
-                return Ok(Some(node_directory));
-            }
-        }
-        Ok(None)
-    }
-
-    pub fn describe_node(&self, placement: &Placement) -> Result<Node, ClusterError> {
-        let uses_tls = placement.role != Role::Aggregator || self.aggregator.tls;
-        let ports = std::iter::once(placement.port).chain(placement.peer_port);
-        Ok(Node {
-            name: placement.get_name(),
-            role: placement.role,
-            url: placement.host.build_url(placement.port, uses_tls)?,
-            listen: ports
-                .map(|port| (placement.host.listen, port).into())
-                .collect(),
-        })
     }
 }
 

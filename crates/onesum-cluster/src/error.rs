@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use onesum_admin::AdminError;
 use onesum_protocol::TaskError;
+use onesum_state::StateError;
 use onesum_transport::TransportError;
 
 /// A deployment could not be created, changed or run. Each message includes its cause.
@@ -40,13 +42,17 @@ pub enum ClusterError {
     )]
     EtcdUnavailable(onesum_storage::LedgerError),
     #[error(
-        "enclave replica {index} does not answer at {url}, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: start or resume the replicas and let this machine reach their ports, or pass --without-replica for one of them"
+        "enclave replica {index} does not answer at {url}, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: start or resume it and let this machine reach its port, or declare it lost with --without-replica {index}"
     )]
     ReplicaUnreachable { index: u8, url: String },
     #[error(
+        "enclave replica {0} cannot start, and nothing was changed. It may hold what the ledger lacks, and must generate the new keys: repair it, or declare it lost with --without-replica {0}. The cause: {1}"
+    )]
+    ReplicaUnstartable(u8, Box<ClusterError>),
+    #[error(
         "the new epoch has begun, but the replicas did not generate its keys: {0}. Run `onesum recover` again once they are up"
     )]
-    GenerationFailed(Box<onesum_aggregator::AggregatorError>),
+    GenerationFailed(Box<AdminError>),
     #[error("the trust file does not list {0}; run this command without --activate first")]
     NotStaged(String),
     #[error(
@@ -54,13 +60,17 @@ pub enum ClusterError {
     )]
     NotHalted(String),
     #[error(
-        "{0} has another ledger than the enclave replicas recorded; run `onesum restore` instead. A recovery would abort the rounds that a restore can still finish; to accept that, pass --force"
+        "{0} has another ledger than the enclave replicas recorded; run `onesum restore` and `onesum activate` instead. A recovery would abort the rounds that a restore can still finish; to accept that, pass --force"
     )]
     RestoreRequired(String),
     #[error(
         "etcd has no ledger under the key prefix {0:?}. If the aggregators use another, set it as key_prefix under [aggregator] in authority/deployment.toml; if the ledger was lost, run `onesum restore` first"
     )]
-    LedgerMissing(String),
+    UnknownKeyPrefix(String),
+    #[error(
+        "the ledger is empty or missing; run `onesum restore` first, after `onesum format` if the stores are empty too"
+    )]
+    LedgerMissing,
     #[error(
         "a recovery needs two distinct keys of the trust file's owner_keys, but found {0}; name their files with --owner-key"
     )]
@@ -92,7 +102,11 @@ pub enum ClusterError {
     #[error("not ready after {timeout:?}: {reason}")]
     NotReady { timeout: Duration, reason: String },
     #[error(transparent)]
-    Aggregator(#[from] Box<onesum_aggregator::AggregatorError>),
+    Admin(Box<AdminError>),
+    #[error(transparent)]
+    State(Box<StateError>),
+    #[error(transparent)]
+    Blob(#[from] onesum_storage::BlobError),
     #[error(transparent)]
     Transport(#[from] TransportError),
     #[error(transparent)]
@@ -130,6 +144,18 @@ impl ClusterError {
             path: path.to_owned(),
             reason: reason.to_string().trim_end().to_owned(),
         }
+    }
+}
+
+impl From<AdminError> for ClusterError {
+    fn from(error: AdminError) -> Self {
+        Self::Admin(error.into())
+    }
+}
+
+impl From<StateError> for ClusterError {
+    fn from(error: StateError) -> Self {
+        Self::State(error.into())
     }
 }
 

@@ -152,6 +152,10 @@ pub(crate) fn sync_filesystem(directory: &Path) -> Result<(), ClusterError> {
         .map_err(map_io_error("sync", directory))
 }
 
+pub(crate) fn make_absolute(path: &Path) -> Result<PathBuf, ClusterError> {
+    std::path::absolute(path).map_err(map_io_error("resolve", path))
+}
+
 pub(crate) fn map_io_error(
     action: &'static str,
     path: &Path,

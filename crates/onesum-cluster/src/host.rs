@@ -65,9 +65,11 @@ impl Location {
 
     pub fn for_separate_host(host: &Host) -> Result<Self, ClusterError> {
         let Host { name, address, .. } = host;
-        check_name("host name", name)?;
-        if let Some(zone) = &host.zone {
-            check_name("zone", &zone.0)?;
+        // A host's name is also its default zone.
+        if name.starts_with('.') || name.parse::<Zone>().is_err() {
+            return Err(ClusterError::InvalidOption(format!(
+                "host name {name:?} must consist of 1 to 253 letters, digits, '-', '_' and '.', and not start with '.'"
+            )));
         }
         if !Self::is_valid_address(address) {
             return Err(ClusterError::InvalidOption(format!(
@@ -149,18 +151,6 @@ impl Location {
         };
         Url::parse(&text).map_err(|error| ClusterError::InvalidOption(format!("{text}: {error}")))
     }
-}
-
-/// Fails unless `value`, which is the `label` of a host, can name a directory.
-fn check_name(label: &str, value: &str) -> Result<(), ClusterError> {
-    let is_name_character =
-        |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-    if value.is_empty() || value.starts_with('.') || !value.chars().all(is_name_character) {
-        return Err(ClusterError::InvalidOption(format!(
-            "{label} {value:?} must consist of letters, digits, '-', '_' and '.', and not start with '.'"
-        )));
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -18,13 +18,12 @@ use onesum_protocol::{
 };
 use onesum_transport::pki::Authority;
 
-use crate::deployment::{
-    AggregatorSettings, DeploymentSpec, StagingLimits, find_authority_directory,
-};
 use crate::files::{self, Mode};
 use crate::host_resources::{MAX_DEFAULT_SPILL_BYTES, divide_host_memory, measure_spill_share};
 use crate::node_files::NodeWriter;
 use crate::other_tasks::OtherTasks;
+use crate::spec::{AggregatorSettings, DeploymentSpec, StagingLimits};
+use crate::storage_plan::{apply_pending_format_blocking, request_format};
 use crate::task_keys::TaskKeys;
 use crate::topology::{LOCAL_REPLICATION_FACTOR, Role, Topology};
 use crate::{Backend, ClusterError, Deployment, Host, Link, Node, layout, manifest};
@@ -81,6 +80,9 @@ pub struct InitOptions {
     pub enrolment_key: Option<PathBuf>,
     /// A deployment that runs beside the new one. Neither may then use a machine of the other's replicas.
     pub earlier_deployment: Option<PathBuf>,
+    /// Whether the local backend's storage is formatted only at the first start, as the cluster
+    /// backend's always is. Until then, the plan can be edited.
+    pub defers_format: bool,
 }
 
 impl InitOptions {
@@ -110,44 +112,8 @@ impl InitOptions {
         enclave_binary: None,
         enrolment_key: None,
         earlier_deployment: None,
+        defers_format: false,
     };
-
-    /// Returns the task's parameters, round settings and enrolment key of the deployment in
-    /// `directory`, which any release may have created. Nodes, ports and memory have their defaults.
-    pub fn read_from_deployment(directory: &Path) -> Result<Self, ClusterError> {
-        let authority = find_authority_directory(directory)?;
-        let spec: DeploymentSpec = files::read_toml(&authority.join(layout::DEPLOYMENT_FILE))?;
-        let trust = files::read_trust(directory)?;
-        let task = trust.task.parameters();
-        // The operator may have edited a config. Those on separate hosts are out of reach.
-        let config_path = (spec.find_aggregator_directory(directory)?)
-            .map(|directory| directory.join(layout::CONFIG_FILE));
-        let settings = match config_path {
-            Some(path) => files::read_toml(&path)?,
-            None => RoundSettings {
-                round_seconds: spec.aggregator.round_seconds,
-                commit_interval_ms: Some(spec.aggregator.commit_interval_ms),
-                retained_rounds: Some(spec.aggregator.retained_rounds),
-            },
-        };
-        Ok(Self {
-            dimension: task.dimension,
-            value_bits: task.value_bits,
-            max_clients: task.max_clients,
-            min_member_count: task.min_member_count,
-            norm_bound: trust.task.layout().clipping_bound(),
-            selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
-            schema_digest: task.schema_digest,
-            has_models: trust.has_models,
-            round_seconds: settings.round_seconds,
-            commit_interval_ms: (settings.commit_interval_ms).unwrap_or(DEFAULT_COMMIT_INTERVAL_MS),
-            retained_rounds: settings.retained_rounds.unwrap_or(DEFAULT_RETAINED_ROUNDS),
-            tls: spec.aggregator.tls,
-            enrolment_key: Some(authority.join(layout::ENROLMENT_KEY_FILE)),
-            earlier_deployment: Some(directory.to_owned()),
-            ..Self::DEFAULT
-        })
-    }
 
     /// Returns the layout of the task that these options create.
     pub fn select_layout(&self) -> Result<Layout, TaskError> {
@@ -158,14 +124,6 @@ impl InitOptions {
             self.norm_bound,
         )?)
     }
-}
-
-/// The keys of an aggregator's config that a new task takes over. Every release has had them.
-#[derive(serde::Deserialize)]
-struct RoundSettings {
-    round_seconds: u32,
-    commit_interval_ms: Option<u64>,
-    retained_rounds: Option<u64>,
 }
 
 impl Default for InitOptions {
@@ -190,7 +148,7 @@ pub fn create_deployment_with_routes(
     options: &InitOptions,
     route: &mut dyn FnMut(&Link) -> SocketAddr,
 ) -> Result<Vec<(PathBuf, Node)>, ClusterError> {
-    let plan = Plan::generate(directory, options)?;
+    let deployment = NewDeployment::generate(directory, options)?;
     let earlier = (options.earlier_deployment.as_deref())
         .filter(|_| options.hosts.is_some())
         .map(Deployment::open)
@@ -200,16 +158,20 @@ pub fn create_deployment_with_routes(
             .with_task(earlier.trust.task.digest(), &earlier.spec.topology),
         None => OtherTasks::default(),
     };
-    let topology = &plan.spec.topology;
+    let topology = &deployment.spec.topology;
     (topology.nodes.iter()).try_for_each(|node| other_tasks.check_replica_isolation(node))?;
 
     claim_directory(directory)?;
     let mut write_files = || {
         other_tasks.write(&directory.join(layout::AUTHORITY_DIRECTORY))?;
-        let nodes = plan.write(directory, route)?;
+        let nodes = deployment.write(directory, route)?;
+        if topology.backend == Backend::Local && !options.defers_format {
+            let node_directory = topology.nodes[0].resolve_directory(directory);
+            apply_pending_format_blocking(&node_directory.join(layout::CONFIG_FILE))?;
+        }
         if let Some(earlier) = &earlier {
             OtherTasks::read(&earlier.authority_directory)?
-                .with_task(plan.trust.task.digest(), topology)
+                .with_task(deployment.trust.task.digest(), topology)
                 .write(&earlier.authority_directory)?;
         }
         Ok(nodes)
@@ -218,7 +180,7 @@ pub fn create_deployment_with_routes(
 }
 
 /// A validated deployment that exists only in memory.
-struct Plan {
+struct NewDeployment {
     spec: DeploymentSpec,
     trust: Trust,
     ceremony: Ceremony,
@@ -230,7 +192,7 @@ struct Plan {
     enclave_binary: PathBuf,
 }
 
-impl Plan {
+impl NewDeployment {
     fn generate(directory: &Path, options: &InitOptions) -> Result<Self, ClusterError> {
         let topology = match &options.hosts {
             Some(hosts) => Topology::plan_separate_hosts(hosts, options.base_port)?,
@@ -355,6 +317,11 @@ impl Plan {
                 placement.host.resolve_directory(directory),
                 self.spec.describe_node(placement)?,
             ));
+        }
+        // The topology begins with the aggregators.
+        request_format(&self.spec.topology.nodes[0].resolve_directory(directory))?;
+        if self.spec.topology.backend == Backend::Local {
+            files::create_private_directory(&directory.join(layout::STORAGE_DIRECTORY))?;
         }
         // A manifest makes a host runnable, so it follows everything that the nodes need.
         files::sync_filesystem(directory)?;

@@ -27,6 +27,8 @@ pub const STORAGE_DIRECTORY: &str = "storage";
 
 /// In a node's directory: its configuration.
 pub const CONFIG_FILE: &str = "config.toml";
+/// In the first aggregator's directory: present until the storage has been formatted.
+pub const PENDING_FORMAT_FILE: &str = "format.pending";
 /// In an etcd member's directory: its configuration.
 pub const ETCD_CONFIG_FILE: &str = "etcd.yaml";
 /// In a node's directory: everything that the node writes. Emptying it equals replacing its disk.
@@ -46,13 +48,14 @@ pub const OWNER_KEY_FILES: [&str; OWNER_KEY_COUNT] = ["owner-0.key", "owner-1.ke
 pub const RECEIPT_KEY_FILE: &str = "receipt.key";
 /// In the authority's and each aggregator's directory: the key from which challenges are derived.
 pub const CHALLENGE_KEY_FILE: &str = "challenge.key";
+/// In the authority's directory: every epoch that `onesum recover` has signed.
+pub const EPOCHS_FILE: &str = "epochs.bin";
 /// In the authority's and each node's directory: the certificate of the TLS authority.
 pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
-pub(crate) const EPOCHS_FILE: &str = "epochs.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";

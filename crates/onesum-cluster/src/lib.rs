@@ -7,6 +7,7 @@
 //! | Add or remove a node, issue a certificate, rotate a key, upgrade the enclave, migrate, recover | [`Deployment`] |
 //! | Start, kill, pause and resume nodes by name | [`Cluster`] |
 //! | Keep a host's nodes running | [`supervise`] |
+//! | Find the losses that a layout survives | [`FailureDomains`] |
 //! | Keep a node from the host's secrets | [`confine_node`] |
 //!
 //! ```no_run
@@ -22,6 +23,7 @@
 //! # }
 //! ```
 
+mod access;
 mod cluster;
 mod confinement;
 mod deployment;
@@ -48,10 +50,15 @@ mod replica_inspection;
 mod rollout;
 mod secrets;
 mod shared_settings;
+mod spec;
+mod storage_plan;
+mod successor;
 mod supervisor;
+mod survival;
 mod task_keys;
 mod topology;
 
+pub use access::read_cluster_access;
 pub use cluster::Cluster;
 pub use confinement::{AccessPolicy, Confinement, WritableDirectories, confine_node};
 pub use deployment::Deployment;
@@ -65,7 +72,11 @@ pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
 pub use migration::{MigrationError, MigrationOptions, MigrationReport, Release};
 pub use node_files::Link;
+pub use permits::permit_epoch;
 pub use ports::PortReservation;
-pub use recovery::RecoveryOptions;
+pub use recovery::{RecoveryOptions, RecoveryReport};
+pub use storage_plan::cancel_pending_format;
+pub use successor::SettingsSource;
 pub use supervisor::{ProcessEntry, supervise};
+pub use survival::{FailureDomains, StoreLocation};
 pub use topology::{Backend, Role};

@@ -52,6 +52,16 @@ pub(crate) fn read_manifest(host_directory: &Path) -> Result<Vec<Node>, ClusterE
     Ok(files::read_toml::<Manifest>(&path)?.nodes)
 }
 
+/// Returns the name of the first aggregator in the host's manifest.
+pub(crate) fn find_aggregator_name(host_directory: &Path) -> Result<String, ClusterError> {
+    let mut nodes = read_manifest(host_directory)?.into_iter();
+    let aggregator = nodes.find(|node| node.role == Role::Aggregator);
+    aggregator.map(|node| node.name).ok_or_else(|| {
+        let path = host_directory.join(layout::MANIFEST_FILE);
+        ClusterError::from_contents(&path, "it lists no aggregator")
+    })
+}
+
 /// Adds `node` to the host's manifest, which is created if it is missing.
 pub(crate) fn append_to_manifest(host_directory: &Path, node: Node) -> Result<(), ClusterError> {
     let mut nodes = match read_manifest(host_directory) {

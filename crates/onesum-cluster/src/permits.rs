@@ -1,12 +1,37 @@
 //! Gives the replicas their permission to generate a ratchet.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use onesum_launcher::{PermitScope, grant_permit};
-use onesum_protocol::Task;
+use onesum_client::read_trust_file;
+use onesum_launcher::{LauncherConfig, PermitScope, grant_permit};
+use onesum_protocol::{Document, EpochChain, Task};
 
-use crate::deployment::DeploymentSpec;
-use crate::{ClusterError, Deployment, Role, layout};
+use crate::spec::DeploymentSpec;
+use crate::{ClusterError, Deployment, Role, files, layout};
+
+/// Permits the replica with `config_path` to enter the last epoch in the file `epochs_path`, which the
+/// task's owners must have signed. Returns the task in that epoch. The replica may be running.
+pub fn permit_epoch(config_path: &Path, epochs_path: &Path) -> Result<Task, ClusterError> {
+    let config: LauncherConfig = files::read_toml(config_path)?;
+    let trust = read_trust_file(config_path.with_file_name("").join(&config.trust))?;
+    let bytes = fs::read(epochs_path).map_err(files::map_io_error("read", epochs_path))?;
+    let reject = |reason: String| ClusterError::from_contents(epochs_path, reason);
+    let chain = EpochChain::from_bytes(&bytes).map_err(|error| reject(error.to_string()))?;
+    let task = (trust
+        .with_epochs(&chain)
+        .map_err(|error| reject(error.to_string()))?)
+    .task;
+    // Epoch 0 needs no signature, so anyone could write a file for it.
+    if task.epoch().is_none() {
+        return Err(reject(
+            "it has no epoch; pass the file that `onesum recover` names".into(),
+        ));
+    }
+    let platform_secret = config_path.with_file_name("").join(&config.platform_secret);
+    grant_permit(&platform_secret, task.digest(), PermitScope::Directory)?;
+    Ok(task)
+}
 
 impl Deployment {
     /// Permits the epoch of `task` in each participant's directory that exists, and returns the files' paths.

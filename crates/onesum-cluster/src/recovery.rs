@@ -1,46 +1,68 @@
 //! `onesum recover`: continues a deployment whose replicas were lost or rolled back.
 //!
-//! The owners sign an epoch, and the ledger's change to it commits the recovery. No node's file
-//! changes: aggregators and replicas follow the signed chain, as devices do.
+//! The owners sign an epoch, and one transaction moves the ledger to that epoch and to a new cluster id.
+//! Aggregators follow the signed chain, as devices do. The stores of any other copy keep the old id, so
+//! the two deployments never share a store.
 //!
-//! The permission to generate the epoch's ratchet must be in no copy. On one host it is bound to files
-//! of the replicas. On separate hosts it is never stored, and the command relays the generation itself.
+//! A replica enters the epoch only with a permit, which is valid in no copy. The command writes the
+//! permits on one host, and waits for `onesum permit` on separate hosts. Every call signs a new epoch, so
+//! no epoch can get a second ratchet.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use onesum_admin::{Admin, ReplicaInspection};
-use onesum_aggregator::AggregatorError;
 use onesum_protocol::{
-    Certificate, Document, EpochChain, OWNER_THRESHOLD, Outcome, REPLICA_COUNT, SigningKey, Task,
+    Certificate, Document, EpochChain, OWNER_THRESHOLD, Outcome, SigningKey, Task,
 };
-use url::Url;
+use onesum_state::ledger::read_map;
+use onesum_state::{ClusterAccess, StateError};
+use onesum_storage::{LedgerConfig, LedgerError, StoreAddress, StoreConfig, StoreId, Volume};
 
+use crate::access::open_directory_volume;
 use crate::files::{self, Mode};
 use crate::ledger_connection::LedgerConnection;
 use crate::readiness::Prober;
+use crate::storage_plan::build_store_address;
 use crate::{ClusterError, Deployment, Role, layout};
+
+/// How long the operator has to run `onesum permit` on each replica's host.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The choices of a recovery.
 #[derive(Clone, Debug, Default)]
 pub struct RecoveryOptions {
     /// Files of the owner's keys, in addition to those in the authority's directory.
     pub owner_key_files: Vec<PathBuf>,
-    /// A replica without which the other three begin the epoch.
+    /// A replica that is declared lost. The other three begin the epoch without it.
     pub absent_replica: Option<u8>,
     /// Whether to recover although an aggregator takes uploads, or only awaits `onesum restore`.
     pub is_forced: bool,
 }
 
+/// The result of a recovery.
+#[derive(Clone, Debug)]
+pub struct RecoveryReport {
+    /// The task in the new epoch.
+    pub task: Task,
+    /// The stores that still have the old cluster id, because they are outside the deployment's
+    /// directory or failed. Each joins through `onesum set-store`.
+    pub excluded_stores: Vec<(StoreId, StoreAddress)>,
+}
+
 impl Deployment {
-    /// Begins a new epoch, and returns its task. On one host the nodes may be stopped. `program` is
-    /// the `onesum` binary. A call after an error or a crash is safe, and begins another epoch.
+    /// Begins a new epoch, and has the replicas generate its keys. On one host the nodes may be stopped.
+    /// `program` is the `onesum` binary. A call after an error or a crash is safe, and begins another epoch.
+    ///
+    /// On separate hosts, `request_permits` gets the file for `onesum permit`, and the call waits for that.
     pub async fn recover(
         &self,
         program: &Path,
         options: &RecoveryOptions,
-    ) -> Result<Task, ClusterError> {
+        request_permits: impl FnOnce(&Path),
+    ) -> Result<RecoveryReport, ClusterError> {
         self.require_current_release()?;
         let base_path = (self.trust.build_base_path())
             .map_err(|_| ClusterError::MigrationRequired(self.directory.clone()))?;
@@ -48,46 +70,50 @@ impl Deployment {
         if !options.is_forced {
             self.require_halt(&base_path).await?;
         }
-        let connection = self.connect_ledger(program).await?;
+        let mut connection = self.connect_ledger(program).await?;
+        self.require_cluster_map(&connection).await?;
+        let (access, absent_replica) = (&mut connection.access, options.absent_replica);
+        let started = self.start_stopped_replicas(program, absent_replica, access)?;
+        let admin = Admin::connect(access).await?;
         // A firewall, or a changed `listen` or certificate, hides an aggregator from the probes.
-        if !options.is_forced && (connection.admin.is_clock_running().await).map_err(Box::new)? {
+        if !options.is_forced && admin.is_clock_running().await? {
             return Err(ClusterError::NotHalted("an aggregator".into()));
         }
-        let LedgerConnection { admin, tls, .. } = &connection;
-        let (urls, absent_replica) = (self.list_replica_urls()?, options.absent_replica);
-        self.require_remote_ledger(admin).await?;
-        let mut inspection = self.inspect_replicas(&connection, absent_replica).await?;
-        if !options.is_forced {
-            self.check_ledger(&connection, &inspection).await?;
+        let inspection = (self.inspect_replicas(&admin, access, &started, absent_replica)).await?;
+        if !options.is_forced && admin.compare_with_replicas(&inspection).await?.is_some() {
+            return Err(ClusterError::RestoreRequired("this deployment".into()));
         }
-        let has_running_quorum = inspection.has_quorum();
-        // Stopped replicas prevent no recovery, but the epoch erases their certificate too.
-        (self.inspect_stopped_replicas(program, &connection, absent_replica, &mut inspection))
-            .await?;
-        self.store_later_epoch(admin, &inspection).await?;
+        self.store_later_epoch(&admin, &inspection).await?;
         let last_outcome = inspection.find_last_outcome();
-        let task = (self.begin_epoch(admin, &owner_keys, last_outcome, absent_replica)).await?;
-        if !self.spec.topology.has_separate_hosts() {
-            // An aggregator that sees the directory under another path is outside the recovery's scope.
-            if options.is_forced || has_running_quorum {
-                admin.relay_epoch(&urls, tls).await.map_err(Box::new)?;
-            }
-            return Ok(task);
+        let report =
+            (self.begin_epoch(&admin, access, &owner_keys, last_outcome, absent_replica)).await?;
+
+        let mut deadline = Instant::now();
+        if self.spec.topology.has_separate_hosts() {
+            request_permits(&self.authority_directory.join(layout::EPOCHS_FILE));
+            deadline += PERMIT_TIMEOUT;
         }
-        (admin.generate_ratchet(&urls, tls).await)
-            .map_err(|error| ClusterError::GenerationFailed(error.into()))?;
-        Ok(task)
+        loop {
+            match admin.generate_ratchet().await {
+                Ok(()) => return Ok(report),
+                Err(error) if Instant::now() < deadline => {
+                    tracing::info!("waiting for the replicas: {error}")
+                }
+                Err(error) => return Err(ClusterError::GenerationFailed(error.into())),
+            }
+        }
     }
 
-    /// Signs the epoch after the ledger's and after every one that this authority has signed. On
-    /// separate hosts, it permits no aggregator to generate the epoch's ratchet.
+    /// Signs the epoch after the ledger's and after every one that this authority has signed. It then
+    /// moves the ledger to that epoch, with the replicas and stores that are in the deployment's directory.
     pub(crate) async fn begin_epoch(
         &self,
         admin: &Admin,
+        access: &ClusterAccess,
         owner_keys: &[SigningKey; OWNER_THRESHOLD],
         replica_outcome: Option<&Certificate<Outcome>>,
         absent_replica: Option<u8>,
-    ) -> Result<Task, ClusterError> {
+    ) -> Result<RecoveryReport, ClusterError> {
         let path = self.authority_directory.join(layout::EPOCHS_FILE);
         let known_epochs = read_epochs(&path)?;
         let signing = admin.sign_recovery(
@@ -96,28 +122,72 @@ impl Deployment {
             replica_outcome,
             absent_replica,
         );
-        let task = signing.await.map_err(Box::new)?.task;
+        let task = signing.await?.task;
         // Stored first, so that no later epoch has this one's recovery_count or first round.
         let chain = task.to_chain();
         files::replace_files(&[path], &chain.to_bytes(), Mode::Public)?;
-        let round_duration =
-            self.choose_round_duration(admin.read_round_duration().await.map_err(Box::new)?)?;
-        // A file copy of an etcd cluster keeps its id, so the ledger's permit alone does not reveal it.
         if !self.spec.topology.has_separate_hosts() {
-            admin.permit_generation(&task).await.map_err(Box::new)?;
             self.write_permits(&task)?;
-            let (config, directory) = self.read_aggregator_config()?;
-            let trust_path = directory.join(&config.trust);
-            (admin
-                .record_recovery_scope(&task, &trust_path, &config.enclave_urls)
-                .await)
-                .map_err(Box::new)?;
         }
-        (admin
-            .begin_epoch_after(replica_outcome, &chain, round_duration)
-            .await)
-            .map_err(Box::new)?;
-        Ok(task)
+        let mut excluded_stores = Vec::new();
+        for (id, store) in admin.begin_recovery(replica_outcome, &chain).await?.stores {
+            let adopt_store = async {
+                let Some(volume) = self.open_own_volume(access, &store.address)? else {
+                    return Ok(false);
+                };
+                admin.adopt_store(id, Some(volume)).await?;
+                Ok::<_, ClusterError>(true)
+            };
+            let result = (adopt_store.await).inspect_err(|error| tracing::warn!("{id}: {error}"));
+            if !result.unwrap_or(false) {
+                excluded_stores.push((id, store.address));
+            }
+        }
+        Ok(RecoveryReport {
+            task,
+            excluded_stores,
+        })
+    }
+
+    /// Opens the store at `address` if its directory is inside the deployment's, after resolving
+    /// links. Any other store may be in use by the deployment of which this one is a copy.
+    fn open_own_volume(
+        &self,
+        access: &ClusterAccess,
+        address: &StoreAddress,
+    ) -> Result<Option<Arc<dyn Volume>>, ClusterError> {
+        let directory = match address {
+            _ if self.spec.topology.has_separate_hosts() => None,
+            StoreAddress::Directory { path } => {
+                Some(access.storage_root.clone().unwrap_or_default().join(path))
+            }
+            _ => self.find_server_directory(address)?,
+        };
+        let Some(directory) = directory else {
+            return Ok(None);
+        };
+        let resolve_path =
+            |path: &Path| fs::canonicalize(path).map_err(files::map_io_error("resolve", path));
+        let directory = resolve_path(&directory)?;
+        (directory.starts_with(resolve_path(&self.directory)?))
+            .then(|| open_directory_volume(&directory))
+            .transpose()
+    }
+
+    /// Returns the directory that the deployment's store server at `address` serves.
+    fn find_server_directory(
+        &self,
+        address: &StoreAddress,
+    ) -> Result<Option<PathBuf>, ClusterError> {
+        for node in self.spec.topology.select_nodes(Role::Store) {
+            if build_store_address(node)? == *address {
+                let node_directory = node.resolve_directory(&self.directory);
+                let config: StoreConfig =
+                    files::read_toml(&node_directory.join(layout::CONFIG_FILE))?;
+                return Ok(Some(node_directory.join(config.directory)));
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) fn read_owner_keys(
@@ -139,48 +209,20 @@ impl Deployment {
         (keys.first_chunk().cloned()).ok_or(ClusterError::TooFewOwnerKeys(keys.len()))
     }
 
-    /// Returns the duration that the aggregators give a round. Those on separate hosts show theirs only
-    /// by `ledger_duration`, the open round's.
-    pub(crate) fn choose_round_duration(
-        &self,
-        ledger_duration: Option<Duration>,
-    ) -> Result<Duration, ClusterError> {
-        let to_duration = |seconds: u32| Duration::from_secs(seconds.into());
-        Ok(match self.spec.topology.has_separate_hosts() {
-            true => ledger_duration.unwrap_or(to_duration(self.spec.aggregator.round_seconds)),
-            false => to_duration(self.read_aggregator_config()?.0.round_seconds),
-        })
-    }
-
-    /// On separate hosts, an empty ledger is more likely a wrong `key_prefix` than a loss.
-    async fn require_remote_ledger(&self, admin: &Admin) -> Result<(), ClusterError> {
-        if self.spec.topology.has_separate_hosts()
-            && matches!(
-                admin.read_open_round().await,
-                Err(AggregatorError::EmptyLedger)
-            )
-        {
-            let key_prefix = self.spec.aggregator.resolve_key_prefix();
-            return Err(ClusterError::LedgerMissing(key_prefix));
-        }
-        Ok(())
-    }
-
-    /// Requires the ledger to be the task's, as far as `inspection` can tell.
-    async fn check_ledger(
-        &self,
-        LedgerConnection { admin, tls, .. }: &LedgerConnection,
-        inspection: &ReplicaInspection,
-    ) -> Result<(), ClusterError> {
-        let urls = self.list_replica_urls()?;
-        let mismatch = admin.compare_with_replicas(inspection, &urls, tls).await;
-        // Only on one host are this command's endpoints those of an aggregator.
-        let may_be_copy = !self.spec.topology.has_separate_hosts()
-            && inspection.has_quorum()
-            && admin.has_new_endpoints().await.map_err(Box::new)?;
-        match mismatch.map_err(Box::new)?.is_some() || may_be_copy {
-            true => Err(ClusterError::RestoreRequired("this deployment".into())),
-            false => Ok(()),
+    /// A recovery continues the ledger's map. In etcd, an empty ledger may also be a wrong `key_prefix`.
+    async fn require_cluster_map(&self, connection: &LedgerConnection) -> Result<(), ClusterError> {
+        match read_map(&*connection.ledger).await {
+            Ok(None) | Err(StateError::Ledger(LedgerError::Missing { .. })) => {
+                Err(match &connection.access.ledger {
+                    LedgerConfig::Etcd { key_prefix, .. }
+                        if self.spec.topology.has_separate_hosts() =>
+                    {
+                        ClusterError::UnknownKeyPrefix(key_prefix.clone())
+                    }
+                    _ => ClusterError::LedgerMissing,
+                })
+            }
+            result => Ok(result.map(drop)?),
         }
     }
 
@@ -193,24 +235,12 @@ impl Deployment {
     ) -> Result<(), ClusterError> {
         let path = self.authority_directory.join(layout::EPOCHS_FILE);
         let known_count = read_epochs(&path)?.recovery_count();
-        match inspection.find_later_epoch(&admin.read_trust().await.map_err(Box::new)?) {
+        match inspection.find_later_epoch(&admin.read_trust().await?) {
             Some(chain) if chain.recovery_count() >= known_count => {
                 files::replace_files(&[path], &chain.to_bytes(), Mode::Public)
             }
             _ => Ok(()),
         }
-    }
-
-    pub(crate) fn list_replica_urls(&self) -> Result<[Url; REPLICA_COUNT], ClusterError> {
-        if !self.spec.topology.has_separate_hosts() {
-            return Ok(self.read_aggregator_config()?.0.enclave_urls);
-        }
-        let urls = (self.spec.topology.select_nodes(Role::Enclave))
-            .map(|replica| Ok(self.spec.describe_node(replica)?.url))
-            .collect::<Result<Vec<_>, ClusterError>>()?;
-        let path = self.authority_directory.join(layout::DEPLOYMENT_FILE);
-        (urls.try_into())
-            .map_err(|_| ClusterError::from_contents(&path, "it does not list four replicas"))
     }
 
     async fn require_halt(&self, base_path: &str) -> Result<(), ClusterError> {

@@ -1,125 +1,92 @@
 //! Reads what the replicas hold before a recovery erases it.
+//!
+//! A silent replica may hold the evidence against the ledger, or the latest certificate. So each one
+//! answers, unless the operator has declared it lost.
 
 use std::path::Path;
 use std::time::Duration;
 
-use onesum_admin::ReplicaInspection;
-use onesum_launcher::{LauncherConfig, StateFile, StoredState};
-use onesum_protocol::REPLICA_COUNT;
+use onesum_admin::{Admin, ReplicaInspection};
+use onesum_state::ClusterAccess;
 use tokio::time::{Instant, sleep};
-use url::Url;
 
-use crate::ledger_connection::{LedgerConnection, POLL_INTERVAL};
-use crate::{ClusterError, Deployment, Node, Role, files, layout, manifest, ports};
+use crate::cluster::build_startup_error;
+use crate::ledger_connection::POLL_INTERVAL;
+use crate::process::NodeProcess;
+use crate::{ClusterError, Deployment, Role, ports};
 
-/// A replica that has not answered after this time counts as unreachable.
+/// A running replica that has not answered after this time counts as unreachable.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a replica that this command starts may take to answer.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A replica that runs only for this command. Dropping it kills the process.
+pub(crate) struct StartedReplica {
+    index: u8,
+    name: String,
+    process: NodeProcess,
+}
+
 impl Deployment {
-    /// Reads the replicas' records. Each but `absent_replica` must answer, unless it is on this host and
-    /// stopped, since a slow one may hold the evidence against the ledger, or the latest certificate.
+    /// On one host, has `program` run the stopped replicas other than `absent_replica`. `access` then
+    /// reaches those directly, since a proxy in its `enclave_urls` may be stopped too.
+    pub(crate) fn start_stopped_replicas(
+        &self,
+        program: &Path,
+        absent_replica: Option<u8>,
+        access: &mut ClusterAccess,
+    ) -> Result<Vec<StartedReplica>, ClusterError> {
+        let mut started = Vec::new();
+        let replicas = (0..).zip(self.spec.topology.select_nodes(Role::Enclave));
+        for ((index, placement), url) in replicas.zip(&mut access.enclave_urls) {
+            if placement.host.is_separate_host() || Some(index) == absent_replica {
+                continue;
+            }
+            let node = self.find_listed_node(placement)?;
+            if ports::check_ports(&node).is_ok() {
+                let process = (self.start_node(program, &node))
+                    .map_err(|error| ClusterError::ReplicaUnstartable(index, error.into()))?;
+                *url = node.url;
+                started.push(StartedReplica {
+                    index,
+                    name: node.name,
+                    process,
+                });
+            }
+        }
+        Ok(started)
+    }
+
+    /// Returns the first inspection with a reply of each replica other than `absent_replica`.
     pub(crate) async fn inspect_replicas(
         &self,
-        connection: &LedgerConnection,
+        admin: &Admin,
+        access: &ClusterAccess,
+        started: &[StartedReplica],
         absent_replica: Option<u8>,
     ) -> Result<ReplicaInspection, ClusterError> {
-        let local_replicas = self.list_local_replicas()?;
-        let must_answer = |&index: &u8| {
-            Some(index) != absent_replica
-                && (local_replicas.get(usize::from(index)))
-                    .is_none_or(|node| ports::check_ports(node).is_err())
-        };
-        self.wait_for_replies(
-            connection,
-            self.list_replica_urls()?,
-            must_answer,
-            INSPECTION_TIMEOUT,
-        )
-        .await
-    }
-
-    /// Lists the replicas by index, or none if they are on separate hosts.
-    fn list_local_replicas(&self) -> Result<Vec<Node>, ClusterError> {
-        if self.spec.topology.has_separate_hosts() {
-            return Ok(Vec::new());
-        }
-        let nodes = manifest::read_manifest(&self.directory)?.into_iter();
-        Ok(nodes.filter(|node| node.role == Role::Enclave).collect())
-    }
-
-    /// Returns the first inspection with a reply of each replica whose index meets `must_answer`.
-    async fn wait_for_replies(
-        &self,
-        connection: &LedgerConnection,
-        urls: [Url; REPLICA_COUNT],
-        must_answer: impl Fn(&u8) -> bool + Copy,
-        timeout: Duration,
-    ) -> Result<ReplicaInspection, ClusterError> {
-        let deadline = Instant::now() + timeout;
+        let start_time = Instant::now();
         loop {
-            let inspection = connection.admin.inspect_replicas(&urls, &connection.tls);
-            let inspection = inspection.await.map_err(Box::new)?;
-            let Some(index) = inspection.list_unreachable_replicas().find(must_answer) else {
+            let inspection = admin.inspect_replicas().await;
+            let silent_index = (inspection.list_unreachable_replicas())
+                .find(|&index| Some(index) != absent_replica);
+            let Some(index) = silent_index else {
                 return Ok(inspection);
             };
-            if Instant::now() >= deadline {
-                let url = urls[usize::from(index)].to_string();
+            let timeout = match started.iter().find(|replica| replica.index == index) {
+                Some(replica) if replica.process.has_exited() => {
+                    let cause = build_startup_error(&self.directory, &replica.name);
+                    return Err(ClusterError::ReplicaUnstartable(index, cause.into()));
+                }
+                Some(_) => START_TIMEOUT,
+                None => INSPECTION_TIMEOUT,
+            };
+            if start_time.elapsed() >= timeout {
+                let url = access.enclave_urls[usize::from(index)].to_string();
                 return Err(ClusterError::ReplicaUnreachable { index, url });
             }
             sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// On one host, repeats `inspection` while `program` runs the stopped replicas that have state, except
-    /// `absent_replica`. One that fails to start is left out.
-    pub(crate) async fn inspect_stopped_replicas(
-        &self,
-        program: &Path,
-        connection: &LedgerConnection,
-        absent_replica: Option<u8>,
-        inspection: &mut ReplicaInspection,
-    ) -> Result<(), ClusterError> {
-        let (mut processes, mut urls) = (Vec::new(), self.list_replica_urls()?);
-        for ((index, node), url) in (0..).zip(self.list_local_replicas()?).zip(&mut urls) {
-            if Some(index) != absent_replica
-                && ports::check_ports(&node).is_ok()
-                && self.has_original_state(&node)
-            {
-                // A proxy in `enclave_urls` may be stopped too.
-                *url = node.url.clone();
-                match self.start_node(program, &node) {
-                    Ok(process) => processes.push((index, process)),
-                    Err(error) => {
-                        tracing::warn!(replica_index = index, %error, "the recovery omits the certificate of a stopped replica")
-                    }
-                }
-            }
-        }
-        if !processes.is_empty() {
-            let answered = Vec::from_iter(inspection.list_records().map(|(index, _)| index));
-            let must_answer = |index: &u8| {
-                answered.contains(index)
-                    || (processes.iter())
-                        .any(|(own_index, process)| own_index == index && !process.has_exited())
-            };
-            *inspection = self
-                .wait_for_replies(connection, urls, must_answer, START_TIMEOUT)
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// Whether the replica `node` has a readable state that is no copy. Any other starts empty, or not at all.
-    fn has_original_state(&self, node: &Node) -> bool {
-        let directory = self.directory.join(&node.name);
-        files::read_toml(&directory.join(layout::CONFIG_FILE)).is_ok_and(
-            |config: LauncherConfig| {
-                let file = StateFile::new(&directory.join(config.state_directory));
-                matches!(file.load_state(), Ok(StoredState::Current(_)))
-            },
-        )
     }
 }

@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::Path;
 
+use onesum_admin::StoragePlan;
 use onesum_aggregator::AggregatorConfig;
-use onesum_storage::BackendConfig;
 use zeroize::Zeroizing;
 
 use crate::files::{self, Mode};
+use crate::storage_plan::write_storage_plan;
 use crate::{ClusterError, layout};
 
 /// Copies the settings that all aggregators share from the node in `source_directory` to the one in
@@ -17,30 +18,30 @@ pub(crate) fn copy_shared_settings(
     target_directory: &Path,
 ) -> Result<(), ClusterError> {
     let source: AggregatorConfig = files::read_toml(&source_directory.join(layout::CONFIG_FILE))?;
-    for store in &source.stores {
-        if let BackendConfig::S3(bucket) = store {
-            for path in bucket
-                .authority
-                .iter()
-                .chain([&bucket.secret_access_key_file])
-            {
-                copy_node_file(
-                    &source_directory.join(path),
-                    &target_directory.join(path),
-                    path,
-                )?;
-            }
-        }
+    let bucket_files = (source.buckets.iter()).flat_map(|bucket| {
+        bucket
+            .authority
+            .iter()
+            .chain([&bucket.secret_access_key_file])
+    });
+    for path in bucket_files {
+        copy_node_file(
+            &source_directory.join(path),
+            &target_directory.join(path),
+            path,
+        )?;
     }
+    let plan = files::read_toml(&source_directory.join(StoragePlan::FILE_NAME))?;
+    write_storage_plan(target_directory, &plan)?;
     let config_path = target_directory.join(layout::CONFIG_FILE);
     let config = AggregatorConfig {
-        round_seconds: source.round_seconds,
         commit_interval_ms: source.commit_interval_ms,
-        retained_rounds: source.retained_rounds,
         enclave_urls: source.enclave_urls,
         ledger: source.ledger,
-        stores: source.stores,
-        archive_store_count: source.archive_store_count,
+        storage_root: source.storage_root,
+        store_directories: source.store_directories,
+        buckets: source.buckets,
+        routes: source.routes,
         ..files::read_toml(&config_path)?
     };
     files::write_toml(&config_path, &config)

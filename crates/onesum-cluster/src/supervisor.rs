@@ -43,7 +43,8 @@ pub struct ProcessEntry {
 ///
 /// Once the nodes listen and the aggregators take uploads, this writes `processes.json` and calls
 /// `on_ready`. It waits for other hosts without a timeout, and fails only if every node of one
-/// role keeps exiting before then. At shutdown, aggregators have `drain_timeout` to finish.
+/// role keeps exiting before then, or the first start cannot format the storage.
+/// At shutdown, aggregators have `drain_timeout` to finish.
 pub async fn supervise(
     cluster: Cluster,
     drain_timeout: Duration,
@@ -157,7 +158,7 @@ impl Supervisor {
                     &node.name,
                 ));
             }
-            let Err(reason) = self.cluster.check_readiness(starting).await else {
+            let Err(reason) = self.cluster.advance_start(starting).await? else {
                 return Ok(());
             };
             if last_log_time.elapsed() >= WAITING_LOG_INTERVAL {

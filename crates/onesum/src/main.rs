@@ -42,6 +42,8 @@ enum Command {
     Migrate(commands::migrate::Arguments),
     /// Continue a halted deployment in a new epoch, after a public gap
     Recover(commands::recover::Arguments),
+    /// Let a replica on a separate host enter the epoch of a recovery
+    Permit(commands::recover::PermitArguments),
     /// Issue device credentials
     Enroll(commands::enroll::Arguments),
     /// Add an aggregator to a deployment
@@ -49,7 +51,7 @@ enum Command {
     /// Remove an aggregator, so that its port is free and it gets no later secret
     RemoveAggregator(commands::add_node::RemovalArguments),
     /// Add a store to a deployment
-    AddStore(commands::add_node::Arguments),
+    AddStore(commands::add_node::StoreArguments),
     /// Move a store's blobs to the others, and stop using it
     RemoveStore(commands::repair::RemovalArguments),
     /// Issue a TLS certificate for a load balancer
@@ -130,6 +132,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Up(arguments) => commands::up::run(arguments),
         Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
+        Command::Permit(arguments) => commands::recover::run_permit(arguments),
         Command::Enroll(arguments) => commands::enroll::run(arguments),
         Command::AddAggregator(arguments) => commands::add_node::run_add_aggregator(arguments),
         Command::RemoveAggregator(arguments) => {

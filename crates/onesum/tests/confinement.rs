@@ -7,7 +7,7 @@ mod support;
 
 use std::fs::{self, Permissions};
 use std::net::ToSocketAddrs;
-use std::os::unix::fs::{PermissionsExt, fchown};
+use std::os::unix::fs::{PermissionsExt, fchown, symlink};
 use std::os::unix::net::{UnixDatagram, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Mutex;
@@ -93,9 +93,28 @@ fn no_role_changes_metadata_through_a_readable_file() {
 fn aggregator_can_replace_a_store_directory() {
     run_in_node_directory(&Workspace::with_deployment(""), Role::Aggregator, || {
         assert_eq!(confine_thread(Role::Aggregator), Confinement::Enforced);
-        fs::remove_dir("../storage/blobs-0").unwrap();
+        fs::remove_dir_all("../storage/blobs-0").unwrap();
         fs::create_dir("../storage/blobs-0").unwrap();
         fs::write("../storage/blobs-0/blob", "").unwrap();
+    });
+}
+
+#[test]
+fn aggregator_reaches_only_the_store_directories_of_its_config() {
+    let workspace = Workspace::with_deployment("");
+    let [linked, listed, other] = ["linked", "listed", "other"].map(|name| workspace.resolve(name));
+    for directory in [&linked, &listed, &other] {
+        fs::create_dir(directory).unwrap();
+    }
+    symlink(&linked, workspace.resolve("task/storage/blobs-3")).unwrap();
+    run_in_node_directory(&workspace, Role::Aggregator, || {
+        let mut config: AggregatorConfig = read_toml(Path::new("config.toml")).unwrap();
+        config.store_directories.push(listed.clone());
+        let confinement = confine_node(&AccessPolicy::for_aggregator(&config));
+        assert_eq!(confinement.unwrap(), Confinement::Enforced);
+        fs::write("../storage/blobs-3/blob", "").unwrap();
+        fs::write(listed.join("blob"), "").unwrap();
+        assert_denied(fs::write(other.join("blob"), ""), "another directory");
     });
 }
 
@@ -129,6 +148,15 @@ fn etc_is_readable_only_to_an_aggregator_that_resolves_names() {
         assert_eq!(confinement.unwrap(), Confinement::Enforced);
         fs::File::open("/etc/group").unwrap();
         assert_ne!("localhost:0".to_socket_addrs().unwrap().len(), 0);
+    });
+    let path = "task/aggregator-0/storage-plan.toml";
+    let plan = workspace
+        .read_text(path)
+        .replace("blobs-0", "https://localhost:7407");
+    workspace.write_file(path, plan);
+    run_in_node_directory(&workspace, Role::Aggregator, || {
+        assert_eq!(confine_thread(Role::Aggregator), Confinement::Enforced);
+        fs::File::open("/etc/group").unwrap();
     });
 }
 

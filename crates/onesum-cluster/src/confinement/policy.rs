@@ -1,14 +1,15 @@
 //! The files that each role needs.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
+use onesum_admin::StoragePlan;
 use onesum_aggregator::AggregatorConfig;
-use onesum_storage::{BackendConfig, LedgerConfig, StoreConfig};
+use onesum_storage::{LedgerConfig, StoreConfig};
 use onesum_transport::ServerConfig;
 use url::Url;
 
-use crate::layout;
-use crate::node_files::get_host_path;
+use crate::{files, layout};
 
 /// What a node may access besides the system's libraries, TLS roots and resource limits.
 #[derive(Clone, Debug, Default)]
@@ -25,7 +26,8 @@ pub struct AccessPolicy {
 }
 
 impl AccessPolicy {
-    /// Permits the files that an aggregator's config names.
+    /// Permits the files that an aggregator's config names. The cluster map adds none, because an
+    /// aggregator can write the map. Call it in the node's directory.
     pub fn for_aggregator(config: &AggregatorConfig) -> Self {
         let mut policy = Self::for_server(&config.server, &config.staging.spill_directory);
         let client = &config.internal_tls;
@@ -45,20 +47,18 @@ impl AccessPolicy {
             }
             LedgerConfig::Etcd { endpoints, .. } => policy.allow_peers(endpoints),
         }
-        for store in &config.stores {
-            match store {
-                BackendConfig::Directory { path } => {
-                    policy.allow_directory(path);
-                    policy.optional_directories.push(path.clone());
-                }
-                BackendConfig::Store { url } => policy.allow_peers([url]),
-                BackendConfig::S3(bucket) => {
-                    let paths = &mut policy.readable_paths;
-                    paths.push(bucket.secret_access_key_file.clone());
-                    paths.extend(bucket.authority.clone());
-                    policy.resolves_names = true;
-                }
-            }
+        policy.allow_peers(config.routes.values());
+        policy.allow_peers(&list_planned_urls());
+        for directory in list_store_directories(config) {
+            policy.allow_directory(&directory);
+            policy.optional_directories.push(directory);
+        }
+        for bucket in &config.buckets {
+            policy
+                .readable_paths
+                .push(bucket.secret_access_key_file.clone());
+            policy.readable_paths.extend(bucket.authority.clone());
+            policy.resolves_names = true;
         }
         policy
     }
@@ -92,17 +92,35 @@ impl AccessPolicy {
 
     fn allow_directory(&mut self, directory: &Path) {
         self.writable_directories.push(directory.to_owned());
-        // A rule belongs to an inode, so only one on the parent covers a store directory that is
-        // replaced while the aggregator runs.
-        let shared_storage = get_host_path(layout::STORAGE_DIRECTORY);
-        if directory.starts_with(&shared_storage)
-            && !self.writable_directories.contains(&shared_storage)
-        {
-            self.writable_directories.push(shared_storage);
-        }
     }
 
     fn allow_peers<'a>(&mut self, urls: impl IntoIterator<Item = &'a Url>) {
         self.resolves_names |= urls.into_iter().any(|url| url.domain().is_some());
     }
+}
+
+/// Lists the directories in which `config` lets the cluster map put a store.
+///
+/// A rule belongs to an inode. So the one on `storage_root` covers a store that is added or replaced
+/// later, and each entry that is a link or a mount point needs its own.
+fn list_store_directories(config: &AggregatorConfig) -> Vec<PathBuf> {
+    let entries = (config.storage_root.iter())
+        .flat_map(|root| fs::read_dir(root).into_iter().flatten().flatten())
+        .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_file()));
+    (config
+        .storage_root
+        .iter()
+        .chain(&config.store_directories)
+        .cloned())
+    .chain(entries.map(|entry| entry.path()))
+    .collect()
+}
+
+/// Lists the store servers of the plan in the working directory. Only commands require a plan.
+fn list_planned_urls() -> Vec<Url> {
+    let plan = files::read_toml::<StoragePlan>(StoragePlan::FILE_NAME.as_ref());
+    let stores = plan.into_iter().flat_map(|plan| plan.stores);
+    stores
+        .filter_map(|store| store.address.to_string().parse().ok())
+        .collect()
 }

@@ -65,6 +65,7 @@ impl Injector {
     ) -> Result<(), FaultError> {
         let name = target.name.as_str();
         match (kind, target.role) {
+            (FaultKind::Wipe, Role::Store) => self.replace_store_disk(target).await,
             _ if !target.has_process => Ok(()),
             (FaultKind::Pause, _) => Ok(self.use_cluster(|cluster| cluster.resume(name))?),
             (FaultKind::Partition, _) => {

@@ -17,8 +17,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use onesum_admin::StoragePlan;
 use onesum_client::HttpTransport;
-use onesum_cluster::{Cluster, ClusterError, Role};
+use onesum_cluster::{Cluster, ClusterError, Role, read_cluster_access, read_toml};
+use onesum_state::ClusterAccess;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -31,7 +33,7 @@ use self::schedule::{Component, PlannedFault, Schedule};
 pub use self::schedule::{FaultKind, FaultSettings};
 use crate::SimulationError;
 use crate::history::{Event, FaultRecord};
-use crate::observer::{EventLog, resolve_tls};
+use crate::observer::EventLog;
 use crate::phone::Fleet;
 use crate::schedule::RoundPoller;
 use crate::target::ClusterHandle;
@@ -50,8 +52,9 @@ pub(crate) struct Injector {
     transport: HttpTransport,
     etcd: EtcdAdmin,
     components: Vec<Component>,
-    /// The default is all stores.
-    archive_store_count: Option<usize>,
+    archive_store_count: usize,
+    /// How the operator's commands reach the cluster. No partition cuts them off.
+    operator_access: ClusterAccess,
     /// Held from before a component's fault to its end. Taken in the order of their names.
     component_locks: BTreeMap<String, Mutex<()>>,
     /// Held from before a role loses a disk until it has recovered. Taken before the others.
@@ -92,8 +95,16 @@ impl Injector {
             return Err(ClusterError::UnknownNode(name.clone()).into());
         }
         let config_path = cluster.get_aggregator_config_path();
-        let config = onesum_cluster::read_toml(&config_path)?;
-        let tls = resolve_tls(&config, &config_path);
+        let mut operator_access = read_cluster_access(&config_path)?;
+        operator_access.routes.clear();
+        cluster.use_cluster(|cluster| {
+            let replicas = (cluster.get_nodes().iter()).filter(|node| node.role == Role::Enclave);
+            for (url, replica) in operator_access.enclave_urls.iter_mut().zip(replicas) {
+                *url = replica.url.clone();
+            }
+        });
+        let plan: StoragePlan = read_toml(&config_path.with_file_name(StoragePlan::FILE_NAME))?;
+        let tls = operator_access.internal_tls.clone();
         Ok(Self {
             poller: RoundPoller::new(fleet.trust.clone(), &fleet.urls)?,
             transport: HttpTransport::new(fleet.trust.tls_authority.as_deref(), &fleet.urls)?,
@@ -104,7 +115,8 @@ impl Injector {
             .collect(),
             component_locks,
             components,
-            archive_store_count: config.archive_store_count,
+            archive_store_count: plan.stores.iter().filter(|store| store.is_archive).count(),
+            operator_access,
             cluster,
             network,
             fleet,

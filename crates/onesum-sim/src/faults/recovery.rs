@@ -1,17 +1,19 @@
 //! What an operator waits for after a node has lost its disk, before the next one may.
 //!
 //! These waits keep a run within the fault model. Each is also a check: the service must get there
-//! by itself, and in time.
+//! in time, with no other command than the documented replacement of the disk.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use onesum_admin::{Admin, StoreChange};
 use onesum_client::{HttpTransport, Transport, join_url};
 use onesum_cluster::Role;
 use onesum_enclave::message::{Reply, Request, Role as ReplicaRole};
 use onesum_protocol::{Digest, Document};
 use onesum_quorum::{HttpLink, ReplicaLink};
+use onesum_storage::StoreId;
 use onesum_transport::build_client;
 use tokio::time::{sleep, timeout};
 use url::Url;
@@ -27,6 +29,40 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Injector {
+    /// Starts a store on its emptied disk, and formats that as `onesum set-store --format` does.
+    pub(super) async fn replace_store_disk(&self, store: &Component) -> Result<(), FaultError> {
+        if store.has_process {
+            self.start_node(&store.name)?;
+        }
+        let index = (self.list_components(Role::Store)).position(|other| other.name == store.name);
+        let id = StoreId(index.expect("the component is a store") as u16);
+        let format_store = async || {
+            let ledger = Admin::connect(&self.operator_access)
+                .await?
+                .verify_ledger()
+                .await?;
+            ledger
+                .set_store(
+                    id,
+                    StoreChange {
+                        is_formatted: true,
+                        ..StoreChange::default()
+                    },
+                )
+                .await
+        };
+        let awaited = format!("the formatting of {}", store.name);
+        self.wait_until(&awaited, async || {
+            (format_store()
+                .await
+                .inspect_err(|error| tracing::debug!("{awaited}: {error}")))
+            .ok()
+        })
+        .await?;
+        // A rollback returns a volume to its own past. The earlier copy is of another volume.
+        self.copy_disk(store)
+    }
+
     /// Waits until each blob that exists now has all its copies, or is deleted.
     pub(super) async fn wait_for_repair(&self) -> Result<(), FaultError> {
         let stores = self.list_components(Role::Store);
@@ -37,10 +73,13 @@ impl Injector {
         let mut paths: BTreeSet<_> = files.map(|(path, _)| path).collect();
         // Other names are staging files.
         paths.retain(|path| path.file_name().is_some_and(|name| name.len() == 64));
-        // These records identify one store or disk, and so are never copied.
-        let own_directories = ["binding", "disk-changes", "tokens"];
-        paths.retain(|path| !own_directories.iter().any(|name| path.starts_with(name)));
-        let archive_copy_count = self.archive_store_count.unwrap_or(directories.len());
+        // A health check's blob is for one store. A map is written once, to the stores that answer.
+        let uncopied_directories = ["health-check", "cluster-map"];
+        paths.retain(|path| {
+            !uncopied_directories
+                .iter()
+                .any(|name| path.starts_with(name))
+        });
         let repair = self.wait_until("the stores' repair", async || {
             paths.retain(|path| {
                 let copies = directories
@@ -48,7 +87,7 @@ impl Injector {
                     .filter(|directory| directory.join(path).exists());
                 let expected_count = match path.starts_with("checkpoints") {
                     true => CHECKPOINT_COPY_COUNT,
-                    false => archive_copy_count,
+                    false => self.archive_store_count,
                 };
                 (1..expected_count).contains(&copies.count())
             });

@@ -1,12 +1,13 @@
 //! `onesum add-aggregator`, `remove-aggregator` and `add-store`: change the nodes of a deployment, which may be running.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
-use onesum_cluster::{Deployment, Host, Node};
-use onesum_storage::Zone;
+use anyhow::{Context, bail};
+use onesum_admin::{Admin, NewStore};
+use onesum_cluster::{Deployment, Host, Node, read_cluster_access};
+use onesum_storage::{StoreAddress, Zone};
 
 use crate::output::{format_up_command, print_line};
 use crate::runtime;
@@ -27,7 +28,7 @@ pub struct Arguments {
     listen: Option<IpAddr>,
     /// The host's failure domain; a new host needs it if the others have one [default: NAME]
     #[arg(long, requires = "host")]
-    zone: Option<String>,
+    zone: Option<Zone>,
 }
 
 #[derive(clap::Args)]
@@ -39,13 +40,37 @@ pub struct RemovalArguments {
     name: String,
 }
 
+/// The arguments of a store server's node, or those of a store that needs no node.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("target").args(["host", "config"]))]
+pub struct StoreArguments {
+    /// The directory from `onesum init`, which gets the files of a new store server
+    #[arg(value_name = "DIR", required_unless_present = "config")]
+    directory: Option<PathBuf>,
+    /// Instead of DIR: an aggregator's config file; the store is then the empty directory, bucket or running server at --address
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["directory", "host", "listen"], requires = "address")]
+    config: Option<PathBuf>,
+    /// For separate hosts: the name of a new or existing host
+    #[arg(long, value_name = "NAME", requires = "address")]
+    host: Option<String>,
+    /// The host's DNS name or IP address; with --config, a path, a URL or s3://BUCKET[/PREFIX]@ENDPOINT
+    #[arg(long, requires = "target")]
+    address: Option<String>,
+    /// The local address to bind [default: ADDRESS if it is an IP address, else 0.0.0.0]
+    #[arg(long, value_name = "IP", requires = "host")]
+    listen: Option<IpAddr>,
+    /// The store's failure domain; a new host needs it if the others have one [default: the host's or the store's name]
+    #[arg(long, requires = "target")]
+    zone: Option<Zone>,
+}
+
 impl Arguments {
     fn to_host(&self) -> Option<Host> {
         Some(Host {
             name: self.host.clone()?,
             address: self.address.clone()?,
             listen: self.listen,
-            zone: self.zone.clone().map(Zone),
+            zone: self.zone.clone(),
             roles: Vec::new(),
         })
     }
@@ -68,11 +93,60 @@ pub fn run_remove_aggregator(arguments: RemovalArguments) -> anyhow::Result<Exit
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn run_add_store(arguments: Arguments) -> anyhow::Result<ExitCode> {
+pub fn run_add_store(arguments: StoreArguments) -> anyhow::Result<ExitCode> {
+    let StoreArguments {
+        directory,
+        config,
+        host,
+        address,
+        listen,
+        zone,
+    } = arguments;
+    if let Some((config_path, address)) = config.zip(address.as_deref()) {
+        return add_existing_store(&config_path, address.parse()?, zone);
+    }
+    let directory = directory.context("DIR is required")?;
+    let arguments = Arguments {
+        directory,
+        host,
+        address,
+        listen,
+        zone,
+    };
     let program = std::env::current_exe().context("cannot find the onesum binary")?;
     let (mut deployment, host) = (Deployment::open(&arguments.directory)?, arguments.to_host());
     let addition = async { Ok(deployment.add_store(&program, host.as_ref()).await?) };
     print_added_node(runtime::block_on(addition)?)
+}
+
+fn add_existing_store(
+    config_path: &Path,
+    address: StoreAddress,
+    zone: Option<Zone>,
+) -> anyhow::Result<ExitCode> {
+    let access = read_cluster_access(config_path)?;
+    let store = NewStore {
+        address: address.clone(),
+        zone,
+        expected_id: None,
+        local_volume: None,
+    };
+    let id = runtime::block_on(async {
+        let ledger = Admin::connect(&access).await?.verify_ledger().await?;
+        // A default zone beside declared ones could count one failure domain as two.
+        let mut stores = ledger.get_map().stores.clone().into_iter();
+        if store.zone.is_none()
+            && let Some((id, other)) = stores.find(|(id, other)| other.zone != Zone::from(*id))
+        {
+            bail!(
+                "{id} is in zone {}; give the new store's zone with --zone",
+                other.zone
+            );
+        }
+        Ok(ledger.add_store(store).await?)
+    })?;
+    print_line(format_args!("added {id} at {address}"))?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_added_node((host_directory, node): (PathBuf, Node)) -> anyhow::Result<ExitCode> {

@@ -7,11 +7,14 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use onesum_client::read_trust_file;
-use onesum_cluster::{Backend, Host, InitOptions, create_deployment, layout};
+use onesum_cluster::{
+    Backend, FailureDomains, Host, InitOptions, SettingsSource, create_deployment, layout,
+};
 use onesum_protocol::Version;
 
 use super::tensor_arguments::{describe_unusable, read_schema};
 use crate::output::{format_up_command, print_line};
+use crate::runtime;
 
 const DEFAULTS: InitOptions = InitOptions::DEFAULT;
 
@@ -37,6 +40,9 @@ pub struct Arguments {
     /// Length of a round [default: 180]
     #[arg(long, value_name = "N")]
     round_seconds: Option<u32>,
+    /// How many of the latest rounds keep their sum and member list [default: 480]
+    #[arg(long, value_name = "N")]
+    retained_rounds: Option<u64>,
     /// First of each host's consecutive ports
     #[arg(long, value_name = "N", default_value_t = DEFAULTS.base_port)]
     base_port: u16,
@@ -67,6 +73,9 @@ pub struct Arguments {
     /// TOML file of separate hosts; each gets its own directory under DIR/hosts
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
+    /// Format the local backend's storage at the first `onesum up`, so that storage-plan.toml can be edited
+    #[arg(long)]
+    defer_format: bool,
     /// Each aggregator's memory [default: fits its host or container at each start]
     #[arg(long, value_name = "N")]
     memory_budget_mib: Option<u32>,
@@ -112,10 +121,15 @@ impl ModelArguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let convert_mib = |mib: u32| u64::from(mib) << 20;
-    let base = match &arguments.from {
-        Some(directory) => InitOptions::read_from_deployment(directory)?,
-        None => DEFAULTS,
+    let (base, settings_source) = match &arguments.from {
+        Some(directory) => {
+            let reading = async { Ok(InitOptions::read_from_deployment(directory).await?) };
+            let (options, source) = runtime::block_on_current_thread(reading)?;
+            (options, Some(source))
+        }
+        None => (DEFAULTS, None),
     };
+    let settings_line = settings_source.map(|source| describe_settings(&base, &source));
     ensure!(
         base.schema_digest.is_none() || arguments.schema.is_some(),
         "the earlier task has a schema, of which it stores only the digest; pass --schema"
@@ -139,6 +153,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         has_models: arguments.models.get_choice().or(base.has_models),
         enrolment_key: arguments.enrolment_key.or(base.enrolment_key),
         round_seconds: arguments.round_seconds.unwrap_or(base.round_seconds),
+        retained_rounds: arguments.retained_rounds.unwrap_or(base.retained_rounds),
+        defers_format: arguments.defer_format,
         base_port: arguments.base_port,
         tls: arguments.tls || base.tls,
         aggregator_count: arguments.aggregators,
@@ -175,6 +191,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     ))?;
     let upload_size = options.select_layout()?.upload_size();
     print_line(format_args!("Each upload is {upload_size} bytes."))?;
+    let losses = FailureDomains::read(&arguments.directory)?.describe_losses();
+    (settings_line.into_iter().chain(losses)).try_for_each(print_line)?;
     if options.hosts.is_some() {
         print_line(
             "Copy each host's directory to that host, and delete it here before enrolling devices.",
@@ -190,4 +208,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn describe_settings(earlier: &InitOptions, source: &SettingsSource) -> String {
+    let origin = match source {
+        SettingsSource::ClusterMap => "its cluster map".to_owned(),
+        SettingsSource::NodeConfig => "an aggregator's config file".to_owned(),
+        SettingsSource::DeploymentFile { reason } => {
+            format!("its deployment file, which lacks any later change ({reason})")
+        }
+    };
+    format!(
+        "The earlier task has round_seconds = {} and retained_rounds = {}, according to {origin}.",
+        earlier.round_seconds, earlier.retained_rounds
+    )
 }

@@ -1,14 +1,16 @@
 //! `onesum status`: shows one aggregator's unsigned view of the service.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::ensure;
 use indicatif::DecimalBytes;
 use onesum_client::{Aggregators, HttpTransport, read_trust_file};
-use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status};
+use onesum_cluster::{FailureDomains, StoreLocation};
+use onesum_protocol::api::{OpenRoundStatus, ReplicaStatus, Status, StoreStatus};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MigrationRequired, Version};
+use onesum_storage::Zone;
 
 use super::client_arguments::UrlArguments;
 use crate::output::print_line;
@@ -24,6 +26,9 @@ pub struct Arguments {
     /// The task's trust file: supplies a private TLS authority, and must match the aggregator's task
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
+    /// The directory from `onesum init`: the losses of hosts and zones then count every node, not only the stores
+    #[arg(long, value_name = "DIR", conflicts_with = "json")]
+    deployment: Option<PathBuf>,
     /// Print the status as JSON
     #[arg(long)]
     json: bool,
@@ -53,7 +58,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if arguments.json {
         print_line(serde_json::to_string(&status)?)?;
     } else {
-        for (label, text) in describe_status(&status) {
+        let losses = describe_losses(&status, arguments.deployment.as_deref())?;
+        let losses = losses.into_iter().map(|text| ("losses".to_owned(), text));
+        for (label, text) in describe_status(&status).into_iter().chain(losses) {
             // The text comes from the server, and must not drive the terminal.
             print_line(format!("{label:11} {text}").replace(char::is_control, " "))?;
         }
@@ -114,17 +121,42 @@ fn describe_status(status: &Status) -> Vec<(String, String)> {
             .iter()
             .map(|member| ("ledger", member)),
     );
-    lines.extend(stores.map(|(role, store)| {
-        (
-            role.into(),
-            format!(
-                "{}: {}",
-                store.name,
-                store.error.as_deref().unwrap_or("healthy")
-            ),
-        )
-    }));
+    lines.extend(stores.map(|(role, store)| (role.into(), describe_store(store))));
     lines
+}
+
+fn describe_store(store: &StoreStatus) -> String {
+    let mut parts = vec![store.error.clone().unwrap_or_else(|| "healthy".into())];
+    parts.extend(store.zone.as_ref().map(|zone| format!("zone {zone}")));
+    parts.extend(store.is_archive.then(|| "archive".into()));
+    parts.extend(store.is_draining.then(|| "draining".into()));
+    format!("{}: {}", store.name, parts.join(", "))
+}
+
+/// Describes the losses that the layout survives, with the stores of the aggregator's cluster map.
+fn describe_losses(status: &Status, deployment: Option<&Path>) -> anyhow::Result<Vec<String>> {
+    let active_stores = status.stores.iter().filter(|store| !store.is_draining);
+    let stores = Vec::from_iter(active_stores.filter_map(|store| {
+        Some(StoreLocation {
+            name: store.name.clone(),
+            zone: Zone(store.zone.clone()?),
+            is_archive: store.is_archive,
+        })
+    }));
+    Ok(match deployment {
+        _ if stores.is_empty() => vec!["unknown until the aggregator has the cluster map".into()],
+        Some(directory) => FailureDomains::read(directory)?
+            .with_stores(stores)
+            .describe_losses(),
+        None => {
+            let scope = "These count only the stores; --deployment DIR adds the hosts, etcd, the replicas and the aggregators.";
+            [
+                vec![scope.into()],
+                FailureDomains::from_stores(stores).describe_losses(),
+            ]
+            .concat()
+        }
+    })
 }
 
 fn describe_open_round(open: &OpenRoundStatus) -> String {

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::process::Stdio;
 
 use onesum_protocol::api::CURRENT_ROUND_PATH;
+use onesum_protocol::{Document, EpochChain};
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{Workspace, list_files, probe_url};
+use crate::support::{ChildGuard, Workspace, list_files, probe_url};
 
 const SAMPLE_HOSTS: &str = include_str!("../../../../deploy/hosts.toml");
 const HOST_NAMES: [&str; 7] = [
@@ -94,6 +98,7 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         "its own machine",
     );
     workspace.expect_success("add-aggregator task --host host-h --address 127.0.1.8 --zone a");
+    workspace.expect_success("add-store task --host host-h --address 127.0.1.8");
     let mut added = start_host("host-h");
     let url = added.wait_until_ready().remove(0).url;
     assert_eq!(
@@ -106,6 +111,24 @@ fn each_host_runs_from_its_own_directory_and_a_new_one_joins() {
         &trust,
         &format!("{url}{base_path}{CURRENT_ROUND_PATH}")
     ));
+    let command = format!("status --url {url} --trust task/trust.toml");
+    wait_until("the added store is healthy", || {
+        (workspace.expect_success(&command)).contains("store-3: healthy, zone a\n")
+    });
+    let output = workspace.expect_success(&command);
+    assert!(
+        output.contains("count only the stores") && !output.contains("any one host"),
+        "{output}"
+    );
+    let output = workspace.expect_success(&format!("{command} --deployment task"));
+    for kind in ["host", "zone"] {
+        assert!(
+            output.contains(&format!(
+                "any one {kind} loses no receipt, and intake continues"
+            )),
+            "{output}"
+        );
+    }
 }
 
 #[test]
@@ -122,12 +145,7 @@ fn invalid_hosts_files_write_nothing() {
         ("\"store\"", "\"store\", \"store\"", 2, "its own machine"),
         ("host-d", "host-c", 2, "two hosts are named host-c"),
         ("host-d", "../d", 2, "host name"),
-        (
-            "zone = \"a\"",
-            "zone = \"a b\"",
-            2,
-            "zone \"a b\" must consist",
-        ),
+        ("zone = \"a\"", "zone = \"a b\"", 1, "invalid zone \"a b\""),
         ("zone = \"a\"", "", 2, "host host-a has no zone"),
         ("zone = \"d\"", "", 2, "host host-g has no zone"),
         (
@@ -233,6 +251,12 @@ fn removed_aggregator_frees_its_port_and_gets_no_new_secret() {
         assert!(output.contains(&url), "{output}");
     };
     add_aggregator("first", "127.0.1.9");
+    workspace.expect_failure(
+        "remove-aggregator task aggregator-0",
+        2,
+        "formats the storage",
+    );
+    fs::remove_file(workspace.resolve("task/hosts/host-a/aggregator-0/format.pending")).unwrap();
     for name in ["aggregator-3", "aggregator-0"] {
         workspace.expect_success(&format!("remove-aggregator task {name}"));
     }
@@ -370,11 +394,46 @@ fn recovery_refuses_an_empty_key_prefix_and_uses_the_configured_one() {
     workspace.expect_failure("recover task --force", 1, "key_prefix");
     let setting = "[aggregator]\nkey_prefix = \"other/\"\n";
     edit_file("task/authority/deployment.toml", "[aggregator]\n", setting);
-    assert!((workspace.expect_success("recover task --force")).contains("Epoch 1"));
+    let output = recover_with_permits(&workspace, "", 0..4);
+    assert!(output.contains("Epoch 1 "), "{output}");
+}
+
+/// Runs a forced recovery, permits its epoch at `replica_indexes`, and returns its output.
+fn recover_with_permits(
+    workspace: &Workspace,
+    options: &str,
+    replica_indexes: Range<usize>,
+) -> String {
+    let mut command = workspace.build_command(&format!("recover task --force {options}"));
+    let mut recovery = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(recovery.0.stdout.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
+    let request = lines.next().unwrap();
+    assert!(
+        request.starts_with("Copy task/authority/epochs.bin "),
+        "{request}"
+    );
+    for index in replica_indexes {
+        assert!(
+            recovery.0.try_wait().unwrap().is_none(),
+            "replica {index} needed no permit"
+        );
+        let config = format!(
+            "task/hosts/{}/enclave-{index}/config.toml",
+            HOST_NAMES[3 + index]
+        );
+        workspace.expect_success(&format!(
+            "permit task/authority/epochs.bin --config {config}"
+        ));
+    }
+    let output = Vec::from_iter(lines).join("\n");
+    assert!(recovery.0.wait().unwrap().success(), "{output}");
+    output
 }
 
 #[test]
-fn recovery_generates_the_keys_itself_and_leaves_no_permit_in_the_ledger() {
+fn recovery_waits_for_permits_and_names_the_stores_that_must_join() {
     let workspace = create_hosts();
     let start_host = |name: &str| workspace.start_supervisor(&format!("task/hosts/{name}"));
     let mut supervisors = HOST_NAMES.map(start_host);
@@ -383,8 +442,19 @@ fn recovery_generates_the_keys_itself_and_leaves_no_permit_in_the_ledger() {
     }
     supervisors[6].stop(Signal::TERM);
     workspace.expect_failure("recover task --force", 1, "replica 3 does not answer");
-    let output = workspace.expect_success("recover task --force --without-replica 3");
+    let output = recover_with_permits(&workspace, "--without-replica 3", 0..3);
     assert!(output.contains("Epoch 1 "), "{output}");
+    let commands = Vec::from_iter(
+        output
+            .lines()
+            .filter_map(|line| line.strip_prefix("  onesum ")),
+    );
+    assert_eq!(commands.len(), 3, "{output}");
+    for command in commands {
+        workspace.expect_success(
+            &command.replace("CONFIG", "task/hosts/host-b/aggregator-1/config.toml"),
+        );
+    }
 
     let trust = workspace.read_trust();
     let url = format!("https://127.0.1.1:{}", workspace.get_base_port());
@@ -394,10 +464,25 @@ fn recovery_generates_the_keys_itself_and_leaves_no_permit_in_the_ledger() {
         (runtime.block_on(client.fetch_open_round()))
             .is_ok_and(|open| open.round.task().digest() != trust.task.digest())
     });
-    let etcd_directory = workspace.resolve("task/hosts/host-a/etcd-0");
-    let has_permit = |path| {
-        let contents = fs::read(path).unwrap_or_default();
-        contents.windows(13).any(|bytes| bytes == b"onesum/permit")
-    };
-    assert!(!list_files(&etcd_directory).into_iter().any(has_permit));
+}
+
+#[test]
+fn permit_needs_an_epoch_that_the_owners_of_this_task_signed() {
+    let (workspace, other) = (create_hosts(), Workspace::with_deployment(""));
+    other.expect_success("recover task --force");
+    let permit_path = workspace.resolve("task/hosts/host-d/enclave-0/platform.permit");
+    fs::remove_file(&permit_path).unwrap();
+    for (contents, expected_message) in [
+        (
+            fs::read(other.resolve("task/authority/epochs.bin")).unwrap(),
+            "epoch",
+        ),
+        (EpochChain::default().to_bytes(), "it has no epoch"),
+        (b"text".to_vec(), "file.bin is invalid"),
+    ] {
+        workspace.write_file("file.bin", contents);
+        let command = "permit file.bin --config task/hosts/host-d/enclave-0/config.toml";
+        workspace.expect_failure(command, 1, expected_message);
+        assert!(!permit_path.exists());
+    }
 }

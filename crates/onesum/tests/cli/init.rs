@@ -2,9 +2,13 @@
 
 use std::fs;
 
+use onesum_admin::Admin;
 use onesum_client::read_key_file;
+use onesum_cluster::read_cluster_access;
 use onesum_cluster::{Deployment, layout};
 use onesum_protocol::{TaskParameters, Trust};
+use onesum_storage::TaskSettings;
+use rustix::process::Signal;
 
 use crate::support::{Workspace, get_mode, list_files};
 
@@ -32,7 +36,7 @@ fn defaults_describe_the_full_size_task() {
     assert_eq!(trust.tls_authority, None);
     assert!(
         workspace
-            .read_text("task/aggregator-0/config.toml")
+            .read_text("task/aggregator-0/storage-plan.toml")
             .contains("round_seconds = 180")
     );
 }
@@ -52,7 +56,7 @@ fn suggested_commands_quote_their_path() {
 #[test]
 fn options_reach_the_trust_file_and_the_configs() {
     let workspace = Workspace::with_deployment(
-        "--value-bits 16 --max-clients 5000 --round-seconds 7 --selection-rate 0.0133 --tls \
+        "--value-bits 16 --max-clients 5000 --round-seconds 7 --retained-rounds 9 --selection-rate 0.0133 --tls \
          --aggregators 1 --staging-memory-mib 3 --min-member-count 1200 --norm-bound 50000",
     );
     let trust = workspace.read_trust();
@@ -72,10 +76,9 @@ fn options_reach_the_trust_file_and_the_configs() {
     );
     assert!(trust.tls_authority.is_some());
     let config = workspace.read_text("task/aggregator-0/config.toml");
-    assert!(
-        config.contains("round_seconds = 7") && config.contains("memory_bytes = 3145728"),
-        "{config}"
-    );
+    assert!(config.contains("memory_bytes = 3145728"), "{config}");
+    let settings = read_task_settings(&workspace, "task");
+    assert_eq!((settings.round_seconds, settings.retained_rounds), (7, 9));
     assert!(!workspace.resolve("task/aggregator-1").exists());
 }
 
@@ -232,23 +235,48 @@ fn task_from_an_earlier_deployment_keeps_every_setting_that_is_not_given() {
         (new.has_models, new.tls_authority.is_some()),
         (Some(true), true)
     );
-    let config = workspace.read_text("next/aggregator-0/config.toml");
-    assert!(config.contains("round_seconds = 77\n"), "{config}");
+    assert_eq!(read_task_settings(&workspace, "next").round_seconds, 77);
 }
 
 #[test]
-fn task_from_an_earlier_deployment_has_its_edited_round_settings() {
+fn task_from_an_earlier_deployment_has_its_configured_round_settings() {
     let workspace = Workspace::with_deployment("--round-seconds 77");
-    let path = "task/aggregator-0/config.toml";
-    let config = (workspace.read_text(path))
-        .replace("round_seconds = 77", "round_seconds = 600")
-        .replace("retained_rounds = 480", "retained_rounds = 10000");
-    workspace.write_file(path, config);
-    workspace.expect_success("init next --from task --base-port 7500");
-    let config = workspace.read_text("next/aggregator-0/config.toml");
-    for line in ["round_seconds = 600\n", "retained_rounds = 10000\n"] {
-        assert!(config.contains(line), "{config}");
-    }
+    let mut supervisor = workspace.start_supervisor("task");
+    supervisor.wait_until_ready();
+    workspace.expect_success(
+        "configure --round-seconds 600 --retained-rounds 10000 --config task/aggregator-0/config.toml",
+    );
+    supervisor.stop(Signal::TERM);
+    let output = workspace.expect_success("init next --from task --base-port 7500");
+    assert!(output.contains("according to its cluster map"), "{output}");
+    let settings = read_task_settings(&workspace, "next");
+    assert_eq!(
+        (settings.round_seconds, settings.retained_rounds),
+        (600, 10_000)
+    );
+}
+
+#[test]
+fn task_from_a_deployment_whose_ledger_is_down_names_the_settings_that_it_used() {
+    let workspace = Workspace::with_deployment("--round-seconds 77 --backend cluster");
+    let output = workspace.expect_success("init next --from task --base-port 7500");
+    let expected = "round_seconds = 77 and retained_rounds = 480, according to its deployment file, which lacks any later change";
+    assert!(output.contains(expected), "{output}");
+    assert_eq!(read_task_settings(&workspace, "next").round_seconds, 77);
+}
+
+/// Reads the settings in the cluster map of the deployment in `directory`.
+fn read_task_settings(workspace: &Workspace, directory: &str) -> TaskSettings {
+    let config_path = workspace
+        .resolve(directory)
+        .join("aggregator-0/config.toml");
+    let access = read_cluster_access(&config_path).unwrap();
+    let read_map = async { Admin::connect(&access).await?.read_map().await };
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(read_map)
+        .unwrap()
+        .task
 }
 
 #[test]
@@ -258,8 +286,8 @@ fn removed_aggregator_supplies_no_settings() {
     (manifest["node"].as_array_mut().unwrap())
         .retain(|node| node["name"].as_str() != Some("aggregator-0"));
     workspace.write_file("task/nodes.toml", manifest.to_string());
-    let (path, setting) = ("task/aggregator-1/config.toml", "retained_rounds = 10000");
-    let config = (workspace.read_text(path)).replace("retained_rounds = 480", setting);
+    let (path, setting) = ("task/aggregator-1/config.toml", "commit_interval_ms = 2500");
+    let config = (workspace.read_text(path)).replace("commit_interval_ms = 1100", setting);
     workspace.write_file(path, config);
     workspace.expect_success("add-aggregator task");
     workspace.expect_success("init next --from task --base-port 7500");

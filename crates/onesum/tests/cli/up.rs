@@ -8,7 +8,7 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 use onesum_testing::wait_until;
 use rustix::process::Signal;
 
-use crate::support::{Workspace, is_alive, probe_url, read_process_field, send_signal};
+use crate::support::{Workspace, is_alive, list_files, probe_url, read_process_field, send_signal};
 
 fn is_offering_round(workspace: &Workspace, aggregator: &ProcessEntry) -> bool {
     let trust = workspace.read_trust();
@@ -244,5 +244,98 @@ fn removed_aggregator_exits_and_the_next_one_takes_its_port() {
     workspace.expect_success("add-aggregator task");
     wait_until("an aggregator offers the round at that port", || {
         is_offering_round(&workspace, &removed)
+    });
+}
+
+#[test]
+fn only_the_first_start_formats_the_storage() {
+    for (options, directories) in [
+        (
+            "--backend cluster",
+            &[
+                "etcd-0/data",
+                "etcd-1/data",
+                "etcd-2/data",
+                "store-0/data",
+                "store-1/data",
+                "store-2/data",
+            ][..],
+        ),
+        ("--defer-format", &["storage"]),
+    ] {
+        let workspace = Workspace::with_deployment(&format!("--aggregators 1 {options}"));
+        let has_label =
+            || (list_files(&workspace.resolve("task")).iter()).any(|path| path.ends_with("_label"));
+        assert!(!has_label());
+        let mut supervisor = workspace.start_supervisor("task");
+        let url = supervisor.wait_until_ready().remove(0).url;
+        supervisor.stop(Signal::TERM);
+        assert!(has_label());
+
+        for directory in directories {
+            let path = workspace.resolve("task").join(directory);
+            fs::remove_dir_all(&path).unwrap();
+            fs::create_dir(path).unwrap();
+        }
+        let mut supervisor = workspace.start_supervisor("task");
+        wait_until("the aggregator names the remedy", || {
+            let output = workspace
+                .build_command(&format!("status --url {url}"))
+                .output();
+            String::from_utf8(output.unwrap().stdout)
+                .unwrap()
+                .contains("onesum restore")
+        });
+        supervisor.stop(Signal::TERM);
+        assert!(!has_label());
+    }
+}
+
+#[test]
+fn first_start_fails_on_a_store_that_is_not_empty() {
+    let workspace = Workspace::with_deployment("--backend cluster --aggregators 1");
+    workspace.write_file("task/store-1/data/notes.txt", "text");
+    let message = workspace.expect_failure("up task", 1, "notes.txt");
+    assert!(message.contains("store-1"), "{message}");
+    fs::remove_file(workspace.resolve("task/store-1/data/notes.txt")).unwrap();
+    workspace.start_supervisor("task").wait_until_ready();
+}
+
+#[test]
+fn removed_store_frees_its_port_but_not_its_name() {
+    let workspace = Workspace::with_deployment("--backend cluster --aggregators 1");
+    let mut supervisor = workspace.start_supervisor("task");
+    supervisor.wait_until_ready();
+    let add_store = |expected_name: &str| {
+        let output = workspace.expect_success("add-store task");
+        let url = output
+            .strip_prefix(&format!("added {expected_name} at "))
+            .expect(&output);
+        url.split_once(';').unwrap().0.to_owned()
+    };
+    let removed_url = add_store("store-3");
+    workspace.expect_success("remove-store store-3 --config task/aggregator-0/config.toml");
+    assert_ne!(add_store("store-4"), removed_url);
+
+    let mut manifest: toml::Table = workspace.read_text("task/nodes.toml").parse().unwrap();
+    (manifest["node"].as_array_mut().unwrap())
+        .retain(|node| node["name"].as_str() != Some("store-3"));
+    workspace.write_file("task/nodes.toml", manifest.to_string());
+    assert_eq!(add_store("store-5"), removed_url);
+}
+
+#[test]
+fn directory_is_added_as_a_store_while_the_aggregator_runs() {
+    let workspace = Workspace::with_deployment("--aggregators 1");
+    let mut supervisor = workspace.start_supervisor("task");
+    let url = supervisor.wait_until_ready().remove(0).url;
+    workspace.expect_failure("add-store task", 2, "--config and --address");
+    let command = "add-store --config task/aggregator-0/config.toml --address";
+    let output = workspace.expect_success(&format!("{command} blobs-3/ --zone disk-2"));
+    assert_eq!(output, "added store-3 at blobs-3\n");
+    workspace.expect_failure(&format!("{command} blobs-4"), 1, "--zone");
+    wait_until("the store is healthy", || {
+        (workspace.expect_success(&format!("status --url {url}")))
+            .contains("store-3: healthy, zone disk-2")
     });
 }

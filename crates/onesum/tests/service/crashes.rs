@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use onesum_aggregator::RoundControl;
 use onesum_cluster::Backend;
 use onesum_protocol::Digest;
 use onesum_quorum::QuorumError;
@@ -45,7 +44,7 @@ async fn round_with_600_receipts_survives_an_outage_past_its_deadline() {
     let client = service.build_client();
     let mut cohort = service.fill_round(1, 600).await;
     service.kill_nodes(&AGGREGATORS);
-    let (admin, round) = (service.connect_admin().await, cohort.round.number());
+    let (admin, round) = (service.connect_round_control().await, cohort.round.number());
     let remaining = Duration::from_secs(2);
     admin.set_remaining_time(round, remaining).await.unwrap();
     sleep(2 * remaining).await;

@@ -5,17 +5,19 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use onesum_admin::Admin;
-use onesum_aggregator::AggregatorConfig;
+use onesum_admin::StoragePlan;
+use onesum_aggregator::{AggregatorConfig, RoundControl};
 use onesum_client::{Client, Wait};
-use onesum_cluster::{Backend, Cluster, Enroller, InitOptions, layout, read_toml};
+use onesum_cluster::{
+    Backend, Cluster, Enroller, InitOptions, layout, read_cluster_access, read_toml,
+};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use onesum_protocol::{AbortReason, Device, MIN_MEMBER_COUNT, Round, RoundNumber, Trust};
 use onesum_quorum::Quorum;
-use onesum_storage::{LedgerConfig, open_ledger};
+use onesum_state::ClusterAccess;
 pub use onesum_testing::apply_timeout;
 use onesum_testing::{find_program, wait_until, wait_until_async};
-use onesum_transport::{ClientTls, raise_open_file_limit};
+use onesum_transport::raise_open_file_limit;
 use url::Url;
 
 use crate::phones::{Cohort, Phone, prepare_phones};
@@ -119,14 +121,22 @@ impl Service {
 
     /// Connects to the replicas with an aggregator's certificate.
     pub fn connect_quorum(&self, trust: Trust) -> Quorum {
-        let path = self.cluster.get_config_path(AGGREGATORS[0]);
-        let config: AggregatorConfig = read_toml(&path).unwrap();
-        let tls = ClientTls {
-            authority: path.with_file_name(config.internal_tls.authority),
-            certificate: path.with_file_name(config.internal_tls.certificate),
-            private_key: path.with_file_name(config.internal_tls.private_key),
-        };
-        Quorum::connect(trust, &config.enclave_urls, &tls).unwrap()
+        let access = self.read_access();
+        Quorum::connect(trust, &access.enclave_urls, &access.internal_tls).unwrap()
+    }
+
+    fn read_access(&self) -> ClusterAccess {
+        read_cluster_access(&self.cluster.get_config_path(AGGREGATORS[0])).unwrap()
+    }
+
+    /// Edits the plan of every aggregator. It takes effect only if the storage is not yet formatted.
+    pub fn edit_storage_plan(&self, edit: impl Fn(&mut StoragePlan)) {
+        for name in AGGREGATORS {
+            let path = (self.cluster.get_config_path(name)).with_file_name(StoragePlan::FILE_NAME);
+            let mut plan = read_toml(&path).unwrap();
+            edit(&mut plan);
+            fs::write(path, toml::to_string(&plan).unwrap()).unwrap();
+        }
     }
 
     pub fn edit_aggregator_config(&self, name: &str, edit: impl FnOnce(&mut AggregatorConfig)) {
@@ -147,6 +157,12 @@ impl Service {
     pub fn expect_operator_failure(&self, command: &str, expected_message: &str) {
         self.workspace
             .expect_failure(&format!("{command} {CONFIG_ARGUMENT}"), 1, expected_message);
+    }
+
+    /// Runs the `activate` command that `output` names, with `options`.
+    #[track_caller]
+    pub fn activate_ledger(&self, output: &str, options: &str) -> String {
+        self.run_operator_command(&format!("{} {options}", find_activate_command(output)))
     }
 
     /// Runs a device's or an auditor's command, and returns its standard output.
@@ -204,16 +220,10 @@ impl Service {
         cohort
     }
 
-    /// Opens the ledger of a local backend, for a test that moves a round's clock.
-    pub async fn connect_admin(&self) -> Admin {
-        let config_path = self.cluster.get_config_path(AGGREGATORS[0]);
-        let config: AggregatorConfig = read_toml(&config_path).unwrap();
-        let LedgerConfig::Sqlite { path } = config.ledger else {
-            panic!("the ledger is not in SQLite");
-        };
-        let path = config_path.with_file_name("").join(path);
-        let ledger = open_ledger(&LedgerConfig::Sqlite { path }, None).await;
-        Admin::new(ledger.unwrap(), self.workspace.read_trust())
+    /// Opens the ledger, for a test that moves a round's clock.
+    pub async fn connect_round_control(&self) -> RoundControl {
+        let ledger = self.read_access().open_ledger().await.unwrap();
+        RoundControl::new(ledger, self.workspace.read_trust())
     }
 
     /// Closes the cohort's round, which must then publish exactly that cohort.
@@ -252,6 +262,16 @@ impl Drop for Service {
             }
         }
     }
+}
+
+/// Returns the `activate --replace LEDGER_ID` that the `output` of a command names.
+#[track_caller]
+pub fn find_activate_command(output: &str) -> String {
+    let (_, rest) = output
+        .split_once("onesum activate --replace ")
+        .expect(output);
+    let ledger_id = rest.split([' ', '`', '\n']).next().unwrap();
+    format!("activate --replace {}", ledger_id.trim_matches('\''))
 }
 
 /// Leaves `directory` as a new disk would be.

@@ -8,7 +8,6 @@ use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use onesum_aggregator::RoundControl;
 use onesum_client::{BodyStream, Client, HttpTransport, RequestError, Transport};
 use onesum_cluster::{Backend, InitOptions};
 use onesum_protocol::api::{ErrorCode, Problem};
@@ -109,7 +108,7 @@ async fn uploads_that_race_the_deadline_are_wholly_in_or_wholly_out() {
     last_bytes[0].cancel();
     cohort.record_upload(uploads.remove(0).await);
     let (round, remaining) = (cohort.round.number(), Duration::from_millis(500));
-    let admin = service.connect_admin().await;
+    let admin = service.connect_round_control().await;
     admin.set_remaining_time(round, remaining).await.unwrap();
     let (latest_byte, racing_bytes) = last_bytes.split_last().unwrap();
     for last_byte in racing_bytes {

@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use onesum_cluster::Backend;
-use onesum_storage::{BackendConfig, S3Config};
+use onesum_cluster::{Backend, InitOptions};
+use onesum_storage::{BucketConfig, StoreAddress};
 use onesum_testing::find_program;
 use onesum_transport::pki::{Authority, CertificateUsage};
 
@@ -14,7 +14,7 @@ use crate::support::{ChildGuard, Workspace};
 const ACCESS_KEY_ID: &str = "test-access-key";
 const SECRET_ACCESS_KEY: &str = "test-secret-key";
 
-pub fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
+pub fn start_minio(workspace: &Workspace) -> (ChildGuard, BucketConfig, StoreAddress) {
     let authority = Authority::generate().unwrap();
     let issued = authority
         .issue(&["127.0.0.1".into()], CertificateUsage::Server)
@@ -44,28 +44,33 @@ pub fn start_minio(workspace: &Workspace) -> (ChildGuard, S3Config) {
         ])
         .stdout(Stdio::null())
         .spawn();
-    let config = S3Config {
+    let config = BucketConfig {
         endpoint: format!("https://{address}").parse().unwrap(),
         region: "us-east-1".into(),
         bucket: "blobs".into(),
-        key_prefix: "task".into(),
         access_key_id: ACCESS_KEY_ID.into(),
         secret_access_key_file: workspace.resolve("s3-secret"),
         authority: Some(workspace.resolve("s3-authority.pem")),
         omit_checksum: false,
     };
-    (ChildGuard(process.unwrap()), config)
+    let address = StoreAddress::from_bucket(&config.endpoint, &config.bucket, "task");
+    (ChildGuard(process.unwrap()), config, address)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn round_is_published_from_checkpoints_in_a_bucket() {
-    let mut service = Service::create(build_options(Backend::Local));
-    let (_minio, bucket) = start_minio(&service.workspace);
+    let mut service = Service::create(InitOptions {
+        defers_format: true,
+        ..build_options(Backend::Local)
+    });
+    let (_minio, bucket, address) = start_minio(&service.workspace);
     for name in AGGREGATORS {
-        service.edit_aggregator_config(name, |config| {
-            config.stores = vec![BackendConfig::S3(bucket.clone())];
-        });
+        service.edit_aggregator_config(name, |config| config.buckets = vec![bucket.clone()]);
     }
+    service.edit_storage_plan(|plan| {
+        plan.stores.truncate(1);
+        plan.stores[0].address = address.clone();
+    });
     // A proxy in the environment must not receive requests for the loopback server.
     service
         .cluster

@@ -1,0 +1,118 @@
+//! `onesum init --from`: the options that a new task takes from an earlier deployment.
+
+use std::path::Path;
+use std::time::Duration;
+
+use onesum_admin::Admin;
+use onesum_aggregator::DEFAULT_COMMIT_INTERVAL_MS;
+use onesum_protocol::SELECT_ALL_PPM;
+use onesum_storage::TaskSettings;
+use serde::Deserialize;
+
+use crate::{ClusterError, Deployment, InitOptions, files, layout};
+
+/// How long the earlier deployment's ledger may take to answer.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Where [`InitOptions::read_from_deployment`] found `round_seconds` and `retained_rounds`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SettingsSource {
+    /// The cluster map in the ledger.
+    ClusterMap,
+    /// An aggregator's config file of a release before 0.5.
+    NodeConfig,
+    /// The deployment file, which lacks later changes.
+    DeploymentFile {
+        /// Why the current values could not be read.
+        reason: String,
+    },
+}
+
+/// The keys of an aggregator's config that a new task takes over.
+#[derive(Deserialize)]
+struct NodeSettings {
+    commit_interval_ms: Option<u64>,
+    /// Before release 0.5, this key and the next were not in the cluster map.
+    round_seconds: Option<u32>,
+    retained_rounds: Option<u64>,
+}
+
+impl InitOptions {
+    /// Returns the task's parameters, round settings and enrolment key of the deployment in
+    /// `directory`, which any release may have created. Nodes, ports and memory have their defaults.
+    pub async fn read_from_deployment(
+        directory: &Path,
+    ) -> Result<(Self, SettingsSource), ClusterError> {
+        let deployment = Deployment::open(directory)?;
+        let (trust, initial) = (&deployment.trust, &deployment.spec.aggregator);
+        // The operator may have edited a config. Those on separate hosts are out of reach.
+        let node_settings: Option<NodeSettings> = (deployment.find_aggregator_directory()?)
+            .map(|directory| files::read_toml(&directory.join(layout::CONFIG_FILE)))
+            .transpose()?;
+        let (settings, source) = match deployment.read_task_settings(node_settings.as_ref()).await {
+            Ok(found) => found,
+            Err(reason) => {
+                let settings = TaskSettings {
+                    round_seconds: initial.round_seconds,
+                    retained_rounds: initial.retained_rounds,
+                };
+                (settings, SettingsSource::DeploymentFile { reason })
+            }
+        };
+        let task = trust.task.parameters();
+        let options = Self {
+            dimension: task.dimension,
+            value_bits: task.value_bits,
+            max_clients: task.max_clients,
+            min_member_count: task.min_member_count,
+            norm_bound: trust.task.layout().clipping_bound(),
+            selection_rate: f64::from(task.selection_ppm) / f64::from(SELECT_ALL_PPM),
+            schema_digest: task.schema_digest,
+            has_models: trust.has_models,
+            round_seconds: settings.round_seconds,
+            retained_rounds: settings.retained_rounds,
+            commit_interval_ms: node_settings.map_or(initial.commit_interval_ms, |node| {
+                node.commit_interval_ms
+                    .unwrap_or(DEFAULT_COMMIT_INTERVAL_MS)
+            }),
+            tls: initial.tls,
+            enrolment_key: Some(
+                deployment
+                    .authority_directory
+                    .join(layout::ENROLMENT_KEY_FILE),
+            ),
+            earlier_deployment: Some(directory.to_owned()),
+            ..Self::DEFAULT
+        };
+        Ok((options, source))
+    }
+}
+
+impl Deployment {
+    /// Reads the round settings that are in force. The error says why they are out of reach.
+    async fn read_task_settings(
+        &self,
+        node_settings: Option<&NodeSettings>,
+    ) -> Result<(TaskSettings, SettingsSource), String> {
+        if self.needs_migration() {
+            let node = node_settings.ok_or("its aggregators' config files are on other hosts")?;
+            let settings = TaskSettings {
+                round_seconds: node.round_seconds.ok_or("its migration is unfinished")?,
+                retained_rounds: node
+                    .retained_rounds
+                    .unwrap_or(InitOptions::DEFAULT.retained_rounds),
+            };
+            return Ok((settings, SettingsSource::NodeConfig));
+        }
+        let read_map = async {
+            let (access, _key_file) = self.configure_access()?;
+            Ok::<_, ClusterError>(Admin::connect(&access).await?.read_map().await?)
+        };
+        let map = (tokio::time::timeout(LEDGER_TIMEOUT, read_map).await)
+            .map_err(|_| format!("its ledger did not answer within {LEDGER_TIMEOUT:?}"))?;
+        Ok((
+            map.map_err(|error| error.to_string())?.task,
+            SettingsSource::ClusterMap,
+        ))
+    }
+}
