@@ -57,6 +57,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 6
+          # A new deployment is unready until `onesum format` has run once in aggregator-0.
           # This paces rollouts and evictions. The balancer makes its own checks.
           readinessProbe:
             httpGet: {path: /readyz, port: api, scheme: HTTPS}

@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::{fs, thread};
 
-use onesum_admin::{Admin, PlannedStore, StoragePlan};
+use onesum_admin::{Admin, AdminError, PlannedStore, StoragePlan};
 use onesum_fs::{get_parent_directory, ignore_not_found, sync_directory};
 use onesum_storage::{ClusterId, StoreAddress, StoreId, Zone, select_archive};
 
@@ -102,9 +102,11 @@ pub(crate) async fn apply_pending_format(config_path: &Path) -> Result<(), Clust
     }
     let plan = files::read_toml(&config_path.with_file_name(StoragePlan::FILE_NAME))?;
     let admin = Admin::create(&read_cluster_access(config_path)?).await?;
-    admin
-        .format(&plan, ClusterId::generate(&mut rand::rng()))
-        .await?;
+    match admin.format(&plan, ClusterId::generate(&mut rand::rng())).await {
+        // The file has returned with a copy of the node, and commands have changed the stores since.
+        Ok(_) | Err(AdminError::OtherMap) => {}
+        Err(error) => return Err(error.into()),
+    }
     cancel_pending_format(config_path)
 }
 

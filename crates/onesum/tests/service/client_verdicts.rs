@@ -110,6 +110,7 @@ async fn a_lost_certificate_inside_a_gap_hides_no_later_round() {
         .map(|path| (fs::read(&path).unwrap(), path))
         .collect();
     empty_directory(&storage);
+    service.run_operator_command("format");
     for _ in 0..2 {
         service.workspace.expect_success("recover task --force");
     }

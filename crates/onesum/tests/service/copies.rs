@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 
 use onesum_client::{Wait, npy};
-use onesum_cluster::{Backend, layout};
+use onesum_cluster::{Backend, InitOptions, layout};
 use onesum_launcher::{
     PermitScope, STATE_FILE_NAME, StateFile, StoredState, get_memory_directory, grant_permit,
 };
@@ -33,7 +33,7 @@ async fn moved_deployment_with_etcd_halts_and_recovers_with_its_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deploying_the_output_of_init_again_loses_nothing() {
-    let mut service = Service::create(build_options(Backend::Local));
+    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let cohort = service.fill_round(1, FLOOR).await;
@@ -87,7 +87,7 @@ async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
-    let mut service = Service::create(build_options(Backend::Local));
+    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let original_round = service.wait_for_round(1).await.round;
@@ -128,6 +128,7 @@ async fn stopped_deployment_recovers_without_a_replica_that_is_gone() {
     // As on a failed disk, its permit cannot be written.
     fs::create_dir(platform_secret.with_extension("permit")).unwrap();
 
+    (service.workspace).expect_failure("recover task", 1, "--without-replica 3");
     (service.workspace).expect_success("recover task --without-replica 3");
     wait_for_epoch(&mut service, 1).await;
     let cohort = service.fill_round(FIRST_RECOVERED_ROUND, FLOOR).await;

@@ -159,6 +159,12 @@ impl Service {
             .expect_failure(&format!("{command} {CONFIG_ARGUMENT}"), 1, expected_message);
     }
 
+    /// Makes a new ledger the task's after the loss of the ledger and of every store.
+    pub fn replace_storage(&self, restore_command: &str) {
+        self.run_operator_command("format");
+        self.activate_ledger(&self.run_operator_command(restore_command), "");
+    }
+
     /// Runs the `activate` command that `output` names, with `options`.
     #[track_caller]
     pub fn activate_ledger(&self, output: &str, options: &str) -> String {

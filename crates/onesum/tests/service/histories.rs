@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use onesum_cluster::Backend;
+use onesum_cluster::{Backend, InitOptions, layout};
 use onesum_protocol::AbortReason;
 use onesum_testing::{wait_for_value, wait_until_async};
 
@@ -10,7 +10,7 @@ use crate::copies::{
     FIRST_RECOVERED_ROUND, copy_contents, renew_permits, stop_nodes, wait_for_epoch, wait_for_halt,
 };
 use crate::harness::{
-    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
+    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory, find_activate_command,
 };
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
 use crate::support::build_http_client;
@@ -24,7 +24,7 @@ fn replace_deployment(service: &mut Service, source: &str) {
 
 /// Runs `restore`, `recover` and `restore` on stopped nodes, and returns the output of `recover`.
 async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> String {
-    service.expect_operator_failure("restore backup", "replica");
+    service.run_operator_command("restore backup");
     let output = service.workspace.expect_success("recover task");
     let expected_start = format!("Epoch {expected_epoch} begins with round {expected_epoch}000001");
     assert!(output.contains(&expected_start), "{output}");
@@ -35,7 +35,7 @@ async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> Stri
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
-    let mut service = Service::create(build_options(Backend::Local));
+    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let published = service.fill_round(1, FLOOR).await;
@@ -44,6 +44,7 @@ async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
 
     replace_deployment(&mut service, "image");
     renew_permits(&service);
+    service.run_operator_command("format");
     service.cluster.start_all().unwrap();
     let (http, url) = (
         build_http_client(service.cluster.get_trust()),
@@ -117,6 +118,8 @@ async fn forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replic
     let mut service = Service::start(build_options(Backend::Local)).await;
     finish_empty_round(&service, 1).await;
     erase_ledger_and_certificates(&mut service);
+    (service.workspace).expect_failure("recover task --force", 1, "onesum restore");
+    format_empty_storage(&service);
     for _ in 0..2 {
         let output = service.workspace.expect_success("recover task --force");
         assert!(output.contains("The rounds from 2 up"), "{output}");
@@ -130,7 +133,16 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     finish_empty_round(&service, 1).await;
     stop_nodes(&mut service);
-    erase_ledger_and_certificates(&mut service);
+    format_empty_storage(&service);
+    for name in ENCLAVES {
+        let path = (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
+        let moved_path = path.with_extension("moved");
+        fs::rename(&path, &moved_path).unwrap();
+        let message = (service.workspace).expect_failure("recover task --force", 1, "cannot start");
+        assert!(message.contains(name) && message.contains("platform.key"), "{message}");
+        fs::rename(moved_path, path).unwrap();
+    }
+    assert!(!service.workspace.resolve("task/authority/epochs.bin").exists());
     // The port of a stopped aggregator stands for a stopped proxy.
     let path = "task/aggregator-0/config.toml";
     let text = service.workspace.read_text(path);
@@ -139,13 +151,18 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
             url.set_port(service.get_url().port()).unwrap();
         }
     });
-    let output = service.workspace.expect_success("recover task");
+    (service.workspace).expect_failure("recover task", 1, "has another ledger");
+    let output = service.workspace.expect_success("recover task --force");
     assert!(output.contains("The rounds from 2 up"), "{output}");
-    // The original `enclave_urls` are outside the first recovery's scope.
     service.workspace.write_file(path, text);
-    service.workspace.expect_success("recover task");
-    wait_for_epoch(&mut service, 2).await;
+    wait_for_epoch(&mut service, 1).await;
     service.expect_abort(1, AbortReason::TooFewMembers).await;
+}
+
+/// Replaces the ledger and every store by new ones.
+fn format_empty_storage(service: &Service) {
+    empty_directory(&service.workspace.resolve("task/storage"));
+    service.run_operator_command("format");
 }
 
 /// Leaves the latest certificate only at the replicas.
@@ -164,7 +181,7 @@ fn erase_ledger_and_certificates(service: &mut Service) {
 async fn recovery_refuses_while_running_replicas_do_not_answer() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
-    erase_ledger(&service);
+    format_empty_storage(&service);
     for name in &ENCLAVES[2..] {
         service.cluster.pause(name).unwrap();
     }
@@ -196,11 +213,8 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
-    wait_until_unready(&service, 0, "may be a drill's").await;
-    let restore_command = &format!("restore --take-over-stores --config {path}");
-    service
-        .workspace
-        .expect_failure(restore_command, 1, "may belong to another ledger");
+    let reason = wait_until_unready(&service, 0, "").await;
+    service.expect_operator_failure("close 1000001", "replica");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");
     assert_eq!(wait_for_value(fetch_epoch).await, 0);
@@ -228,7 +242,6 @@ async fn a_replica_with_an_earlier_or_empty_disk_joins_the_recovered_epoch_of_et
         if has_earlier_disk {
             fs::rename(&saved_directory, &directory).unwrap();
         }
-        // Only the aggregators of the first start are in the recovery's scope.
         service.kill_nodes(&AGGREGATORS);
         service.start_nodes().await;
         wait_until_async("the replica has the state of epoch 1", async || {
@@ -271,6 +284,19 @@ fn erase_replicas(service: &Service) {
     }
 }
 
+/// Runs `restore_command`, and the `activate` that it names, if any.
+fn restore_and_activate(service: &Service, restore_command: &str) {
+    let output = service.run_operator_command(restore_command);
+    if output.contains("onesum activate") {
+        service.activate_ledger(&output, "");
+    }
+}
+
+fn expect_lost_revocations(service: &Service, restore_command: &str) {
+    let command = find_activate_command(&service.run_operator_command(restore_command));
+    service.expect_operator_failure(&command, "--accept-lost-revocations");
+}
+
 fn revoke_new_device(service: &Service) {
     service.run_operator_command(&format!("revoke {}", service.enroll_devices(1)[0].id()));
 }
@@ -305,7 +331,7 @@ async fn lost_certificate_before_a_published_round_is_not_reported_as_aborted() 
         finish_empty_round(&service, 3).await;
         service.kill_nodes(&AGGREGATORS);
         empty_directory(&service.workspace.resolve("task/storage"));
-        service.run_operator_command("restore backup");
+        service.replace_storage("restore backup");
         service.start_nodes().await;
         let published = service.fill_round(4, FLOOR).await;
         service.publish_round(&published).await;
@@ -314,9 +340,7 @@ async fn lost_certificate_before_a_published_round_is_not_reported_as_aborted() 
         stop_nodes(&mut service);
         erase_ledger(&service);
         erase_replicas(&service);
-        if is_restored_first {
-            service.expect_operator_failure("restore backup", "replica");
-        }
+        service.run_operator_command(if is_restored_first { "restore backup" } else { "restore" });
         service.workspace.expect_success("recover task");
         wait_for_epoch(&mut service, 1).await;
         let restore = format!("restore backup {CONFIG_ARGUMENT}");
@@ -339,11 +363,12 @@ async fn recovery_of_stopped_nodes_still_reports_a_lost_revocation() {
     stop_nodes(&mut service);
     replace_sqlite_ledger(&service, &snapshot);
 
-    service.workspace.expect_success("recover task");
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
+    service.workspace.expect_success("recover task --force");
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "lost 1 revoke command").await;
-    service.expect_operator_failure("restore", "--accept-lost-revocations");
-    service.run_operator_command("restore backup");
+    expect_lost_revocations(&service, "restore");
+    restore_and_activate(&service, "restore backup");
     wait_for_epoch(&mut service, 1).await;
     assert_eq!(
         service
@@ -359,20 +384,21 @@ async fn snapshot_of_an_earlier_epoch_does_not_supersede_the_marks() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
     erase_ledger(&service);
-    service.run_operator_command("restore");
+    restore_and_activate(&service, "restore");
     let snapshot = service.workspace.resolve("saved.sqlite");
     save_sqlite_ledger(&service, &snapshot);
 
     stop_nodes(&mut service);
     erase_ledger(&service);
     erase_replicas(&service);
+    service.run_operator_command("restore");
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 1).await;
     revoke_new_device(&service);
 
     service.kill_nodes(&AGGREGATORS);
     replace_sqlite_ledger(&service, &snapshot);
-    service.expect_operator_failure("restore", "--accept-lost-revocations");
+    expect_lost_revocations(&service, "restore");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -383,6 +409,7 @@ async fn revocation_between_a_recovery_and_its_restore_is_not_lost_unnoticed() {
     stop_nodes(&mut service);
     erase_ledger(&service);
     erase_replicas(&service);
+    service.run_operator_command("restore");
     service.workspace.expect_success("recover task");
     wait_for_epoch(&mut service, 1).await;
     revoke_new_device(&service);
@@ -390,18 +417,16 @@ async fn revocation_between_a_recovery_and_its_restore_is_not_lost_unnoticed() {
 
     service.kill_nodes(&AGGREGATORS);
     erase_ledger(&service);
-    service.expect_operator_failure("restore backup", "--accept-lost-revocations");
+    expect_lost_revocations(&service, "restore backup");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn first_round_of_a_recovery_has_the_configured_duration() {
-    let service = Service::create(build_options(Backend::Local));
-    for name in AGGREGATORS {
-        service.edit_aggregator_config(name, |config| config.round_seconds = 7_200);
-    }
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    service.run_operator_command("configure --round-seconds 7200");
     service.workspace.expect_success("recover task --force");
-    let duration = service.connect_admin().await.read_round_duration().await;
-    assert_eq!(duration.unwrap().unwrap().as_secs(), 7_200);
+    wait_for_epoch(&mut service, 1).await;
+    assert_eq!(service.fetch_status().await.open_round.unwrap().duration_ms, 7_200_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -427,6 +452,7 @@ async fn reinstatement_before_a_recovery_undoes_no_later_revocation() {
             true => replace_sqlite_ledger(&service, &snapshot),
             false => erase_ledger(&service),
         }
+        service.run_operator_command("restore");
         service.workspace.expect_success("recover task");
         wait_for_epoch(&mut service, 1).await;
         match is_revocation_in_backup {
@@ -438,4 +464,23 @@ async fn reinstatement_before_a_recovery_undoes_no_later_revocation() {
         assert!((service.run_operator_command("revoke --list")).contains(&device_id));
         service.run_operator_command("backup backup");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_of_a_copy_leaves_a_store_outside_its_directory_to_the_original() {
+    let mut service = Service::create(build_options(Backend::Local));
+    let (link, disk) = (service.workspace.resolve("task/storage/blobs-2"), service.workspace.resolve("disk"));
+    fs::rename(&link, &disk).unwrap();
+    std::os::unix::fs::symlink(&disk, link).unwrap();
+    service.start_nodes().await;
+    stop_nodes(&mut service);
+    let read_label = |path: &str| service.workspace.read_text(&format!("{path}/_label"));
+    let old_labels = ["task/storage/blobs-0", "disk"].map(read_label);
+
+    copy_contents(&service, "task", "drill");
+    let output = service.workspace.expect_success("recover drill");
+    assert_eq!(output.matches("onesum set-store").count(), 1, "{output}");
+    assert!(output.contains("set-store store-2 --address blobs-2"), "{output}");
+    assert_ne!(read_label("drill/storage/blobs-0"), old_labels[0]);
+    assert_eq!(["task/storage/blobs-0", "disk"].map(read_label), old_labels);
 }

@@ -36,6 +36,8 @@ async fn deployment_that_lost_its_replicas_and_its_ledger_halts() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     stop_nodes(&mut service);
     erase_disks(&service);
+    (service.workspace).expect_failure("recover task", 1, "onesum format");
+    service.run_operator_command("format");
     recover_and_publish(&mut service, 1).await;
 }
 

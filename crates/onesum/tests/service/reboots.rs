@@ -14,8 +14,16 @@ use crate::copies::{
     assert_round_is_in_gap, copy_contents, erase_host_memory, revert_to_snapshot, stop_nodes,
     wait_for_halt,
 };
-use crate::harness::{ENCLAVES, FLOOR, Service, build_options, empty_directory};
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::ratchets::recover_and_publish;
+
+/// Leaves every node stopped, and round 1 closed without an outcome.
+fn close_round_before_reboot(service: &mut Service) {
+    service.kill_nodes(&AGGREGATORS);
+    service.run_operator_command("close 1");
+    stop_nodes(service);
+    erase_host_memory(service);
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reverted_snapshot_halts_without_any_device() {
@@ -36,9 +44,7 @@ async fn reverted_snapshot_halts_without_any_device() {
 async fn rebooted_deployment_decides_once_enough_devices_have_uploaded() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     let first = service.fill_round(1, FLOOR).await;
-    stop_nodes(&mut service);
-    erase_host_memory(&service);
-    service.run_operator_command("close 1");
+    close_round_before_reboot(&mut service);
     service.start_nodes().await;
     let mut second = service.fill_round(2, FLOOR / 2).await;
 
@@ -62,9 +68,7 @@ async fn rebooted_deployment_decides_once_enough_devices_have_uploaded() {
 async fn rebooted_deployment_decides_once_enough_devices_have_polled() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     let cohort = service.fill_round(1, FLOOR).await;
-    stop_nodes(&mut service);
-    erase_host_memory(&service);
-    service.run_operator_command("close 1");
+    close_round_before_reboot(&mut service);
     service.start_nodes().await;
 
     let client = service.build_client();

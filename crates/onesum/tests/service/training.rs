@@ -425,7 +425,7 @@ async fn model_from_the_command_line_survives_a_restore_and_expires_with_its_rou
             .count()
     };
     empty_directory(&storage);
-    service.run_operator_command("restore backup");
+    service.replace_storage("restore backup");
     service.start_nodes().await;
     let client = service.build_client();
     let fetch_code = async |number| {
