@@ -58,7 +58,7 @@ pub struct Call {
 impl Document for Call {
     const NAME: &'static str = "enclave call";
     const MAGIC: [u8; 4] = *b"1SRQ";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// A request to one replica.
@@ -131,7 +131,12 @@ pub enum Request {
     /// Asks for a [`Reply::Validation`], in a round whose descriptor the replica would give.
     ValidateUpload(ValidationQuery),
     /// Moves to the chain's last epoch if that is later, and erases the state of the present one.
-    EnterEpoch(EpochChain),
+    EnterEpoch {
+        /// The owners' epochs.
+        chain: EpochChain,
+        /// The statuses of [`MIN_PEER_COUNT`] other replicas in that epoch, unless the host permits it.
+        peer_statuses: Vec<Signed<Status>>,
+    },
     /// Asks for a [`Reply::Contribution`] to the generation of the ratchet.
     OfferContribution {
         /// The recipient's attested identity.
@@ -256,7 +261,7 @@ pub enum Reply {
 impl Document for Reply {
     const NAME: &'static str = "enclave reply";
     const MAGIC: [u8; 4] = *b"1SRP";
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// The answer to [`Request::GetStatus`].
@@ -543,6 +548,14 @@ pub enum Refusal {
     OtherRatchet,
     #[error("the replica has registered a start that the caller does not know")]
     LaterIncarnation(Box<Registry>),
+    #[error(
+        "the replica has no valid permit for the epoch; if the owners are recovering the task, run `onesum permit FILE` on its host"
+    )]
+    NotPermitted,
+    #[error(
+        "the epoch's first_round is below {min_first_round}, so it repeats rounds that the replica may have described"
+    )]
+    RoundsDescribed { min_first_round: RoundNumber },
 }
 
 impl Refusal {

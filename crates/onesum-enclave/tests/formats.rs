@@ -69,6 +69,7 @@ fn decoders_accept_only_canonical_encodings() {
         HostFrame::Provision(provision),
         HostFrame::Identity(identity),
         HostFrame::Request(7, vec![1; 9]),
+        HostFrame::Permit(Some(Digest::default())),
     ]);
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,

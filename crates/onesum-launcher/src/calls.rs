@@ -17,6 +17,8 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 pub(crate) struct Call {
     pub request: Bytes,
     pub caller: Caller,
+    /// A [`HostFrame::Permit`] that precedes the request.
+    pub permit: Option<HostFrame>,
 }
 
 /// Where a reply goes.
@@ -46,11 +48,19 @@ impl PendingCalls {
         mut to_enclave: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (mut id, mut frame) = (0, Vec::new());
-        while let Some(Call { request, caller }) = calls.recv().await {
+        while let Some(Call {
+            request,
+            caller,
+            permit,
+        }) = calls.recv().await
+        {
             if !caller.reply_sender.is_closed() {
                 id += 1;
                 self.0.lock().insert(id, caller);
                 frame.clear();
+                if let Some(permit) = &permit {
+                    write_frame(&mut frame, permit)?;
+                }
                 write_frame(&mut frame, &HostFrame::Request(id, request.into()))?;
                 to_enclave.write_all(&frame).await?;
             }

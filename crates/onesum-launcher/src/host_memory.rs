@@ -113,24 +113,28 @@ impl HostMemory {
         self.version_file.write_all_at(&version.to_bytes(), 0)
     }
 
-    /// `permit_id` is that of a permit file, or the task digest of an epoch that the ledger permits.
+    /// `permit_id` is that of a permit file, or the task digest of an epoch after epoch 0.
     pub fn remember_used_permit(&self, permit_id: Digest) -> io::Result<()> {
         let path = self.directory.join(format!("{PERMIT_PREFIX}{permit_id}"));
         // An administrator may have emptied the memory file system.
         ignore_not_found(File::create(path)).map(drop)
     }
+}
 
-    pub fn list_used_permits(&self) -> io::Result<Vec<Digest>> {
-        let mut permit_ids = Vec::new();
-        for entry in self.directory.read_dir()? {
-            let name = entry?.file_name();
-            let id = name
-                .to_str()
-                .and_then(|name| name.strip_prefix(PERMIT_PREFIX));
-            permit_ids.extend(id.and_then(|id| id.parse::<Digest>().ok()));
-        }
-        Ok(permit_ids)
+/// Lists the ids that [`HostMemory::remember_used_permit`] has stored in `directory`.
+pub(crate) fn list_used_permits(directory: &Path) -> io::Result<Vec<Digest>> {
+    let mut permit_ids = Vec::new();
+    for entry in ignore_not_found(directory.read_dir())?
+        .into_iter()
+        .flatten()
+    {
+        let name = entry?.file_name();
+        let id = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(PERMIT_PREFIX));
+        permit_ids.extend(id.and_then(|id| id.parse::<Digest>().ok()));
     }
+    Ok(permit_ids)
 }
 
 fn find_version_file(directory: &Path, memory_id: Digest) -> io::Result<Option<PathBuf>> {

@@ -1,8 +1,7 @@
-//! The permission to generate one epoch's ratchet, as a file beside the platform secret.
+//! The permission to enter one epoch and generate its ratchet, as a file beside the platform secret.
 //!
-//! An empty replica cannot tell a new task from a lost disk. So epoch 0 needs a valid permit, which
-//! the launcher erases once the ratchet is stored. A later epoch is permitted in the ledger, because
-//! `onesum recover` cannot reach other hosts' files. There, an invalid permit excludes its epoch.
+//! It is the consent of the host's administrator to a recovery. Epoch 0 needs one too, since an empty
+//! replica cannot tell a new task from a lost disk. The launcher erases it once the ratchet is stored.
 
 use std::io;
 use std::os::unix::fs::{MetadataExt, chown};
@@ -18,6 +17,7 @@ use onesum_protocol::{Digest, Document, generate_secret};
 
 use crate::LauncherError;
 use crate::error::map_file_error;
+use crate::host_memory::list_used_permits;
 
 /// Bounds the time in which a second copy of a host's directory passes for the first.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -47,8 +47,8 @@ impl Document for Permit {
     const MAGIC: [u8; 4] = *b"1SGP";
 }
 
-/// Durably permits the replica of `platform_secret` to generate the ratchet of the epoch
-/// `task_digest`, once. Returns the file's path.
+/// Durably permits the replica of `platform_secret` to enter the epoch `task_digest`, and to generate
+/// its ratchet once. The replica may be running. Returns the file's path.
 pub fn grant_permit(
     platform_secret: &Path,
     task_digest: Digest,
@@ -77,14 +77,33 @@ pub fn grant_permit(
     Ok(path)
 }
 
+#[derive(Clone)]
 pub(crate) struct PermitFile {
     pub path: PathBuf,
+    /// Where the host remembers the used permits, if it can.
+    pub memory_directory: Option<PathBuf>,
 }
 
 impl PermitFile {
     pub fn new(platform_secret: &Path) -> Self {
-        let path = platform_secret.with_extension("permit");
-        Self { path }
+        Self {
+            path: platform_secret.with_extension("permit"),
+            memory_directory: None,
+        }
+    }
+
+    /// Returns the task digest in the permit, unless that is missing, copied, expired or used.
+    pub fn read_permitted_epoch(&self) -> io::Result<Option<Digest>> {
+        let Some((permit, is_valid)) = self.read_permit()? else {
+            return Ok(None);
+        };
+        let used_ids =
+            (self.memory_directory.as_deref()).map_or(Ok(Vec::new()), list_used_permits)?;
+        if is_valid && !used_ids.contains(&permit.id) && !used_ids.contains(&permit.task_digest) {
+            return Ok(Some(permit.task_digest));
+        }
+        tracing::warn!(path = %self.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
+        Ok(None)
     }
 
     /// Returns the permit, and whether it is neither a copy of a bound file nor expired.

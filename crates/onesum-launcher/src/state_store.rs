@@ -19,7 +19,7 @@ const PREDECESSOR_STOPPED_FILE_NAME: &str = "predecessor.stopped";
 
 pub(crate) struct StateStore {
     pub file: StateFile,
-    permit_file: PermitFile,
+    pub permit_file: PermitFile,
     /// `None` if the host has no usable memory file system.
     memory: Option<HostMemory>,
     version: StateVersion,
@@ -56,14 +56,17 @@ impl StateStore {
         };
         let mut store = Self {
             file,
-            permit_file: PermitFile::new(&config.platform_secret),
+            permit_file: PermitFile {
+                memory_directory: memory.is_some().then_some(directory),
+                ..PermitFile::new(&config.platform_secret)
+            },
             memory,
             version,
             first_epoch: trust.task.root().digest(),
             active_epoch: None,
         };
         let (stored_state, is_state_unconfirmed) = store.check_state(stored_state);
-        let excluded_epochs = (store.list_excluded_epochs())
+        let permitted_epoch = (store.permit_file.read_permitted_epoch())
             .map_err(map_file_error("read", &store.permit_file.path))?;
         let statement_path = config.state_directory.join(PREDECESSOR_STOPPED_FILE_NAME);
         // A read-only file system refuses the removal even of a missing file.
@@ -72,7 +75,7 @@ impl StateStore {
             fs::remove_file(&statement_path).map_err(map_file_error("remove", &statement_path))?;
         }
         let evidence = HostEvidence {
-            excluded_epochs,
+            permitted_epoch,
             is_state_unconfirmed,
             is_predecessor_stopped,
         };
@@ -130,23 +133,7 @@ impl StateStore {
         (state, is_unconfirmed)
     }
 
-    fn list_excluded_epochs(&self) -> io::Result<Vec<Digest>> {
-        let mut used_ids =
-            (self.memory.as_ref()).map_or(Ok(Vec::new()), HostMemory::list_used_permits)?;
-        let mut epochs = vec![self.first_epoch];
-        if let Some((permit, is_valid)) = self.permit_file.read_permit()? {
-            epochs.retain(|epoch| *epoch != permit.task_digest);
-            if used_ids.contains(&permit.id) || !is_valid {
-                tracing::warn!(path = %self.permit_file.path.display(), "the permit was copied, has been used or has expired, so the replica generates no ratchet with it");
-                epochs.push(permit.task_digest);
-            }
-        }
-        // The id of a permit file is the digest of no epoch.
-        epochs.append(&mut used_ids);
-        Ok(epochs)
-    }
-
-    /// Reads the permit again, since `onesum recover` may have replaced it after the start.
+    /// Reads the permit again, since a command may have replaced it after the start.
     fn consume_permit(&self, epoch: Digest) -> io::Result<()> {
         let permit = self.permit_file.read_permit()?;
         let file_id =

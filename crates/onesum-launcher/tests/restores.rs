@@ -157,11 +157,22 @@ async fn copied_deployment_generates_a_ratchet_only_in_a_later_epoch() {
 
     // The longest chain must fit in a request, a state file and the provision.
     for epoch_number in 1..=MAX_EPOCH_COUNT as u64 {
-        cluster.fixture = cluster.fixture.recover(None, RoundNumber(1 + epoch_number));
+        cluster.fixture = cluster
+            .fixture
+            .recover(None, RoundNumber(10 * epoch_number));
+    }
+    let error = cluster.connect().generate_ratchet().await.unwrap_err();
+    assert!(error.to_string().contains("onesum permit FILE"), "{error}");
+    // The launchers are running.
+    let task_digest = cluster.fixture.trust.task.digest();
+    for config in &cluster.configs {
+        grant_permit(&config.platform_secret, task_digest, PermitScope::Directory).unwrap();
     }
     cluster.generate_ratchet().await;
     cluster.wait_until_ready().await;
+    // The permits are used up, and the replica that has lost its disk needs none.
     stop_replicas(&mut cluster).await;
+    run_shell(&cluster, "rm -r 0 && ! ls ../secrets/*.permit");
     start_replicas(&mut cluster).await;
     cluster.wait_until_ready().await;
 }

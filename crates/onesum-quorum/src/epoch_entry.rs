@@ -1,11 +1,11 @@
-//! Keeps a client of the wrong ledger, such as a drill's, from bringing replicas into its epoch. That
-//! would erase the ratchet of a task that may be running.
+//! Brings replicas into a client's epoch. A client of the wrong ledger, such as a drill's, must not, since
+//! that would erase the ratchet of a task that may be running.
 
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use onesum_enclave::message::{Reply, Request};
+use onesum_enclave::message::{MIN_PEER_COUNT, Refusal, Reply, Request, Status};
 use onesum_protocol::{Digest, EpochChain, QUORUM_SIZE, REPLICA_COUNT};
 
 use crate::quorum::list_replicas;
@@ -33,6 +33,41 @@ impl Quorum {
         *observer.0.ratchet_id.lock() = *self.0.ratchet_id.lock();
         *observer.0.is_observer.lock() = true;
         observer
+    }
+
+    /// Brings the replica into this client's epoch, by its host's permit or else by its peers' statuses.
+    pub(crate) async fn enter_epoch(&self, replica_index: u8) -> Result<(), ReplicaError> {
+        let send_entry = async |peer_statuses| {
+            let request = Request::EnterEpoch {
+                chain: self.task().to_chain(),
+                peer_statuses,
+            };
+            self.send_request(replica_index, &request).await.map(drop)
+        };
+        let refusal = match send_entry(Vec::new()).await {
+            Err(refusal @ ReplicaError::Refused(Refusal::NotPermitted)) => refusal,
+            result => return result,
+        };
+        let request = &Request::GetStatus {
+            challenge: Digest::default(),
+            recipient: None,
+        };
+        let mut calls = FuturesUnordered::new();
+        for index in list_replicas().filter(|&index| index != replica_index) {
+            calls.push(self.send_request(index, request));
+        }
+        let mut statuses = Vec::new();
+        while let Some(reply) = calls.next().await {
+            if let Ok(Reply::Status(reply)) = reply {
+                statuses.extend(reply.status.filter(|signed| {
+                    Status::verify(signed, self.task(), Digest::default()).is_some()
+                }));
+            }
+            if statuses.len() == MIN_PEER_COUNT {
+                return send_entry(statuses).await;
+            }
+        }
+        Err(refusal)
     }
 
     /// Checks that the replica may leave the last epoch of `chain`. No reply is verified, since a false one

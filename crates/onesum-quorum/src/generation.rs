@@ -21,8 +21,7 @@ impl Quorum {
     /// replica except the epoch's `absent_replica`, and in epoch 0 of a migrated task the last
     /// version 1 outcome, from a replica or from [`Self::observe_outcome`].
     ///
-    /// Replicas that all lost their disks cannot know of an earlier ratchet, so call it only while
-    /// the ledger permits the generation.
+    /// Each participant needs its host's permit, which is used up by the first ratchet.
     pub async fn generate_ratchet(&self) -> Result<(), QuorumError> {
         let mut failures = Vec::new();
         let absent_holder = self.find_absent_holder().await;

@@ -139,8 +139,7 @@ impl Quorum {
             return Err(ReplicaError::LaterEpoch(chain));
         }
         Box::pin(self.check_epoch_entry(replica_index, chain)).await?;
-        let entry_request = Request::EnterEpoch(self.task().to_chain());
-        self.send_request(replica_index, &entry_request).await?;
+        Box::pin(self.enter_epoch(replica_index)).await?;
         self.send_request(replica_index, request).await
     }
 

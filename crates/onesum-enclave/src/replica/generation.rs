@@ -141,15 +141,13 @@ impl Replica {
 
     fn require_generation(&self) -> Result<&Generation, Refusal> {
         let own_index = self.boot.replica_index();
-        if (self.boot.evidence.excluded_epochs).contains(&self.boot.task().digest()) {
-            return Err(Refusal::AlreadyGenerated);
-        }
         match &self.state {
-            DurableState::Generating(generation) => Participant::list_indexes(self.boot.task())
-                .any(|index| index == own_index)
-                .then_some(&**generation)
-                .ok_or(Refusal::AbsentFromGeneration),
             DurableState::Lost | DurableState::Active(_) => Err(Refusal::AlreadyGenerated),
+            _ if Participant::list_indexes(self.task()).all(|index| index != own_index) => {
+                Err(Refusal::AbsentFromGeneration)
+            }
+            _ if self.permitted_epoch != Some(self.task().digest()) => Err(Refusal::NotPermitted),
+            DurableState::Generating(generation) => Ok(generation),
         }
     }
 

@@ -101,14 +101,16 @@ pub fn start_in_task(
         transfer_key: Replica::derive_transfer_key(&boot_secret),
     };
     let identity = Signed::sign(identity, &fixture.platform_keys[usize::from(replica_index)]);
-    Replica::new(
+    let mut replica = Replica::new(
         fixture.trust.clone(),
         identity,
         voting_key,
         boot_secret,
         Digest([host; 32]),
         state.unwrap_or_default(),
-    )
+    );
+    replica.set_permit(Some(fixture.trust.task.digest()));
+    replica
 }
 
 pub fn start_from_genesis(replica_index: u8) -> Replica {

@@ -6,6 +6,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod epochs;
 mod properties;
 mod replicas;
 mod system;

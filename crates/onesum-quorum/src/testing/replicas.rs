@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use onesum_enclave::message::{Refusal, Reply, Request};
+use onesum_enclave::message::{Participant, Refusal, Reply, Request};
 use onesum_enclave::{
     Enclave, HostEvidence, Platform, Provision, SealedUpdate, Secret, StoredState,
 };
@@ -70,7 +70,17 @@ impl TestReplicas {
                 secret_count: Arc::default(),
             })
         });
-        Self { fixture, replicas }
+        let enclave = Self { fixture, replicas };
+        enclave.permit_epoch();
+        enclave
+    }
+
+    /// Permits the fixture's epoch at each replica that takes part in generating its ratchet.
+    pub fn permit_epoch(&self) {
+        let task = &self.fixture.trust.task;
+        for index in Participant::list_indexes(task) {
+            self.replicas[usize::from(index)].permit_epoch(task);
+        }
     }
 
     /// Returns a new client, as another aggregator would have.
@@ -142,9 +152,13 @@ impl TestReplica {
         self.restart();
     }
 
-    /// Keeps later starts from generating the ratchet of `task`, as a launcher does once it has had one.
-    pub fn exclude_epoch(&self, task: &Task) {
-        (self.platform.disk.lock().evidence.excluded_epochs).push(task.digest());
+    /// Permits the epoch `task` until the replica has stored its ratchet, as `onesum permit` does.
+    pub fn permit_epoch(&self, task: &Task) {
+        let mut enclave = self.enclave.lock();
+        self.platform.disk.lock().evidence.permitted_epoch = Some(task.digest());
+        if let Some(enclave) = enclave.as_mut() {
+            enclave.set_permit(Some(task.digest()));
+        }
     }
 
     /// Restarts the replica with the operator's statement that its old process has ended.
@@ -341,6 +355,7 @@ impl Platform for MemoryPlatform {
         }
         disk.replace_state(Some(update.sealed_state));
         disk.evidence.is_state_unconfirmed = false;
+        (disk.evidence.permitted_epoch).take_if(|epoch| update.active_epoch == Some(*epoch));
         Ok(())
     }
 }

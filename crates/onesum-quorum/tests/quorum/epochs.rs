@@ -3,8 +3,8 @@
 use onesum_enclave::message::{MAX_REQUEST_BYTES, Reply, Request, Watermark};
 use onesum_protocol::AbortReason::TooFewMembers;
 use onesum_protocol::{
-    DESCRIPTOR_LOOKAHEAD, Digest, MAX_EPOCH_COUNT, MemberSet, Outcome, RoundChallenge, RoundNumber,
-    Signed, SignedEpoch, ValidationReply,
+    DESCRIPTOR_LOOKAHEAD, Digest, EpochChain, MAX_EPOCH_COUNT, MemberSet, Outcome, RoundChallenge,
+    RoundNumber, Signed, SignedEpoch, Task, ValidationReply,
 };
 use onesum_quorum::testing::{
     TestReplica, TestReplicas, build_entries, build_query, recover_without, share_members,
@@ -13,12 +13,13 @@ use onesum_quorum::{Quorum, Refusal, ReplicaError};
 
 use crate::harness::*;
 
-const FIRST_ROUND: RoundNumber = RoundNumber(3);
+/// The first round that no replica has described in [`ROUND`].
+const FIRST_ROUND: RoundNumber = RoundNumber(ROUND.0 + DESCRIPTOR_LOOKAHEAD);
 
 #[tokio::test(start_paused = true)]
 async fn epoch_erases_the_old_rounds_and_starts_a_chain_from_its_digest() {
     let (mut enclave, old_quorum, round) = start_round().await;
-    let old_first_round = fetch_round(&enclave, &old_quorum, FIRST_ROUND).await;
+    let old_first_round = enclave.fixture.derive_round(FIRST_ROUND);
     let members = share_members(&build_entries(&enclave.fixture, &round, 0..1_000));
     let release_key = async |quorum: &Quorum| {
         quorum
@@ -30,6 +31,7 @@ async fn epoch_erases_the_old_rounds_and_starts_a_chain_from_its_digest() {
     let late_certificate = enclave.fixture.certify(late_abort);
 
     enclave.fixture = enclave.fixture.recover(None, FIRST_ROUND);
+    enclave.permit_epoch();
     let (task, quorum) = (&enclave.fixture.trust.task, enclave.connect());
     quorum.generate_ratchet().await.unwrap();
     enclave
@@ -47,7 +49,7 @@ async fn epoch_erases_the_old_rounds_and_starts_a_chain_from_its_digest() {
     let first_round = fetch_round(&enclave, &quorum, FIRST_ROUND).await;
     assert_ne!(
         first_round.descriptor().round_public_key,
-        old_first_round.descriptor().round_public_key
+        round.descriptor().round_public_key
     );
     let unchained = build_abort(&first_round, TooFewMembers, 0);
     quorum.decide_outcome(&unchained).await.unwrap_err();
@@ -63,15 +65,10 @@ async fn epoch_erases_the_old_rounds_and_starts_a_chain_from_its_digest() {
 async fn old_epoch_decides_only_with_three_replicas_that_have_not_left_it() {
     for mask in 0..16_u8 {
         let (enclave, old_quorum, round) = start_round().await;
-        let chain = enclave
-            .fixture
-            .recover(None, FIRST_ROUND)
-            .trust
-            .task
-            .to_chain();
+        let task = enclave.fixture.recover(None, FIRST_ROUND).trust.task;
         for (index, replica) in enclave.replicas.iter().enumerate() {
             if mask >> index & 1 == 1 {
-                replica.handle_request(&Request::EnterEpoch(chain.clone()));
+                assert_eq!(permit_and_enter(replica, &task), Reply::Done);
                 replica.restart();
             }
         }
@@ -87,13 +84,13 @@ async fn absent_replica_answers_nothing_from_the_old_epoch_and_joins_by_catch_up
         let (mut enclave, _, _) = start_round().await;
         let absent = enclave.replicas[absent_index].clone();
         enclave.fixture = recover_without(&enclave.fixture, FIRST_ROUND, absent_index as u8);
+        enclave.permit_epoch();
         let quorum = connect_without(&enclave, &enclave.replicas, absent_index);
         quorum.generate_ratchet().await.unwrap();
         let round = fetch_round(&enclave, &quorum, FIRST_ROUND).await;
-        assert!(FIRST_ROUND < ROUND.advance_by(DESCRIPTOR_LOOKAHEAD));
         assert_eq!(fetch_status(&absent).unwrap().next_round(), ROUND);
 
-        // Under the old ratchet it would call the tag invalid, and erase the watermark later.
+        // It has no permit. In the old epoch it would refuse the query, and erase the watermark later.
         let quorum = enclave.connect();
         let query = build_query(
             &enclave.fixture,
@@ -125,14 +122,14 @@ async fn replica_takes_only_a_later_chain_of_the_owners_even_from_a_copy() {
     let enclave = TestReplicas::new(1);
     let first = enclave.fixture.recover(None, FIRST_ROUND);
     let second = first.recover(None, FIRST_ROUND.next());
-    let fork = enclave.fixture.recover(None, RoundNumber(9));
-    let mut forged = second.recover(None, RoundNumber(9)).trust.task.to_chain();
+    let fork = enclave.fixture.recover(None, RoundNumber(99));
+    let mut forged = second.recover(None, RoundNumber(99)).trust.task.to_chain();
     let keys = [&second.owner_keys[0], &second.receipt_key];
     forged.0[2] = SignedEpoch::sign(forged.0[2].epoch.clone(), keys);
 
     let replica = &enclave.replicas[0];
-    let enter_epoch = |chain| replica.handle_request(&Request::EnterEpoch(chain));
-    assert_eq!(enter_epoch(second.trust.task.to_chain()), Reply::Done);
+    let enter_epoch = |chain| replica.handle_request(&build_entry(chain));
+    assert_eq!(permit_and_enter(replica, &second.trust.task), Reply::Done);
     for restart in [TestReplica::restart, TestReplica::restart_from_copy] {
         restart(replica);
         let chains = [&enclave.fixture, &first, &fork].map(|other| other.trust.task.to_chain());
@@ -152,9 +149,10 @@ async fn old_or_empty_disk_is_brought_to_the_last_of_the_longest_chain() {
     for epoch_number in 1..=MAX_EPOCH_COUNT as u64 {
         enclave.fixture = enclave
             .fixture
-            .recover(None, ROUND.advance_by(epoch_number));
+            .recover(None, FIRST_ROUND.advance_by(epoch_number));
     }
-    let request = Request::EnterEpoch(enclave.fixture.trust.task.to_chain());
+    enclave.permit_epoch();
+    let request = build_entry(enclave.fixture.trust.task.to_chain());
     let call = request.encode_call(&enclave.fixture.trust.task);
     assert!(call.len() <= MAX_REQUEST_BYTES * 2 / 3);
     enclave.connect().generate_ratchet().await.unwrap();
@@ -162,4 +160,101 @@ async fn old_or_empty_disk_is_brought_to_the_last_of_the_longest_chain() {
     enclave.replicas[0].roll_back(&old_disk);
     enclave.replicas[1].wipe();
     assert_all_vote(&enclave).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_alone_cannot_end_an_epoch() {
+    let (mut enclave, old_quorum, round) = start_round().await;
+    enclave.fixture = enclave.fixture.recover(None, FIRST_ROUND);
+    // One hostile host permits it, and another has permitted a different epoch.
+    enclave.replicas[0].permit_epoch(&enclave.fixture.trust.task);
+    let later = enclave.fixture.recover(None, RoundNumber(99));
+    enclave.replicas[1].permit_epoch(&later.trust.task);
+    let quorum = enclave.connect();
+    quorum.generate_ratchet().await.unwrap_err();
+    for state in &quorum.probe_replicas().await[1..] {
+        assert_eq!(*state, Err(Refusal::NotPermitted.into()));
+    }
+    let abort = build_abort(&round, TooFewMembers, 0);
+    assert_eq!(decide_outcome(&old_quorum, &abort).await, abort);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_two_distinct_peers_in_the_epoch_replace_the_permit() {
+    let (mut enclave, _, _) = start_round().await;
+    let fetch_signed_status = |replica: &TestReplica| {
+        let Reply::Status(reply) = replica.handle_request(&Request::GetStatus {
+            challenge: Digest::default(),
+            recipient: None,
+        }) else {
+            panic!("expected a status");
+        };
+        reply.status.unwrap()
+    };
+    let old_status = fetch_signed_status(&enclave.replicas[1]);
+    enclave.fixture = recover_without(&enclave.fixture, FIRST_ROUND, 3);
+    enclave.permit_epoch();
+    let quorum = connect_without(&enclave, &enclave.replicas, 3);
+    quorum.generate_ratchet().await.unwrap();
+
+    let [first, second] = [0, 1].map(|index| fetch_signed_status(&enclave.replicas[index]));
+    let mut forged = first.clone();
+    forged.statement.replica_index = 1;
+    let enter_with = |other| {
+        enclave.replicas[3].handle_request(&Request::EnterEpoch {
+            chain: enclave.fixture.trust.task.to_chain(),
+            peer_statuses: vec![first.clone(), other],
+        })
+    };
+    for other in [first.clone(), old_status, forged] {
+        assert_eq!(enter_with(other), Reply::Refused(Refusal::NotPermitted));
+    }
+    assert_eq!(enter_with(second), Reply::Done);
+}
+
+#[tokio::test(start_paused = true)]
+async fn permitted_epoch_cannot_take_a_published_or_described_round() {
+    let (enclave, quorum, round) = start_round().await;
+    let abort = build_abort(&round, TooFewMembers, 0);
+    let certificate = quorum.decide_outcome(&abort).await.unwrap();
+    let (fixture, replica) = (&enclave.fixture, &enclave.replicas[0]);
+    replica.handle_request(&Request::AdoptOutcome(certificate));
+    let refuse_below =
+        |min_first_round| Reply::Refused(Refusal::RoundsDescribed { min_first_round });
+    let min_first_round = FIRST_ROUND.next();
+    for first_round in [ROUND.next(), FIRST_ROUND] {
+        let early = fixture.recover(None, first_round);
+        // A later epoch does not return those rounds to epoch 0.
+        for offered in [early.recover(None, RoundNumber(99)), early] {
+            let reply = permit_and_enter(replica, &offered.trust.task);
+            assert_eq!(reply, refuse_below(min_first_round));
+        }
+    }
+    let own = fixture.recover(Some(&abort), min_first_round);
+    assert_eq!(permit_and_enter(replica, &own.trust.task), Reply::Done);
+
+    let fork = |first, last| (fixture.recover(None, first).recover(None, last).trust).task;
+    let next_min = min_first_round.advance_by(DESCRIPTOR_LOOKAHEAD);
+    for (task, expected) in [
+        (fork(FIRST_ROUND, next_min), refuse_below(min_first_round)),
+        (
+            fork(min_first_round, RoundNumber(next_min.0 - 1)),
+            refuse_below(next_min),
+        ),
+        (fork(min_first_round, next_min), Reply::Done),
+    ] {
+        assert_eq!(permit_and_enter(replica, &task), expected);
+    }
+}
+
+fn permit_and_enter(replica: &TestReplica, task: &Task) -> Reply {
+    replica.permit_epoch(task);
+    replica.handle_request(&build_entry(task.to_chain()))
+}
+
+fn build_entry(chain: EpochChain) -> Request {
+    Request::EnterEpoch {
+        chain,
+        peer_statuses: Vec::new(),
+    }
 }

@@ -85,10 +85,12 @@ async fn one_current_or_copied_state_stops_a_second_generation() {
             .iter()
             .for_each(|replica| replica.wipe());
         keep_state(&enclave.replicas[0]);
+        enclave.permit_epoch();
         quorum.generate_ratchet().await.unwrap_err();
         assert_eq!(quorum.probe_replicas().await[1], Err(ReplicaError::Empty));
 
-        enclave.fixture = enclave.fixture.recover(None, ROUND.next());
+        enclave.fixture = enclave.fixture.recover(None, RoundNumber(10));
+        enclave.permit_epoch();
         enclave.connect().generate_ratchet().await.unwrap();
         assert_all_vote(&enclave).await;
     }
@@ -97,11 +99,13 @@ async fn one_current_or_copied_state_stops_a_second_generation() {
 #[tokio::test(start_paused = true)]
 async fn ratchet_of_the_absent_replica_stops_a_second_generation() {
     let mut enclave = TestReplicas::new(1);
-    enclave.fixture = recover_without(&enclave.fixture, ROUND.next(), 3);
+    enclave.fixture = recover_without(&enclave.fixture, RoundNumber(10), 3);
+    enclave.permit_epoch();
     let quorum = enclave.connect();
     quorum.generate_ratchet().await.unwrap();
     assert_all_vote(&enclave).await;
     (enclave.replicas[..3].iter()).for_each(|replica| replica.wipe());
+    enclave.permit_epoch();
     quorum.generate_ratchet().await.unwrap_err();
     assert_eq!(quorum.probe_replicas().await[0], Err(ReplicaError::Empty));
 
@@ -120,6 +124,7 @@ async fn state_of_a_deployment_with_the_same_keys_cannot_vote() {
     let quorum = enclave.connect();
     let other_disk = enclave.replicas[0].take_snapshot();
     enclave.replicas.iter().for_each(|replica| replica.wipe());
+    enclave.permit_epoch();
     quorum.generate_ratchet().await.unwrap();
     assert_all_vote(&enclave).await;
     enclave.replicas[0].roll_back(&other_disk);
