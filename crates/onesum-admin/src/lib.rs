@@ -1,15 +1,36 @@
-//! An operator's commands on the ledger, the stores and the replicas, including backup and restore.
+//! An operator's commands on the ledger, the stores and the replicas.
+//!
+//! [`Admin`] is a connection to a ledger that may be empty, a copy or superseded. It has the commands
+//! that put a ledger in service: `format`, `restore`, `activate` and `recover`. Every other command is a
+//! method of [`VerifiedLedger`], which only a comparison with three replicas constructs.
+//!
+//! Every command can be repeated after an error or a crash, and may run beside any other.
 
+mod activation;
 mod admin;
 mod backup;
+mod configuration;
+mod error;
+mod format;
 mod inspection;
-mod ledger_admin;
-mod storage_admin;
+mod plan;
+mod recovery;
+mod removal;
+mod repair;
+mod revocations;
+mod rounds;
+mod stores;
+mod verified_ledger;
 
+pub use activation::ActivationOptions;
 pub use admin::Admin;
-pub use backup::{BackupManifest, BackupReport, RestoreReport, ResultRetention};
+pub use backup::{BackupManifest, BackupReport, RestoreOptions, RestoreReport, ResultRetention};
+pub use configuration::ConfigurationChange;
+pub use error::AdminError;
+pub use format::FormatStatus;
 pub use inspection::ReplicaInspection;
-pub use ledger_admin::LedgerAdmin;
-pub use onesum_state::recovery::LostRevocations;
-pub use onesum_state::store_binding::ForeignStores;
-pub use storage_admin::{LostResults, RepairMode, StorageAdmin};
+pub use plan::{PlannedStore, StoragePlan};
+pub use removal::LostResults;
+pub use repair::RepairMode;
+pub use stores::{NewStore, StoreChange};
+pub use verified_ledger::VerifiedLedger;

@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, TryStreamExt};
 use onesum_protocol::api::ErrorCode;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber};
 use onesum_runtime::run_blocking;
-use onesum_state::blobs::{RESULTS, build_round_directory};
+use onesum_state::blobs::build_model_directory;
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::BlobStore;
@@ -219,12 +219,6 @@ async fn read_file(
     let has_digest = move |file: &Bytes| ModelFile::hash_bytes(file).ok() == Some(digest);
     let file = run_blocking(move || file.filter(has_digest)).await;
     file.ok_or_else(|| describe_absence(round, digest))
-}
-
-/// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.
-fn build_model_directory(round: RoundNumber, digest: ModelDigest) -> String {
-    let round_directory = build_round_directory(RESULTS, round);
-    format!("{round_directory}/model-{:.56}", digest.to_string())
 }
 
 fn describe_absence(round: RoundNumber, digest: ModelDigest) -> RequestError {

@@ -102,7 +102,7 @@ impl Readiness {
             return Err(Unready::OtherRatchet);
         }
         if replicas.count_working_replicas() < QUORUM_SIZE
-            && replicas.count_replicas_with(&ReplicaError::OtherLedger) > 0
+            && replicas.count_replicas_with(&Refusal::NotPermitted.into()) > 0
         {
             return Err(Unready::ForeignReplicas);
         }

@@ -251,9 +251,9 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 5: fb4b63ae",
-            "enclave reply 5: e8583aae",
-            "host frame 2: da484b8c",
+            "enclave call 6: 8cc95dff",
+            "enclave reply 6: ab3f206b",
+            "host frame 3: 7dc072f8",
             "enclave frame 2: 79ece281"
         ]
     );

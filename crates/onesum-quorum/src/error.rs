@@ -66,10 +66,6 @@ pub enum ReplicaError {
     Replaced,
     #[error("the replica is in a later epoch than the ledger, after {} recoveries", .0.0.len())]
     LaterEpoch(EpochChain),
-    #[error(
-        "the replica is in an earlier epoch, and may belong to another ledger; correct `ledger` and `enclave_urls`, or empty its data directory if it alone was reverted"
-    )]
-    OtherLedger,
     #[error("the reply is invalid: {0}")]
     InvalidReply(String),
     #[error("the member list does not contain the requested set")]

@@ -24,7 +24,6 @@ pub mod testing;
 mod validation;
 mod watermark;
 
-pub use epoch_entry::ForeignMarkPredicate;
 pub use error::{QuorumError, ReplicaError};
 pub use feed::SharedMembers;
 pub use inspection::ReplicaRecords;

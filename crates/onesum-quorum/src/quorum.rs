@@ -15,7 +15,7 @@ use url::Url;
 
 use crate::feed::Feeds;
 use crate::validation::QueryBalancer;
-use crate::{ForeignMarkPredicate, HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
+use crate::{HttpLink, LinkError, QuorumError, ReplicaError, ReplicaLink};
 
 /// Bounds one request. The slowest takes a sync of the replica's disk, or tens of milliseconds.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,9 +35,6 @@ pub(crate) struct Shared {
     pub connections: [Connection; REPLICA_COUNT],
     /// The ratchet that every call names.
     pub ratchet_id: Mutex<Option<Digest>>,
-    /// Whether this client brings no replica into its epoch.
-    pub is_observer: Mutex<bool>,
-    pub foreign_mark_predicate: Mutex<Option<ForeignMarkPredicate>>,
     /// The latest incarnation of each replica that this client has seen registered.
     pub incarnations: Mutex<IncarnationVector>,
     /// The latest verified outcome that this client has seen, for replicas that missed it.
@@ -94,8 +91,6 @@ impl Quorum {
             trust,
             connections,
             ratchet_id: Mutex::default(),
-            is_observer: Mutex::default(),
-            foreign_mark_predicate: Mutex::default(),
             incarnations: Mutex::default(),
             last_outcome: Mutex::default(),
             last_release: Mutex::default(),
@@ -138,7 +133,6 @@ impl Quorum {
         if advanced.is_ok_and(|trust| trust.task.digest() != self.task().digest()) {
             return Err(ReplicaError::LaterEpoch(chain));
         }
-        Box::pin(self.check_epoch_entry(replica_index, chain)).await?;
         Box::pin(self.enter_epoch(replica_index)).await?;
         self.send_request(replica_index, request).await
     }

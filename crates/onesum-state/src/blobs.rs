@@ -1,6 +1,6 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
-use onesum_protocol::{Digest, RoundNumber, Task};
+use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task};
 use onesum_storage::{BlobName, CheckpointLocation, Holders};
 
 use crate::ledger::{Checkpoint, Head, ProcessId, RangeRecord};
@@ -70,6 +70,12 @@ pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
         directory: build_round_directory(RESULTS, round),
         digest: digest.0,
     }
+}
+
+/// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.
+pub fn build_model_directory(round: RoundNumber, digest: ModelDigest) -> String {
+    let round_directory = build_round_directory(RESULTS, round);
+    format!("{round_directory}/model-{:.56}", digest.to_string())
 }
 
 pub fn build_outcome_group_directory(group_index: u64) -> String {

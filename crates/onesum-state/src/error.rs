@@ -34,10 +34,6 @@ pub enum StateError {
     EmptyLedger,
     #[error(transparent)]
     LedgerMismatch(#[from] LedgerMismatch),
-    #[error(
-        "the ledger lacks the last {0} acknowledged revoke command(s); restore a later backup, or repeat them and then run this command with --accept-lost-revocations"
-    )]
-    RevocationsLost(u64),
     #[error("other writers kept changing the ledger; try again")]
     LedgerContended,
     #[error("other writers kept replacing the ledger mark of enclave replica {0}")]
@@ -79,7 +75,7 @@ pub enum LedgerMismatch {
     Unformatted,
     /// It holds the id of the task's ledger.
     #[error(
-        "the task uses another ledger, so this one is new, a copy, or superseded; correct the `ledger` setting or mount its disk, or run `onesum activate --replace {0}` to use this ledger"
+        "the task uses another ledger, so this one is new, a copy, or superseded; correct the `ledger` setting or mount its disk, or, to use this ledger, run `onesum restore` and then `onesum activate --replace {0}`"
     )]
     OtherLedger(LedgerId),
     /// It holds the id of the task's ledger, which a file copy of etcd shares.

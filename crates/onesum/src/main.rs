@@ -38,6 +38,8 @@ enum Command {
     Init(commands::init::Arguments),
     /// Start and supervise every node of a deployment on this host
     Up(commands::up::Arguments),
+    /// Label the stores of a new deployment, and create its ledger
+    Format(commands::node::Arguments),
     /// Upgrade a stopped deployment of an earlier release
     Migrate(commands::migrate::Arguments),
     /// Continue a halted deployment in a new epoch, after a public gap
@@ -52,6 +54,10 @@ enum Command {
     RemoveAggregator(commands::add_node::RemovalArguments),
     /// Add a store to a deployment
     AddStore(commands::add_node::StoreArguments),
+    /// Move a store, or replace its disk
+    SetStore(commands::set_store::Arguments),
+    /// Change the round duration or the retention, and print the cluster map
+    Configure(commands::configure::Arguments),
     /// Move a store's blobs to the others, and stop using it
     RemoveStore(commands::repair::RemovalArguments),
     /// Issue a TLS certificate for a load balancer
@@ -70,10 +76,12 @@ enum Command {
     Confirm(commands::node::Arguments),
     /// Restore the missing copies of blobs
     Repair(commands::repair::Arguments),
-    /// Copy the certificates, results and revocations to a directory
+    /// Copy the cluster map, certificates, results and revocations to a directory
     Backup(commands::backup::BackupArguments),
-    /// Make a restored or new ledger the task's, and copy a backup into it and the stores
+    /// Load a backup and the cluster map into the ledger and the stores
     Restore(commands::backup::RestoreArguments),
+    /// Make a restored, copied or moved ledger the task's
+    Activate(commands::activate::Arguments),
     /// Run one aggregator
     Aggregator(commands::node::ConfinedArguments),
     /// Run one enclave replica under its launcher
@@ -130,6 +138,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Init(arguments) => commands::init::run(arguments),
         Command::Up(arguments) => commands::up::run(arguments),
+        Command::Format(arguments) => commands::format::run(arguments),
         Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Permit(arguments) => commands::recover::run_permit(arguments),
@@ -139,6 +148,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             commands::add_node::run_remove_aggregator(arguments)
         }
         Command::AddStore(arguments) => commands::add_node::run_add_store(arguments),
+        Command::SetStore(arguments) => commands::set_store::run(arguments),
+        Command::Configure(arguments) => commands::configure::run(arguments),
         Command::RemoveStore(arguments) => commands::repair::run_removal(arguments),
         Command::IssueCertificate(arguments) => commands::issue_certificate::run(arguments),
         Command::RotateReceiptKey(arguments) => commands::rollout::run_key_rotation(arguments),
@@ -150,6 +161,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Repair(arguments) => commands::repair::run(arguments),
         Command::Backup(arguments) => commands::backup::run_backup(arguments),
         Command::Restore(arguments) => commands::backup::run_restore(arguments),
+        Command::Activate(arguments) => commands::activate::run(arguments),
         Command::Aggregator(arguments) => commands::node::run_aggregator(arguments),
         Command::Enclave(arguments) => commands::node::run_enclave(arguments),
         Command::Store(arguments) => commands::node::run_store(arguments),

@@ -6,11 +6,10 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt};
 use onesum_protocol::{Certificate, Document, Outcome, RoundNumber, Statement, Task, Verdict};
 use onesum_state::blobs::{OUTCOMES, RESULTS, build_result_name, parse_round};
-use onesum_state::error::Result;
-use onesum_state::ledger::Retention;
 use onesum_storage::{BlobError, BlobName, BlobStore};
 
-use super::manifest::BackupManifest;
+use super::manifest::{BackupManifest, SavedRetention};
+use crate::error::Result;
 
 /// Each copy holds one blob in memory.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -94,7 +93,7 @@ impl Contents {
         &self,
         task: &Task,
         manifest: &BackupManifest,
-        retention: &Retention,
+        retention: &SavedRetention,
     ) -> BTreeSet<RoundNumber> {
         let mut incomplete: BTreeSet<_> = self.unreadable.iter().filter_map(parse_round).collect();
         let mut certified = BTreeSet::new();
@@ -121,7 +120,7 @@ impl Contents {
     fn find_rounds_expired_in_gap(
         &self,
         task: &Task,
-        retention: &Retention,
+        retention: &SavedRetention,
     ) -> BTreeSet<RoundNumber> {
         let outcomes = self.list_outcomes(task);
         let epochs = BTreeMap::from_iter(outcomes.map(|one| (one.round(), one.task_digest())));
@@ -133,8 +132,8 @@ impl Contents {
     }
 
     pub fn build_report(&self, task: &Task, manifest: &BackupManifest) -> BackupReport {
-        // After a loss of the ledger, the recorded boundary lags the one by which results were deleted.
-        let retention = (manifest.retention.clone()).advance_to(task, manifest.pending_round);
+        // The boundary of an earlier release may lag the one by which results were deleted.
+        let retention = manifest.retention.advance_to(task, manifest.pending_round);
         let rounds = &self.find_incomplete_rounds(task, manifest, &retention)
             - &self.find_rounds_expired_in_gap(task, &retention);
         let (lost_rounds, incomplete_rounds) =

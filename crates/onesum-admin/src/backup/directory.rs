@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use onesum_fs::{create_durable_directory, ignore_not_found, replace_file};
 use onesum_protocol::{Task, v1};
 use onesum_state::blobs::{OUTCOMES, RESULTS, build_outcome_group_directory};
-use onesum_state::error::{AggregatorError, Result};
-use onesum_storage::{BackendConfig, BlobName, BlobStore};
+use onesum_storage::{BlobName, BlobStore};
 
 use super::manifest::BackupManifest;
+use crate::error::{AdminError, Result};
 
 const MANIFEST_FILE: &str = "backup.bin";
 const LOCK_FILE: &str = "backup.lock";
@@ -23,14 +23,11 @@ pub(super) struct BackupDirectory {
 
 impl BackupDirectory {
     /// Creates no file.
-    pub fn open(path: &Path) -> Result<Self> {
-        let backend = BackendConfig::Directory {
-            path: path.join(BLOB_DIRECTORY),
-        };
-        Ok(Self {
+    pub fn open(path: &Path) -> Self {
+        Self {
             path: path.to_owned(),
-            blobs: BlobStore::open(&[backend], None)?,
-        })
+            blobs: BlobStore::open_directory(&path.join(BLOB_DIRECTORY)),
+        }
     }
 
     /// Creates the directory, and excludes other writers until the result is dropped.
@@ -94,8 +91,8 @@ impl BackupDirectory {
         Ok(names)
     }
 
-    pub fn describe_error(&self, reason: impl ToString) -> AggregatorError {
-        AggregatorError::Backup {
+    pub fn describe_error(&self, reason: impl ToString) -> AdminError {
+        AdminError::Backup {
             path: self.path.clone(),
             reason: reason.to_string(),
         }
@@ -112,7 +109,7 @@ mod tests {
     fn a_task_that_was_migrated_in_round_1_accepts_only_its_own_version_1_backup() {
         let (task, other_task) = (Fixture::new(1).trust.task, Fixture::new(2).trust.task);
         let directory = tempfile::tempdir().unwrap();
-        let backup = BackupDirectory::open(directory.path()).unwrap();
+        let backup = BackupDirectory::open(directory.path());
         let old_digest = v1::build_task(task.parameters()).unwrap().digest();
         (backup.write_manifest(&BackupManifest::new(old_digest))).unwrap();
         backup.read_manifest(&task).unwrap();

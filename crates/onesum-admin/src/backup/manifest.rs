@@ -1,17 +1,17 @@
 //! The file that lists a backup's blobs, and holds the ledger's lasting records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use onesum_protocol::{
-    Certificate, DecodeError, DeviceId, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
+    Certificate, DecodeError, Digest, Document, EpochChain, Outcome, RoundNumber, Task,
 };
 use onesum_state::blobs::{RESULTS, parse_round};
-use onesum_state::ledger::{
-    Baseline, CommandHistory, Decision, DecisionVersion, Decisions, Retention,
-};
-use onesum_storage::{BlobName, StoreChanges, StoreId};
+use onesum_state::ledger::{CommandHistory, Decisions, Head};
+use onesum_storage::{BlobName, ClusterMap};
+
+use super::earlier_manifests::{decode_version_1_or_2, decode_version_3_or_4};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the other fields mirror records of the ledger")]
@@ -26,10 +26,9 @@ pub struct BackupManifest {
     pub epochs: EpochChain,
     /// The ledger's latest outcome. Unlike its blob, it is in every partial copy of the backup.
     pub last_certificate: Option<Certificate<Outcome>>,
-    pub store_changes: StoreChanges,
-    /// The id of each path or URL of the deployment that `store_changes` applies to.
-    pub store_locations: BTreeMap<String, StoreId>,
-    pub retention: Retention,
+    /// Releases before 0.5 saved none.
+    pub map: Option<ClusterMap>,
+    pub retention: SavedRetention,
     /// The certificates and retained results. Each was intact when the manifest was written.
     pub blobs: BTreeSet<BlobName>,
     /// The finished rounds of which both the backup and every store lacked a file.
@@ -39,63 +38,42 @@ pub struct BackupManifest {
 impl Document for BackupManifest {
     const NAME: &'static str = "backup manifest";
     const MAGIC: [u8; 4] = *b"1SBK";
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
-/// The task, the pending round and the revoked devices.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct BackupManifestV1(Digest, RoundNumber, Vec<DeviceId>);
-
-impl Document for BackupManifestV1 {
-    const NAME: &'static str = BackupManifest::NAME;
-    const MAGIC: [u8; 4] = BackupManifest::MAGIC;
+/// Which rounds of a backup had expired when it was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SavedRetention {
+    /// The results of every earlier round have expired.
+    pub first_retained_round: Option<RoundNumber>,
+    /// It is unknown in a backup of a release before 0.4.
+    pub retained_rounds: Option<u64>,
 }
 
-/// Adds the count of revoke commands.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct BackupManifestV2(BackupManifestV1, u64);
+impl SavedRetention {
+    pub(super) fn is_expired(&self, round: RoundNumber) -> bool {
+        Some(round) < self.first_retained_round
+    }
 
-impl Document for BackupManifestV2 {
-    const NAME: &'static str = BackupManifest::NAME;
-    const MAGIC: [u8; 4] = BackupManifest::MAGIC;
-    const VERSION: u8 = 2;
-}
+    /// Raises the boundary to that of `pending_round`.
+    pub(super) fn advance_to(mut self, task: &Task, pending_round: RoundNumber) -> Self {
+        let boundary =
+            (self.retained_rounds).and_then(|count| task.count_back(pending_round, count));
+        self.first_retained_round = self.first_retained_round.max(boundary);
+        self
+    }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct BackupManifestV3 {
-    version_2: BackupManifestV2,
-    reinstated_devices: Vec<DeviceId>,
-    epochs: EpochChain,
-    last_certificate: Option<Certificate<Outcome>>,
-    store_changes: StoreChanges,
-    store_locations: BTreeMap<String, StoreId>,
-    retention: Retention,
-    blobs: BTreeSet<BlobName>,
-    lost_rounds: Vec<Range<RoundNumber>>,
-}
-
-impl Document for BackupManifestV3 {
-    const NAME: &'static str = BackupManifest::NAME;
-    const MAGIC: [u8; 4] = BackupManifest::MAGIC;
-    const VERSION: u8 = 3;
-}
-
-impl From<BackupManifestV3> for BackupManifest {
-    fn from(old: BackupManifestV3) -> Self {
-        Self {
-            epochs: old.epochs,
-            last_certificate: old.last_certificate,
-            store_changes: old.store_changes,
-            store_locations: old.store_locations,
-            retention: old.retention,
-            blobs: old.blobs,
-            lost_rounds: old.lost_rounds,
-            ..Self::from_version_2(old.version_2, old.reinstated_devices)
-        }
+    /// Returns the round with whose outcome `round` expires, if that is in a gap.
+    pub(super) fn find_expiry_in_gap(
+        &self,
+        task: &Task,
+        round: RoundNumber,
+    ) -> Option<RoundNumber> {
+        let expiry_round = round.advance_by(self.retained_rounds?);
+        task.find_gap(expiry_round).map(|_| expiry_round)
     }
 }
 
-#[allow(missing_docs, reason = "only tests use these outside this crate")]
 impl BackupManifest {
     /// Returns the manifest of a backup without content.
     pub fn new(task_digest: Digest) -> Self {
@@ -106,9 +84,8 @@ impl BackupManifest {
             commands: CommandHistory::default(),
             epochs: EpochChain::default(),
             last_certificate: None,
-            store_changes: StoreChanges::default(),
-            store_locations: BTreeMap::new(),
-            retention: Retention::default(),
+            map: None,
+            retention: SavedRetention::default(),
             blobs: BTreeSet::new(),
             lost_rounds: Vec::new(),
         }
@@ -123,46 +100,32 @@ impl BackupManifest {
 
     /// Decodes a file of any version. Versions 1 and 2 end without a digest.
     pub fn decode_file(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let old = (BackupManifestV1::from_bytes(bytes).map(|fields| BackupManifestV2(fields, 0)))
-            .or_else(|_| BackupManifestV2::from_bytes(bytes));
-        if let Ok(old) = old {
-            let mut manifest = Self::from_version_2(old, Vec::new());
-            let command_count = manifest.commands.migrated_count;
-            manifest.decisions.unverified_baseline = Some(Baseline {
-                version: DecisionVersion::from_command_count(manifest.pending_round, command_count),
-                shards: (0..=u8::MAX).collect(),
-            });
+        if let Some(manifest) = decode_version_1_or_2(bytes) {
             return Ok(manifest);
         }
         let (document, digest) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
-        let manifest = (BackupManifestV3::from_bytes(document).map(Self::from))
-            .or_else(|_| Self::from_bytes(document))?;
-        (Digest::hash_bytes(document).0 == *digest)
-            .then_some(manifest)
-            .ok_or_else(|| DecodeError::Malformed {
-                name: Self::NAME,
-                reason: "its content does not match its digest".into(),
-            })
+        let manifest =
+            decode_version_3_or_4(document).map_or_else(|| Self::from_bytes(document), Ok)?;
+        let reason = match manifest.map.as_ref().map(ClusterMap::validate) {
+            _ if Digest::hash_bytes(document).0 != *digest => {
+                "its content does not match its digest".into()
+            }
+            Some(Err(error)) => error.to_string(),
+            _ => return Ok(manifest),
+        };
+        let name = Self::NAME;
+        Err(DecodeError::Malformed { name, reason })
     }
 
-    fn from_version_2(old: BackupManifestV2, reinstated_devices: Vec<DeviceId>) -> Self {
-        let BackupManifestV2(fields, command_count) = old;
-        let BackupManifestV1(task_digest, pending_round, revoked_devices) = fields;
-        let version = DecisionVersion::from_command_count(pending_round, command_count);
-        let mut manifest = Self {
-            pending_round,
-            commands: CommandHistory::from_count(command_count, None),
-            ..Self::new(task_digest)
-        };
-        for (device_ids, is_revoked) in [(reinstated_devices, false), (revoked_devices, true)] {
-            let decision = Decision {
-                version,
-                is_revoked,
-            };
-            (manifest.decisions.devices).extend(device_ids.into_iter().map(|id| (id, decision)));
+    /// Raises the boundary to that of `head`. A manifest without `retained_rounds` takes the map's.
+    pub(super) fn apply_ledger_retention(&mut self, task: &Task, head: &Head) {
+        let retention = &mut self.retention;
+        if retention.retained_rounds.is_none() {
+            retention.retained_rounds = Some(head.map.value.task.retained_rounds);
+            *retention = retention.advance_to(task, self.pending_round);
         }
-        (manifest.commands).record_uncounted_devices(&manifest.decisions);
-        manifest
+        retention.first_retained_round =
+            (retention.first_retained_round).max(head.retention.first_retained_round);
     }
 
     /// Drops the retention if `task` has forked from the backup's epochs. That boundary says nothing
@@ -170,7 +133,7 @@ impl BackupManifest {
     pub fn drop_forked_retention(&mut self, task: &Task) {
         let own_epochs = task.to_chain().0;
         if (own_epochs.iter().zip(&self.epochs.0)).any(|(own, saved)| own.epoch != saved.epoch) {
-            self.retention = Retention::default();
+            self.retention.first_retained_round = None;
         }
     }
 
@@ -210,7 +173,7 @@ mod tests {
     fn no_format_changes_without_its_version() {
         assert_eq!(
             fingerprint_layout::<BackupManifest>(),
-            "backup manifest 4: 7e47b318"
+            "backup manifest 5: 7e47b318"
         );
     }
 
@@ -224,23 +187,5 @@ mod tests {
             assert!(BackupManifest::decode_file(&changed).is_err());
             assert!(BackupManifest::decode_file(&bytes[..index]).is_err());
         }
-    }
-
-    #[test]
-    fn version_2_is_decoded() {
-        let fields = (*b"1SBK", 2_u8, [7_u8; 32], 5_u64, vec![[1_u8; 16]], 3_u64);
-        let manifest = BackupManifest::decode_file(&borsh::to_vec(&fields).unwrap()).unwrap();
-        assert_eq!(manifest.pending_round, RoundNumber(5));
-        assert_eq!(
-            manifest.decisions.list_revoked_devices(),
-            [DeviceId([1; 16])]
-        );
-        assert_eq!(manifest.commands.migrated_count, 3);
-    }
-
-    #[test]
-    fn version_3_keeps_its_layout() {
-        let actual = fingerprint_layout::<BackupManifestV3>();
-        assert_eq!(actual, "backup manifest 3: 9a27f5bb");
     }
 }

@@ -1,16 +1,18 @@
 //! `onesum backup` and `onesum restore`.
 //!
 //! A backup holds only what the aggregators cannot rebuild: the outcome certificates, the results
-//! and the published models as blobs, and the ledger's lasting records in a manifest. It holds no
+//! and the published models as blobs, and the cluster map and the ledger's lasting records in a manifest. It holds no
 //! secret and no update.
 
 mod contents;
 mod directory;
+mod earlier_manifests;
 mod manifest;
+mod map_search;
 mod restore;
 mod write;
 
 pub use contents::BackupReport;
 pub use manifest::BackupManifest;
-pub use restore::RestoreReport;
+pub use restore::{RestoreOptions, RestoreReport};
 pub use write::ResultRetention;

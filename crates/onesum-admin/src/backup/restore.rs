@@ -1,240 +1,192 @@
-//! Returns a backup's content to the stores and the ledger.
+//! `onesum restore`: returns a backup's content to the ledger and the stores. It activates no ledger.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use onesum_protocol::Witness;
-use onesum_state::ClusterAccess;
+use onesum_protocol::{ModelDigest, RoundNumber, Witness};
+use onesum_state::StateError;
+use onesum_state::blobs::build_model_directory;
 use onesum_state::certificates::read_latest_certificate;
-use onesum_state::error::{AggregatorError, Result};
-use onesum_state::ledger::Retention;
-use onesum_state::recovery::{LostRevocations, build_witness};
-use onesum_state::store_binding::ForeignStores;
-use onesum_storage::{BlobError, BlobStore, CommitStatus, StoreChanges, open_ledger};
+use onesum_state::ledger::{Head, run_transaction};
+use onesum_state::recovery::{LedgerMarks, build_witness};
+use onesum_storage::{LedgerId, StoreAddress};
 
-use super::contents::{BackupReport, Contents, copy_blobs};
+use super::contents::{BackupReport, copy_blobs};
 use super::directory::BackupDirectory;
 use super::manifest::BackupManifest;
-use crate::storage_admin::StorageAdmin;
+use crate::Admin;
+use crate::activation::Register;
+use crate::error::{AdminError, Result};
+use crate::revocations::merge_revocations;
+use crate::verified_ledger::fetch_marks;
+
+/// Where [`Admin::restore`] finds data.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreOptions {
+    /// The directory of a backup.
+    pub backup: Option<PathBuf>,
+    /// Stores that may hold the cluster map, beside those that the ledger and the backup name.
+    pub store_addresses: Vec<StoreAddress>,
+}
 
 /// What a restore did.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RestoreReport {
     /// What it copied, if it had a backup.
     pub backup: Option<BackupReport>,
-    /// Whether the ledger became the task's.
-    pub is_ledger_adopted: bool,
-    /// Whether the backup's added and removed stores were left out, since `stores` is another list.
-    pub has_unused_store_changes: bool,
+    /// The id of the restored ledger.
+    pub ledger_id: LedgerId,
+    /// If the ledger needs an activation, the ledger that this would replace.
+    pub replaced_ledger_id: Option<LedgerId>,
+    /// Why three replicas could not say whether the ledger needs an activation, if they could not.
+    pub replica_error: Option<String>,
+    /// The models of unfinished rounds whose file no store has. A trainer need not have published one.
+    pub missing_models: Vec<(RoundNumber, ModelDigest)>,
 }
 
-impl StorageAdmin {
-    /// Like [`Self::connect`], after moving a ledger that was lost or restored to the replicas' epoch.
-    /// `directory` is the backup, if there is one.
-    pub async fn connect_for_restore(
-        config: impl Into<ClusterAccess>,
-        directory: Option<&Path>,
-    ) -> Result<Self> {
-        let config: &ClusterAccess = &config.into();
-        // No other command with a config replaces a lost SQLite file.
-        open_ledger(&config.ledger, Some(&config.internal_tls)).await?;
-        let this = match (Self::connect(config.clone()).await, directory) {
-            (Err(AggregatorError::Blob(BlobError::Configuration(_))), Some(directory)) => {
-                Self::restore_added_stores(config, directory).await?;
-                Self::connect(config.clone()).await?
-            }
-            (result, _) => result?,
-        };
-        let Some(chain) = this.ledger_admin.fetch_later_epoch().await else {
-            return Ok(this);
-        };
-        (this.admin.begin_epoch(&chain, this.round_duration)).await?;
-        Self::connect(config.clone()).await
-    }
-
-    /// Gives the ledger the backup's changes of the stores, without which the archive lacks some.
-    async fn restore_added_stores(config: &ClusterAccess, directory: &Path) -> Result<()> {
-        // This connection writes no blob.
-        let this = Self::connect(ClusterAccess {
-            archive_store_count: Some(1),
-            ..config.clone()
-        })
-        .await?;
-        this.binder.check_store_tasks().await?;
-        let mut manifest = BackupDirectory::open(directory)?.read_manifest(&this.task)?;
-        this.select_store_changes(&mut manifest);
-        manifest.retention = Retention::default();
-        this.restore_settings(&manifest).await.map(drop)
-    }
-
-    /// Adds the content of the backup in `directory`, if there is one, to the stores and the ledger.
-    /// Then makes that ledger the task's, as [`crate::LedgerAdmin::adopt_ledger`] does. Call it on
-    /// the result of [`Self::connect_for_restore`].
-    pub async fn restore_storage(
-        &self,
-        directory: Option<&Path>,
-        lost_revocations: LostRevocations,
-        foreign_stores: ForeignStores,
-    ) -> Result<RestoreReport> {
-        self.binder.check_store_tasks().await?;
-        if foreign_stores == ForeignStores::Refuse {
-            self.binder.check_store_epochs().await?;
-        }
-        let (mut manifest, mut report) = (BackupManifest::new(self.task.root().digest()), None);
-        let mut has_unused_store_changes = false;
-        let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
-        let backup = directory.map(BackupDirectory::open).transpose()?;
-        let mut retention = Retention::default();
-        if let Some(backup) = &backup {
-            manifest = backup.read_manifest(&self.task)?;
-            manifest.drop_forked_retention(&self.task);
-            has_unused_store_changes = self.select_store_changes(&mut manifest);
-            retention = self.restore_settings(&manifest).await?;
-        }
-        self.binder.remove_unlisted_stores(&removed_ids).await?;
-        let replaced_ids = match foreign_stores {
-            ForeignStores::Refuse => BTreeSet::new(),
-            ForeignStores::TakeOver => {
-                self.check_new_stores().await?;
-                self.binder.list_replaced_stores().await?
-            }
-        };
-        // A failed take-over must leave those stores to the ledger, which `self.blobs` follows.
-        let select_blobs = || {
-            self.binder.exclude_stores(&replaced_ids);
-            match replaced_ids.is_empty() {
-                true => self.blobs.clone(),
-                false => BlobStore::new(self.blobs.stores().clone()),
-            }
-        };
-        if let Some(backup) = &backup {
-            let blobs = select_blobs();
-            self.record_witnesses(backup, &manifest, &blobs).await?;
-            self.apply_configured_retention(&mut manifest);
-            manifest.retention.merge(&retention);
-            let contents = Self::restore_blobs(backup, &manifest, &blobs).await?;
-            let trust = self.admin.read_trust().await?;
-            let task = match trust.with_epochs(&manifest.epochs)?.task {
-                earlier if trust.task.descends_from(earlier.digest()) => trust.task,
-                later_or_forked => later_or_forked,
-            };
-            report = Some(contents.build_report(&task, &manifest));
-        }
-        // The replicas may have returned during the copy.
-        let removed_ids = self.ledger_admin.fetch_removed_stores().await?;
-        (self.binder.restore_removals(&removed_ids, foreign_stores)).await?;
-        let adoption = self.ledger_admin.restore_ledger(
-            &manifest.decisions,
-            &manifest.commands,
-            self.round_duration,
-            lost_revocations,
-        );
-        let is_ledger_adopted = adoption.await.map_err(|error| match error {
-            AggregatorError::Quorum(cause) => AggregatorError::RestoreUnfinished(cause),
-            error => error,
-        })?;
-        self.ledger_admin.require_no_halt(&select_blobs()).await?;
-        if let Some(&id) = replaced_ids.first() {
-            self.check_archive_without(id).await?;
-        }
-        self.binder.remove_unlisted_stores(&replaced_ids).await?;
-        self.binder.bind_stores(foreign_stores).await?;
-        Ok(RestoreReport {
-            backup: report,
-            is_ledger_adopted,
-            has_unused_store_changes,
-        })
-    }
-
-    /// Requires each new entry of `stores` to take a write, since a take-over that fails later is not undone.
-    async fn check_new_stores(&self) -> Result<()> {
-        let stores = self.blobs.stores();
-        let mut names = stores.list_configured_names();
-        names.retain(|name| !stores.has_assigned_id(name));
-        let is_new = |id| {
-            self.find_store_name(id)
-                .is_some_and(|name| names.contains(&name))
-        };
-        for backend in stores.check_backends(is_new).await {
-            if let Some(reason) = backend.error {
-                return Err(AggregatorError::Config(format!(
-                    "the new store {} takes no write ({reason}); start it, or correct `stores`",
-                    backend.name
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives the ledger the backup's epochs, and the latest certificates of the backup and the stores.
-    /// That needs no replica, so a recovery that follows continues after them.
-    async fn record_witnesses(
-        &self,
-        backup: &BackupDirectory,
-        manifest: &BackupManifest,
-        blobs: &BlobStore,
-    ) -> Result<()> {
-        self.admin
-            .read_trust()
+impl Admin {
+    /// Gives the ledger the replicas' epoch and the task's map, and adds the backup's records and blobs.
+    /// It needs no replica, so that a recovery can follow it.
+    pub async fn restore(&self, options: RestoreOptions) -> Result<RestoreReport> {
+        let directory = options.backup.as_deref().map(BackupDirectory::open);
+        let manifest = (directory.as_ref())
+            .map(|directory| directory.read_manifest(self.get_root_task()))
+            .transpose()?;
+        let saved_map = manifest.as_ref().and_then(|manifest| manifest.map.as_ref());
+        self.start_empty_ledger(saved_map, &options.store_addresses)
+            .await?;
+        let later_epoch = self
+            .inspect_replicas()
             .await?
-            .with_epochs(&manifest.epochs)?;
+            .find_later_epoch(&self.read_trust().await?);
+        if let Some(chain) = later_epoch {
+            self.begin_epoch(None, &chain, |_| None).await?;
+        }
+        let marks = self.open_marks().await?;
+        let (register, replica_error) = match fetch_marks(&marks).await {
+            Ok(held_marks) => (Register::open(&marks, &held_marks)?, None),
+            Err(error @ AdminError::ReplicasUnavailable(_)) => {
+                (Register::default(), Some(error.to_string()))
+            }
+            Err(error) => return Err(error),
+        };
+        self.update_map(&marks, &register, saved_map, &options.store_addresses)
+            .await?;
+
+        let mut backup = directory.zip(manifest);
+        if let Some((_, manifest)) = &mut backup {
+            manifest.drop_forked_retention(&marks.trust.task);
+            restore_records(&marks, &register, manifest).await?;
+        }
+        let copy = async {
+            let report = match &mut backup {
+                Some((directory, manifest)) => {
+                    Some(self.restore_blobs(&marks, directory, manifest).await?)
+                }
+                None => None,
+            };
+            Ok((report, self.list_missing_models(&marks, &register).await?))
+        };
+        let copy_result = copy.await;
+        let replaced_ledger_id = match replica_error.is_none() && !self.finish_activation().await? {
+            true => Some(register.get_ledger_id(&marks.read_head().await?)),
+            false => None,
+        };
+        match copy_result {
+            Ok((backup, missing_models)) => Ok(RestoreReport {
+                backup,
+                ledger_id: self.read_ledger_id().await?,
+                replaced_ledger_id,
+                replica_error,
+                missing_models,
+            }),
+            Err(AdminError::State(StateError::Blob(error))) => Err(AdminError::StoresNotRestored {
+                error,
+                replaced_ledger_id,
+            }),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// First gives the ledger the backup's epochs, and the latest certificates of the backup and the stores.
+    /// That needs no replica, so a recovery that follows continues after them.
+    async fn restore_blobs(
+        &self,
+        marks: &LedgerMarks,
+        directory: &BackupDirectory,
+        manifest: &mut BackupManifest,
+    ) -> Result<BackupReport> {
+        let (task, saved_task) = (
+            &marks.trust.task,
+            marks.trust.with_epochs(&manifest.epochs)?.task,
+        );
         let witness = Witness {
             epochs: manifest.epochs.clone(),
-            outcome: (manifest.last_certificate.clone())
-                .filter(|last| last.has_votes_of(&self.task)),
+            outcome: (manifest.last_certificate.clone()).filter(|last| last.has_votes_of(task)),
             descriptor: None,
         };
-        let names = Vec::from_iter(backup.list_blobs().await?);
-        let latest = read_latest_certificate(&backup.blobs, &self.task, names).await?;
-        let witness = witness.merge(&latest.map(build_witness).unwrap_or_default());
-        let history = self.ledger_admin.build_history(blobs);
+        let mut names = directory.list_blobs().await?;
+        let latest =
+            read_latest_certificate(&directory.blobs, task, names.iter().cloned().collect());
+        let witness = witness.merge(&latest.await?.map(build_witness).unwrap_or_default());
+        let history = self.build_history(marks);
         history.record_witness(&witness).await?;
-        history.record_stored_certificate().await
-    }
+        history.record_stored_certificate().await?;
 
-    /// Gives the stores their ids from `manifest`. Drops its changes if they are relative to another
-    /// list than `stores`, as in a drill or after an edit, and returns whether there were any.
-    fn select_store_changes(&self, manifest: &mut BackupManifest) -> bool {
-        let stores = self.blobs.stores();
-        for (location, &id) in &manifest.store_locations {
-            stores.assign_id(location, id);
-        }
-        !stores.has_configured_stores(&manifest.store_locations)
-            && std::mem::take(&mut manifest.store_changes) != StoreChanges::default()
-    }
-
-    /// Merges the store changes and the retention of `manifest` into the ledger, and returns the
-    /// merged retention.
-    async fn restore_settings(&self, manifest: &BackupManifest) -> Result<Retention> {
-        (self.ledger_admin.initialize_ledger(self.round_duration)).await?;
-        let has_new_ids = self.binder.record_ids(&manifest.store_locations).await?;
-        loop {
-            let head = self.read_head().await?;
-            let (mut changes, mut retention) =
-                (head.get_store_changes(), head.get_recorded_retention());
-            changes.merge(&manifest.store_changes);
-            retention.merge(&manifest.retention);
-            self.blobs.stores().apply_changes(&changes)?;
-            let mut transaction =
-                head.put_retention(head.build_store_changes(changes.clone()), &retention);
-            // The count is relative to the changes, and `stores` may list an added store too.
-            if has_new_ids || changes != head.get_store_changes() {
-                transaction = head.put_store_count(transaction, self.binder.count_stores(&changes));
-            }
-            if self.admin.ledger.commit(transaction).await? != CommitStatus::Conflict {
-                return Ok(retention);
-            }
-        }
-    }
-
-    async fn restore_blobs(
-        backup: &BackupDirectory,
-        manifest: &BackupManifest,
-        blobs: &BlobStore,
-    ) -> Result<Contents> {
-        let mut names = backup.list_blobs().await?;
+        manifest.apply_ledger_retention(task, &marks.read_head().await?);
         names.extend(manifest.blobs.iter().cloned());
         names.retain(|name| !manifest.is_expired(name));
-        copy_blobs(&backup.blobs, blobs, names, async |_| Ok(false)).await
+        let contents = copy_blobs(&directory.blobs, self.get_blobs(), names, async |_| {
+            Ok(false)
+        })
+        .await?;
+        let is_earlier = task.descends_from(saved_task.digest());
+        Ok(contents.build_report(if is_earlier { task } else { &saved_task }, manifest))
     }
+
+    async fn list_missing_models(
+        &self,
+        marks: &LedgerMarks,
+        register: &Register,
+    ) -> Result<Vec<(RoundNumber, ModelDigest)>> {
+        let head = marks.read_head().await?;
+        let mut models = register.list_lost_models(&head);
+        let first_round = register.find_pending_round().max(head.open_round());
+        models.extend(
+            (head.models.range(first_round..)).map(|(&round, model)| (round, model.value.0)),
+        );
+        let mut missing = Vec::new();
+        for (round, digest) in models {
+            let directory = build_model_directory(round, digest);
+            if self.get_blobs().list(&directory).await?.is_empty() {
+                missing.push((round, digest));
+            }
+        }
+        Ok(missing)
+    }
+}
+
+/// Merges the retention boundary and the revocations of `manifest` into the ledger.
+async fn restore_records(
+    marks: &LedgerMarks,
+    register: &Register,
+    manifest: &BackupManifest,
+) -> Result<()> {
+    let marked_rounds = register
+        .summaries
+        .iter()
+        .map(|marked| marked.first_retained_round);
+    let boundary = marked_rounds.fold(manifest.retention.first_retained_round, Ord::max);
+    let plan_raise = |head: Arc<Head>| async move {
+        let lost = boundary.filter(|&round| Some(round) > head.retention.first_retained_round);
+        Ok::<_, AdminError>(lost.map(|round| head.build_retention_raise(round)))
+    };
+    run_transaction(&*marks.ledger, &marks.trust.task, plan_raise).await?;
+    merge_revocations(
+        marks,
+        &register.summaries,
+        &manifest.decisions,
+        &manifest.commands,
+    )
+    .await
 }

@@ -53,6 +53,8 @@ async fn generation_survives_a_restart_or_a_lost_disk_after_any_request() {
             }
             wait_until_idle().await;
             fault(&enclave.replicas);
+            // A replica that stored the ratchet before it lost its disk has used up its permit.
+            enclave.permit_epoch();
             enclave.connect().generate_ratchet().await.unwrap();
             assert_all_vote(&enclave).await;
         }
@@ -89,7 +91,7 @@ async fn one_current_or_copied_state_stops_a_second_generation() {
         quorum.generate_ratchet().await.unwrap_err();
         assert_eq!(quorum.probe_replicas().await[1], Err(ReplicaError::Empty));
 
-        enclave.fixture = enclave.fixture.recover(None, RoundNumber(10));
+        enclave.fixture = enclave.fixture.recover(None, ROUND.advance_by(10));
         enclave.permit_epoch();
         enclave.connect().generate_ratchet().await.unwrap();
         assert_all_vote(&enclave).await;
@@ -99,7 +101,7 @@ async fn one_current_or_copied_state_stops_a_second_generation() {
 #[tokio::test(start_paused = true)]
 async fn ratchet_of_the_absent_replica_stops_a_second_generation() {
     let mut enclave = TestReplicas::new(1);
-    enclave.fixture = recover_without(&enclave.fixture, RoundNumber(10), 3);
+    enclave.fixture = recover_without(&enclave.fixture, ROUND.advance_by(10), 3);
     enclave.permit_epoch();
     let quorum = enclave.connect();
     quorum.generate_ratchet().await.unwrap();

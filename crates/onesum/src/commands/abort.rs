@@ -2,11 +2,10 @@
 
 use std::process::ExitCode;
 
-use onesum_admin::Admin;
 use onesum_protocol::RoundNumber;
 
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
-use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,13 +16,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (round, config) = (arguments.round, arguments.aggregator.load_config()?);
-    runtime::block_on(async {
-        let admin = Admin::connect(&config).await?;
-        (admin
-            .check_ledger(&config.enclave_urls, &config.internal_tls)
-            .await)?;
-        Ok(admin.abort_round(round).await?)
+    let round = arguments.round;
+    run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        Ok(ledger.abort_round(round).await?)
     })?;
     print_line(format_args!(
         "round {round} will be aborted if its checkpoints are still unreadable, and published otherwise"

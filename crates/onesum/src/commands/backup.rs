@@ -1,12 +1,14 @@
-//! `onesum backup` and `onesum restore`: copy certificates, results and revocations out and back.
+//! `onesum backup` and `onesum restore`: copy the map, certificates, results and revocations out and back.
 
 use std::path::{self, Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use onesum_admin::{BackupReport, ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
-use onesum_aggregator::{AggregatorConfig, AggregatorError};
+use onesum_admin::{Admin, BackupReport, RestoreOptions, ResultRetention, StoragePlan};
+use onesum_state::ClusterAccess;
+use onesum_storage::StoreAddress;
 
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
 use crate::runtime;
@@ -25,15 +27,12 @@ pub struct BackupArguments {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// The backup's directory; without one, only the ledger is adopted
+    /// The backup's directory; without one, the ledger gets only the cluster map and the epoch
     #[arg(value_name = "BACKUP_DIR")]
     directory: Option<PathBuf>,
-    /// Adopt the ledger even if it and the backup lack the latest revoke commands
-    #[arg(long)]
-    accept_lost_revocations: bool,
-    /// Bind this config's stores even if another ledger has them, or the ledger has recorded others
-    #[arg(long)]
-    take_over_stores: bool,
+    /// Search this store for the cluster map, instead of those in storage-plan.toml; may be repeated
+    #[arg(long = "store", value_name = "ADDRESS")]
+    store_addresses: Vec<StoreAddress>,
     #[command(flatten)]
     aggregator: super::node::Arguments,
 }
@@ -44,63 +43,55 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<ExitCode> {
         true => ResultRetention::RetainedRounds,
         false => ResultRetention::All,
     };
-    let report = run_copy(&arguments.aggregator, async |config| {
-        let admin = StorageAdmin::connect(config).await?;
-        admin.write_backup(&directory, retention).await
+    let display = ProgressDisplay::start();
+    display.show_step("copying blobs".into());
+    let report = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        Ok(ledger.write_backup(&directory, retention).await?)
     })?;
+    display.finish();
     print_report(&report)
 }
 
 pub fn run_restore(arguments: RestoreArguments) -> anyhow::Result<ExitCode> {
-    let directory = arguments
-        .directory
-        .as_deref()
-        .map(resolve_directory)
-        .transpose()?;
-    let lost_revocations = match arguments.accept_lost_revocations {
-        true => LostRevocations::Accept,
-        false => LostRevocations::Refuse,
+    let mut options = RestoreOptions {
+        backup: arguments
+            .directory
+            .as_deref()
+            .map(resolve_directory)
+            .transpose()?,
+        store_addresses: arguments.store_addresses,
     };
-    let foreign_stores = match arguments.take_over_stores {
-        true => ForeignStores::TakeOver,
-        false => ForeignStores::Refuse,
-    };
-    let report = run_copy(&arguments.aggregator, async |config| {
-        let admin = StorageAdmin::connect_for_restore(config, directory.as_deref()).await?;
-        admin
-            .restore_storage(directory.as_deref(), lost_revocations, foreign_stores)
-            .await
-    })?;
-    if report.has_unused_store_changes {
-        print_line(
-            "stores: this config lists others than the backup, whose added and removed stores are ignored",
-        )?;
+    let access: ClusterAccess = arguments.aggregator.load_config()?;
+    let plan_path = Path::new(StoragePlan::FILE_NAME);
+    if options.store_addresses.is_empty() && plan_path.exists() {
+        let stores = StoragePlan::load(plan_path)?.stores.into_iter();
+        options.store_addresses = stores.map(|store| store.address).collect();
     }
-    print_line(match report.is_ledger_adopted {
-        true => "ledger: adopted; aggregators on any other ledger stop",
-        false => "ledger: already the task's",
-    })?;
-    report
-        .backup
-        .as_ref()
-        .map_or(Ok(ExitCode::SUCCESS), print_report)
+    let display = ProgressDisplay::start();
+    display.show_step("copying blobs".into());
+    let report =
+        runtime::block_on(async { Ok(Admin::create(&access).await?.restore(options).await?) })?;
+    display.finish();
+
+    print_line(format_args!("ledger: {}", report.ledger_id))?;
+    for (round, model) in &report.missing_models {
+        print_line(format_args!(
+            "round {round} has model {model}, whose file no store has; if it was published, repeat `onesum publish-model`"
+        ))?;
+    }
+    match (&report.replaced_ledger_id, &report.replica_error) {
+        (Some(id), _) => print_line(format_args!(
+            "the task does not use this ledger yet; to switch to it, run `onesum activate --replace {id}`"
+        ))?,
+        (None, Some(error)) => print_line(error)?,
+        (None, None) => print_line("the task uses this ledger")?,
+    }
+    (report.backup.as_ref()).map_or(Ok(ExitCode::SUCCESS), print_report)
 }
 
 /// Loading the config changes the working directory.
 fn resolve_directory(directory: &Path) -> anyhow::Result<PathBuf> {
     path::absolute(directory).context("cannot read the working directory")
-}
-
-fn run_copy<T>(
-    aggregator: &super::node::Arguments,
-    copy: impl AsyncFnOnce(&AggregatorConfig) -> Result<T, AggregatorError>,
-) -> anyhow::Result<T> {
-    let config = aggregator.load_config()?;
-    let display = ProgressDisplay::start();
-    display.show_step("copying blobs".into());
-    let report = runtime::block_on(async { Ok(copy(&config).await?) })?;
-    display.finish();
-    Ok(report)
 }
 
 fn print_report(report: &BackupReport) -> anyhow::Result<ExitCode> {

@@ -1,15 +1,11 @@
 //! `onesum close`: ends a round's intake before its deadline.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::ensure;
-use onesum_admin::Admin;
-use onesum_aggregator::AggregatorConfig;
 use onesum_protocol::RoundNumber;
 
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
-use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,22 +16,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let config: AggregatorConfig = arguments.aggregator.load_config()?;
-    let (round, duration) = (
-        arguments.round,
-        Duration::from_secs(config.round_seconds.into()),
-    );
-    runtime::block_on(async {
-        let admin = Admin::connect(&config).await?;
-        let open_round = admin.read_open_round().await?;
-        (admin
-            .check_ledger(&config.enclave_urls, &config.internal_tls)
-            .await)?;
-        ensure!(
-            round <= open_round,
-            "round {round} has not opened; the open round is {open_round}"
-        );
-        Ok(admin.close_round(round, duration).await?)
+    let round = arguments.round;
+    run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        Ok(ledger.close_round(round).await?)
     })?;
     print_line(format_args!("round {round} is closed"))?;
     Ok(ExitCode::SUCCESS)

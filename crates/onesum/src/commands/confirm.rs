@@ -2,18 +2,12 @@
 
 use std::process::ExitCode;
 
-use onesum_admin::LedgerAdmin;
-
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
-use crate::runtime;
 
 pub fn run(arguments: super::node::Arguments) -> anyhow::Result<ExitCode> {
-    let config = arguments.load_config()?;
-    runtime::block_on(async {
-        Ok(LedgerAdmin::connect(&config)
-            .await?
-            .confirm_replicas()
-            .await?)
+    run_on_verified_ledger(&arguments, async |ledger| {
+        Ok(ledger.confirm_replicas().await?)
     })?;
     print_line("the replicas' states are confirmed")?;
     Ok(ExitCode::SUCCESS)

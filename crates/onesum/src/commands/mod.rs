@@ -2,17 +2,21 @@
 //! `run(Arguments) -> anyhow::Result<ExitCode>`; an error exits with code 1.
 
 mod client_arguments;
+mod operator;
 mod result_summary;
 
 pub mod abort;
+pub mod activate;
 pub mod add_node;
 pub mod audit;
 pub mod backup;
 pub mod bench;
 pub mod check_in;
 pub mod close;
+pub mod configure;
 pub mod confirm;
 pub mod enroll;
+pub mod format;
 pub mod init;
 pub mod issue_certificate;
 pub mod migrate;
@@ -26,6 +30,7 @@ pub mod revoke;
 pub mod rollout;
 pub mod schema;
 pub mod set_model;
+pub mod set_store;
 pub mod simulate;
 pub mod status;
 pub mod submit;

@@ -2,13 +2,13 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
-use onesum_admin::{Admin, LostResults, RepairMode, StorageAdmin};
-use onesum_storage::{RepairReport, StoreId};
+use anyhow::bail;
+use onesum_admin::{LostResults, RepairMode};
+use onesum_storage::{RepairReport, StoreId, StoreState};
 
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
 use crate::progress::ProgressDisplay;
-use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,7 +24,7 @@ pub struct RemovalArguments {
     /// The store's name in `onesum status`, such as store-3
     #[arg(value_name = "STORE")]
     id: StoreId,
-    /// Remove it even if it may have had another disk, and the archive lacks earlier rounds
+    /// Remove it even if the other stores lack the files of a finished round
     #[arg(long)]
     accept_lost_results: bool,
     #[command(flatten)]
@@ -32,16 +32,14 @@ pub struct RemovalArguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let config = arguments.aggregator.load_config()?;
     let mode = match arguments.scrub {
         true => RepairMode::Scrub,
         false => RepairMode::List,
     };
     let display = ProgressDisplay::start();
     display.show_step("comparing the stores".into());
-    let (report, store_counts) = runtime::block_on(async {
-        let admin = StorageAdmin::connect(&config).await?;
-        Ok((admin.repair_stores(mode).await?, admin.count_stores()))
+    let (report, map) = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        Ok((ledger.repair_stores(mode).await?, ledger.fetch_map().await?))
     })?;
     display.finish();
 
@@ -49,18 +47,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if !report.is_complete() {
         bail!("some store lacks a blob; replace no other store until a repair succeeds");
     }
-    // Only the task's ledger lists the checkpoints that need their copies.
-    runtime::block_on(async {
-        let admin = Admin::connect(&config).await?;
-        (admin
-            .check_ledger(&config.enclave_urls, &config.internal_tls)
-            .await)
-            .context("checkpoints may lack copies; replace no store until a repair succeeds")
-    })?;
-    print_line(match store_counts {
+    let stores = (map.stores.values()).filter(|store| store.state == StoreState::Active);
+    let archive_count = stores.clone().filter(|store| store.is_archive).count();
+    print_line(match (archive_count, stores.count()) {
         (1, 1) => "the only store has every blob, and must keep its disk",
         (1, _) => bail!(
-            "the first store has the only copy of every result and certificate, and must keep its disk; move them with `onesum remove-store`, or with three stores set archive_store_count = 3 on every aggregator, restart them, and repeat this command"
+            "one store has the only copy of every result and certificate, and must keep its disk; move them with `onesum remove-store`, or add two stores to the archive with `onesum configure --archive`, and repeat this command"
         ),
         _ => "every blob has all its copies; one store can be replaced",
     })?;
@@ -78,15 +70,11 @@ pub fn run_removal(
         true => LostResults::Accept,
         false => LostResults::Refuse,
     };
-    let config = aggregator.load_config()?;
     let display = ProgressDisplay::start();
     display.show_step(format!("moving the blobs of {id}"));
-    let (name, report) = runtime::block_on(async {
-        let admin = StorageAdmin::connect(&config).await?;
-        Ok((
-            admin.find_store_name(id),
-            admin.remove_store(id, lost_results).await?,
-        ))
+    let (store, report) = run_on_verified_ledger(&aggregator, async |ledger| {
+        let store = ledger.fetch_map().await?.stores.remove(&id);
+        Ok((store, ledger.remove_store(id, lost_results).await?))
     })?;
     display.finish();
 
@@ -96,7 +84,9 @@ pub fn run_removal(
             "another store lacks a blob, so {id} is still read; keep its disk, and run this command again"
         );
     }
-    let location = name.map(|name| format!(" ({name})")).unwrap_or_default();
+    let location = store
+        .map(|store| format!(" ({})", store.address))
+        .unwrap_or_default();
     print_line(format_args!(
         "{id} is removed, and can be stopped{location}"
     ))?;
@@ -109,7 +99,7 @@ fn print_report(report: &RepairReport) -> anyhow::Result<()> {
         print_line(format_args!("blobs not copied: {}", report.failed_count))?;
     }
     for backend in &report.unreachable_backends {
-        print_line(format_args!("unreachable store: {backend}"))?;
+        print_line(format_args!("unusable store: {backend}"))?;
     }
     for name in &report.unrecoverable {
         print_line(format_args!("no intact copy: {name}"))?;

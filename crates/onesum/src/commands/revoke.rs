@@ -5,10 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::ArgGroup;
-use onesum_admin::{Admin, LedgerAdmin};
+use onesum_admin::Admin;
 use onesum_client::{read_standard_input, read_text_file};
 use onesum_protocol::DeviceId;
+use onesum_state::ClusterAccess;
 
+use super::operator::run_on_verified_ledger;
 use crate::output::print_line;
 use crate::runtime;
 
@@ -41,27 +43,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     device_ids.sort_unstable();
     device_ids.dedup();
-    let config = arguments.aggregator.load_config()?;
-    runtime::block_on(async {
-        if arguments.list {
-            let revoked = Admin::connect(&config)
-                .await?
-                .list_revoked_devices()
-                .await?;
-            revoked.into_iter().try_for_each(print_line)?;
-            let check = async { LedgerAdmin::connect(&config).await?.check_ledger().await };
-            return check.await.context("this list may be incomplete");
-        }
-        let admin = LedgerAdmin::connect(&config).await?;
+    if arguments.list {
+        return print_revoked_devices(&arguments.aggregator.load_config()?);
+    }
+    run_on_verified_ledger(&arguments.aggregator, async |ledger| {
         if arguments.undo {
-            admin.reinstate_devices(&device_ids).await?;
+            ledger.reinstate_devices(&device_ids).await?;
             print_line(format_args!("devices reinstated: {}", device_ids.len()))
         } else {
-            admin.revoke_devices(&device_ids).await?;
+            ledger.revoke_devices(&device_ids).await?;
             print_line(format_args!("devices revoked: {}", device_ids.len()))
         }
     })?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Also prints the list of a ledger that is not the task's, which shows what a restore has lost.
+fn print_revoked_devices(access: &ClusterAccess) -> anyhow::Result<ExitCode> {
+    runtime::block_on(async {
+        let admin = Admin::connect(access).await?;
+        (admin.list_revoked_devices().await?.into_iter()).try_for_each(print_line)?;
+        (admin.verify_ledger().await).context("this list may be incomplete")?;
+        Ok(ExitCode::SUCCESS)
+    })
 }
 
 fn read_device_ids(path: &Path) -> anyhow::Result<Vec<DeviceId>> {

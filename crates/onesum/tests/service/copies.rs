@@ -33,7 +33,10 @@ async fn moved_deployment_with_etcd_halts_and_recovers_with_its_history() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deploying_the_output_of_init_again_loses_nothing() {
-    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
+    let mut service = Service::create(InitOptions {
+        defers_format: true,
+        ..build_options(Backend::Local)
+    });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let cohort = service.fill_round(1, FLOOR).await;
@@ -87,7 +90,10 @@ async fn reverted_snapshot_halts_once_a_device_returns_its_witness() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn copy_from_before_the_first_start_shares_no_round_key_and_no_update() {
-    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
+    let mut service = Service::create(InitOptions {
+        defers_format: true,
+        ..build_options(Backend::Local)
+    });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let original_round = service.wait_for_round(1).await.round;

@@ -10,7 +10,8 @@ use crate::copies::{
     FIRST_RECOVERED_ROUND, copy_contents, renew_permits, stop_nodes, wait_for_epoch, wait_for_halt,
 };
 use crate::harness::{
-    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory, find_activate_command,
+    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
+    find_activate_command,
 };
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
 use crate::support::build_http_client;
@@ -35,7 +36,10 @@ async fn rebuild_from_backup(service: &mut Service, expected_epoch: u64) -> Stri
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restoring_rounds_that_the_replicas_lack_halts_the_task() {
-    let mut service = Service::create(InitOptions { defers_format: true, ..build_options(Backend::Local) });
+    let mut service = Service::create(InitOptions {
+        defers_format: true,
+        ..build_options(Backend::Local)
+    });
     copy_contents(&service, "task", "image");
     service.start_nodes().await;
     let published = service.fill_round(1, FLOOR).await;
@@ -135,14 +139,23 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     stop_nodes(&mut service);
     format_empty_storage(&service);
     for name in ENCLAVES {
-        let path = (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
+        let path =
+            (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
         let moved_path = path.with_extension("moved");
         fs::rename(&path, &moved_path).unwrap();
         let message = (service.workspace).expect_failure("recover task --force", 1, "cannot start");
-        assert!(message.contains(name) && message.contains("platform.key"), "{message}");
+        assert!(
+            message.contains(name) && message.contains("platform.key"),
+            "{message}"
+        );
         fs::rename(moved_path, path).unwrap();
     }
-    assert!(!service.workspace.resolve("task/authority/epochs.bin").exists());
+    assert!(
+        !service
+            .workspace
+            .resolve("task/authority/epochs.bin")
+            .exists()
+    );
     // The port of a stopped aggregator stands for a stopped proxy.
     let path = "task/aggregator-0/config.toml";
     let text = service.workspace.read_text(path);
@@ -340,7 +353,11 @@ async fn lost_certificate_before_a_published_round_is_not_reported_as_aborted() 
         stop_nodes(&mut service);
         erase_ledger(&service);
         erase_replicas(&service);
-        service.run_operator_command(if is_restored_first { "restore backup" } else { "restore" });
+        service.run_operator_command(if is_restored_first {
+            "restore backup"
+        } else {
+            "restore"
+        });
         service.workspace.expect_success("recover task");
         wait_for_epoch(&mut service, 1).await;
         let restore = format!("restore backup {CONFIG_ARGUMENT}");
@@ -426,7 +443,10 @@ async fn first_round_of_a_recovery_has_the_configured_duration() {
     service.run_operator_command("configure --round-seconds 7200");
     service.workspace.expect_success("recover task --force");
     wait_for_epoch(&mut service, 1).await;
-    assert_eq!(service.fetch_status().await.open_round.unwrap().duration_ms, 7_200_000);
+    assert_eq!(
+        service.fetch_status().await.open_round.unwrap().duration_ms,
+        7_200_000
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -469,7 +489,10 @@ async fn reinstatement_before_a_recovery_undoes_no_later_revocation() {
 #[tokio::test(flavor = "multi_thread")]
 async fn recovery_of_a_copy_leaves_a_store_outside_its_directory_to_the_original() {
     let mut service = Service::create(build_options(Backend::Local));
-    let (link, disk) = (service.workspace.resolve("task/storage/blobs-2"), service.workspace.resolve("disk"));
+    let (link, disk) = (
+        service.workspace.resolve("task/storage/blobs-2"),
+        service.workspace.resolve("disk"),
+    );
     fs::rename(&link, &disk).unwrap();
     std::os::unix::fs::symlink(&disk, link).unwrap();
     service.start_nodes().await;
@@ -480,7 +503,10 @@ async fn recovery_of_a_copy_leaves_a_store_outside_its_directory_to_the_original
     copy_contents(&service, "task", "drill");
     let output = service.workspace.expect_success("recover drill");
     assert_eq!(output.matches("onesum set-store").count(), 1, "{output}");
-    assert!(output.contains("set-store store-2 --address blobs-2"), "{output}");
+    assert!(
+        output.contains("set-store store-2 --address blobs-2"),
+        "{output}"
+    );
     assert_ne!(read_label("drill/storage/blobs-0"), old_labels[0]);
     assert_eq!(["task/storage/blobs-0", "disk"].map(read_label), old_labels);
 }

@@ -1,0 +1,207 @@
+//! Finds the cluster map for a ledger that has none, or an older one than the task's.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use onesum_protocol::{Certificate, Document, Outcome};
+use onesum_state::blobs::build_outcome_group_directory;
+use onesum_state::ledger::{Head, build_ledger_start, run_transaction};
+use onesum_state::recovery::LedgerMarks;
+use onesum_storage::{
+    BlobError, BlobStore, ClusterMap, StoreAddress, Transaction, VolumeLabel, read_maps,
+};
+
+use crate::Admin;
+use crate::activation::Register;
+use crate::error::{AdminError, Result};
+use crate::stores::run_volume_call;
+
+/// What the volumes at some addresses hold.
+#[derive(Default)]
+struct Survey {
+    /// `Err` says why the address has no usable volume.
+    labels: BTreeMap<StoreAddress, Result<VolumeLabel, String>>,
+    maps: Vec<ClusterMap>,
+}
+
+impl Admin {
+    /// Gives an empty ledger the latest map whose stores exist. The replicas may later name another.
+    pub(super) async fn start_empty_ledger(
+        &self,
+        saved_map: Option<&ClusterMap>,
+        addresses: &[StoreAddress],
+    ) -> Result<()> {
+        if self.read_epoch_and_head().await?.1.is_some() {
+            return Ok(());
+        }
+        let survey = self.survey_stores(saved_map, addresses).await;
+        let mut candidates = Vec::from_iter(
+            survey
+                .maps
+                .iter()
+                .filter_map(|map| Some((map, survey.find_store_of(map)?))),
+        );
+        candidates.sort_by_key(|(map, _)| map.version);
+        let Some(&(map, address)) = candidates.last() else {
+            let reasons = survey
+                .labels
+                .values()
+                .filter_map(|label| label.clone().err());
+            return Err(AdminError::MapMissing(reasons.collect()));
+        };
+        // A recovery keeps the volume ids, so a store that has yet to join it shows no other cluster.
+        let is_unrelated = |other: &ClusterMap| {
+            other.cluster_id != map.cluster_id
+                && !(survey
+                    .maps
+                    .iter()
+                    .filter(|one| one.cluster_id == map.cluster_id))
+                .any(|one| share_volume(one, other))
+        };
+        if let Some((_, other_address)) = candidates.iter().find(|(other, _)| is_unrelated(other)) {
+            return Err(AdminError::MixedClusters(
+                address.clone(),
+                (*other_address).clone(),
+            ));
+        }
+        self.require_own_certificates(map).await?;
+        let start = build_ledger_start(self.get_root_task(), map);
+        let _conflict_is_another_start = self.get_ledger().commit(start).await?;
+        Ok(())
+    }
+
+    /// Replaces the ledger's map by the one that the replicas name, if a store or the backup has that, and
+    /// otherwise by a later one from the backup. The stores then follow the ledger's map.
+    pub(super) async fn update_map(
+        &self,
+        marks: &LedgerMarks,
+        register: &Register,
+        saved_map: Option<&ClusterMap>,
+        addresses: &[StoreAddress],
+    ) -> Result<()> {
+        let plan_update = |head: Arc<Head>| async move {
+            let own = &*head.map.value;
+            self.get_stores().apply_map(own)?;
+            // The stores of another cluster's backup may exist, but this ledger was formatted to replace them.
+            let own_saved_map = saved_map.filter(|saved| saved.cluster_id == own.cluster_id);
+            let mut marked = None;
+            if register.find_lost_map(own).is_some() {
+                let survey = self.survey_stores(own_saved_map, addresses).await;
+                marked = self.find_marked_map(register, own, &survey.maps).await;
+            }
+            let later = own_saved_map
+                .filter(|saved| saved.version > own.version)
+                .cloned();
+            // The plan of that format lacks any later `onesum configure`.
+            let configured = saved_map
+                .filter(|saved| {
+                    own.version == 1 && own_saved_map.is_none() && saved.task != own.task
+                })
+                .map(|saved| ClusterMap {
+                    version: 2,
+                    task: saved.task,
+                    ..own.clone()
+                });
+            let map = marked
+                .or(later.filter(|later| register.permits_map(later)))
+                .or(configured);
+            Ok::<_, AdminError>(map.map(|map| head.put_map(Transaction::new(), &map)))
+        };
+        run_transaction(self.get_ledger(), &marks.trust.task, plan_update).await?;
+        Ok(())
+    }
+
+    /// Reads the volumes at `addresses` and those of `saved_map`, and then those that their latest maps name.
+    async fn survey_stores(
+        &self,
+        saved_map: Option<&ClusterMap>,
+        addresses: &[StoreAddress],
+    ) -> Survey {
+        let list_addresses = |map: &ClusterMap| {
+            Vec::from_iter(map.stores.values().map(|store| store.address.clone()))
+        };
+        let mut survey = Survey {
+            maps: Vec::from_iter(saved_map.cloned()),
+            ..Survey::default()
+        };
+        let mut pending = [
+            addresses,
+            &saved_map.map(list_addresses).unwrap_or_default(),
+        ]
+        .concat();
+        while !pending.is_empty() {
+            pending.sort();
+            pending.dedup();
+            let results = join_all(pending.iter().map(|address| self.read_volume(address))).await;
+            for (address, result) in std::mem::take(&mut pending).into_iter().zip(results) {
+                let label = result.map(|(label, maps)| {
+                    pending.extend(maps.first().into_iter().flat_map(list_addresses));
+                    survey.maps.extend(maps);
+                    label
+                });
+                let label = label.map_err(|reason| format!("{address}: {reason}"));
+                survey.labels.insert(address, label);
+            }
+            pending.retain(|address| !survey.labels.contains_key(address));
+        }
+        survey
+    }
+
+    async fn read_volume(
+        &self,
+        address: &StoreAddress,
+    ) -> Result<(VolumeLabel, Vec<ClusterMap>), String> {
+        let volume =
+            (self.get_stores().opener().open(address)).map_err(|error| error.to_string())?;
+        let read = async { Ok((read_maps(&*volume).await?, volume.read_label().await?)) };
+        let (maps, label) = run_volume_call(read)
+            .await
+            .map_err(|error| error.to_string())?;
+        Ok((label.ok_or("the volume has no label")?, maps))
+    }
+
+    /// A map names no task, so only a certificate can show that the disks are another task's.
+    async fn require_own_certificates(&self, map: &ClusterMap) -> Result<()> {
+        for store in map.stores.values().filter(|store| store.is_archive) {
+            let read_first = async {
+                let volume = self.get_stores().opener().open(&store.address)?;
+                let blobs = BlobStore::from_backends(vec![
+                    volume.open_backend(Some(map.get_label(store))),
+                ])?;
+                let names = blobs.list(&build_outcome_group_directory(0)).await?;
+                match names.first() {
+                    Some(name) => blobs.get(name).await.map(Some),
+                    None => Ok::<_, BlobError>(None),
+                }
+            };
+            if let Ok(Some(content)) = read_first.await
+                && let Ok(certificate) = Certificate::<Outcome>::from_bytes(&content)
+            {
+                return match certificate.has_votes_of(self.get_root_task()) {
+                    true => Ok(()),
+                    false => Err(AdminError::OtherTask(store.address.clone())),
+                };
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Survey {
+    /// Returns the address of a store of `map` that has the label which `map` expects.
+    fn find_store_of<'a>(&self, map: &'a ClusterMap) -> Option<&'a StoreAddress> {
+        (map.stores.values())
+            .find(|store| self.labels.get(&store.address) == Some(&Ok(map.get_label(store))))
+            .map(|store| &store.address)
+    }
+}
+
+fn share_volume(left: &ClusterMap, right: &ClusterMap) -> bool {
+    (left.stores.values()).any(|one| {
+        right
+            .stores
+            .values()
+            .any(|other| other.volume_id == one.volume_id)
+    })
+}

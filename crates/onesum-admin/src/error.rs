@@ -1,0 +1,188 @@
+//! Failures of an operator's command. Each message says what to do next.
+
+use std::path::PathBuf;
+
+use onesum_protocol::{DecodeError, EpochError, RoundNumber};
+use onesum_quorum::{QuorumError, Refusal, ReplicaError};
+use onesum_state::{LedgerMismatch, StateError};
+use onesum_storage::{
+    BackendError, BlobError, LedgerError, LedgerId, MapError, StoreAddress, StoreId, VolumeLabel,
+};
+
+pub(crate) type Result<T, E = AdminError> = std::result::Result<T, E>;
+
+/// A failure of an operator's command.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum AdminError {
+    #[error(transparent)]
+    State(#[from] StateError),
+    #[error(transparent)]
+    Map(#[from] MapError),
+    #[error("the ledger cannot be compared with three enclave replicas; {remedy}; then repeat this command ({0})", remedy = select_quorum_remedy(.0))]
+    ReplicasUnavailable(QuorumError),
+    #[error("cannot use the storage plan {path}: {reason}")]
+    Plan { path: PathBuf, reason: String },
+    #[error("the storage plan lists {0} twice")]
+    RepeatedStore(StoreId),
+    #[error(
+        "the ledger is already formatted, with other stores than the plan's; `onesum configure` lists them"
+    )]
+    OtherMap,
+    #[error("cannot label {id} at {address}: {error}")]
+    Label {
+        id: StoreId,
+        address: StoreAddress,
+        error: BackendError,
+    },
+    #[error(
+        "{id} at {address} already has the label {found}, and only an empty volume can be formatted; if only the ledger is lost, run `onesum restore`"
+    )]
+    VolumeInUse {
+        id: StoreId,
+        address: StoreAddress,
+        found: VolumeLabel,
+    },
+    #[error(
+        "{address} has no label, so it does not hold {id}; mount that store's disk there or, to replace the store with an empty volume, add --format"
+    )]
+    VolumeUnlabelled { id: StoreId, address: StoreAddress },
+    #[error(
+        "{address} has the label {found}, so it is another store, or a copy from before {id} moved; name the current disk of {id}, or an empty volume with --format"
+    )]
+    OtherVolume {
+        id: StoreId,
+        address: StoreAddress,
+        found: VolumeLabel,
+    },
+    #[error("another command changed {0} meanwhile; check `onesum configure`, and repeat this one")]
+    StoreChanged(StoreId),
+    #[error(
+        "the new store would be {actual} instead of {expected}, so the authority's deployment.toml lacks an `onesum add-store`; put its latest version back"
+    )]
+    OtherStoreId { expected: StoreId, actual: StoreId },
+    #[error(
+        "{failed} takes no write ({reason}), and the removal of {removed} needs it for the archive; start or replace it first"
+    )]
+    ArchiveIncomplete {
+        removed: StoreId,
+        failed: StoreId,
+        reason: String,
+    },
+    #[error(
+        "no store that answers has all files of round {round}, and a disk of {id} may; start {id} on that disk, or restore a backup, or pass --accept-lost-results"
+    )]
+    ResultsMissing { id: StoreId, round: RoundNumber },
+    #[error(
+        "the new endpoints lack {0}, which this command uses; run it with a config that names only endpoints that remain"
+    )]
+    OwnEndpointDropped(String),
+    #[error("a SQLite ledger has no endpoints")]
+    NoEndpoints,
+    #[error("round {round} has not opened; the open round is {open_round}")]
+    NotOpened {
+        round: RoundNumber,
+        open_round: RoundNumber,
+    },
+    #[error("round {0} cannot be aborted: only a closed round without an outcome can")]
+    NotAbortable(RoundNumber),
+    #[error("the ledger has the change, but the enclave replicas have not recorded it: {0}")]
+    RevocationUnconfirmed(Box<AdminError>),
+    #[error("cannot use the backup at {path}: {reason}")]
+    Backup { path: PathBuf, reason: String },
+    #[error(
+        "the ledger is empty, and no store has its cluster map{}; start the stores, or name one with --store; if the stores are lost too, run `onesum format`, and then this command",
+        list_reasons(.0)
+    )]
+    MapMissing(Vec<String>),
+    #[error(
+        "{0} and {1} belong to different clusters; mount the task's disks, or name one of its stores with --store"
+    )]
+    MixedClusters(StoreAddress, StoreAddress),
+    #[error(
+        "the store at {0} holds the certificates of another task; mount this task's disk there"
+    )]
+    OtherTask(StoreAddress),
+    #[error("the ledger is restored, but the stores are not ({error}); {}repeat this command once the stores work", describe_activation(.replaced_ledger_id))]
+    StoresNotRestored {
+        error: BlobError,
+        replaced_ledger_id: Option<LedgerId>,
+    },
+    #[error(
+        "the task is halted: the enclave replicas lack or contradict a certificate from a backup, a store, the ledger or a device; run `onesum recover`, and then repeat this command"
+    )]
+    Halted,
+    #[error(
+        "the enclave replicas serve the ledger {actual}, not {expected}; if this is a drill, give it its own `enclave_urls`"
+    )]
+    OtherReplacedLedger {
+        expected: LedgerId,
+        actual: LedgerId,
+    },
+    #[error(
+        "the enclave replicas name version {0} of the cluster map, which no store that answers has; start the stores, or run `onesum restore` with a later backup or with --store; to return to this ledger's map, which `onesum configure` then prints, pass --accept-lost-map"
+    )]
+    MapLost(u64),
+    #[error(
+        "the ledger lacks the last {0} acknowledged revoke command(s); restore a later backup, or pass --accept-lost-revocations and then repeat those commands"
+    )]
+    RevocationsLost(u64),
+}
+
+impl AdminError {
+    /// Whether a server did not answer, so that the command may succeed once that has started.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::State(StateError::Ledger(error)) => !matches!(error, LedgerError::Missing(_)),
+            Self::State(StateError::Blob(BlobError::Unavailable(_)) | StateError::Quorum(_))
+            | Self::ReplicasUnavailable(_) => true,
+            Self::Label { error, .. } => {
+                matches!(error, BackendError::Failed(_) | BackendError::Timeout(_))
+            }
+            _ => false,
+        }
+    }
+}
+
+macro_rules! convert_through_state_error {
+    ($($source:ty),*) => {$(
+        impl From<$source> for AdminError {
+            fn from(error: $source) -> Self {
+                Self::State(error.into())
+            }
+        }
+    )*};
+}
+
+convert_through_state_error!(
+    BlobError,
+    DecodeError,
+    EpochError,
+    LedgerError,
+    LedgerMismatch,
+    QuorumError
+);
+
+fn list_reasons(reasons: &[String]) -> String {
+    match reasons.is_empty() {
+        true => String::new(),
+        false => format!(" ({})", reasons.join("; ")),
+    }
+}
+
+fn describe_activation(replaced_ledger_id: &Option<LedgerId>) -> String {
+    (replaced_ledger_id.iter())
+        .map(|id| format!("run `onesum activate --replace {id}` before any `set-store`, and "))
+        .collect()
+}
+
+fn select_quorum_remedy(error: &QuorumError) -> &'static str {
+    let has_failure = |expected: ReplicaError| matches!(error, QuorumError::NoQuorum { failures } if failures.iter().any(|(_, error)| *error == expected));
+    if has_failure(ReplicaError::AwaitsGeneration) {
+        "if `onesum init` or `onesum recover` has just run, start the enclave replicas and an aggregator, which has them generate their keys; otherwise run `onesum recover`"
+    } else if has_failure(Refusal::NotPermitted.into()) {
+        "they are in an earlier epoch, so they serve another ledger, or await `onesum permit`"
+    } else {
+        "start three of them or, if they have lost their state, run `onesum recover`"
+    }
+}

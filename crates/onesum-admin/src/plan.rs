@@ -1,0 +1,55 @@
+//! The storage of a new deployment, before `onesum format` has given it ids.
+
+use std::path::Path;
+
+use onesum_storage::{StoreAddress, StoreId, Zone};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{AdminError, Result};
+
+/// What `onesum format` turns into the first cluster map. A later edit has no effect on that map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoragePlan {
+    /// The duration of a round.
+    pub round_seconds: u32,
+    /// How many of the latest rounds keep their sum and member list.
+    pub retained_rounds: u64,
+    /// The stores.
+    pub stores: Vec<PlannedStore>,
+}
+
+/// One store of a [`StoragePlan`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedStore {
+    /// Its name, such as `store-0`.
+    pub name: StoreId,
+    /// Where it is.
+    pub address: StoreAddress,
+    /// The stores of one zone may be lost together.
+    pub zone: Zone,
+    /// Whether it holds results and certificates as well as checkpoints.
+    pub is_archive: bool,
+}
+
+impl StoragePlan {
+    /// The plan's file name, in the directory of an aggregator's configuration.
+    pub const FILE_NAME: &str = "storage-plan.toml";
+
+    /// Reads a plan's file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let describe_error = |reason: String| AdminError::Plan {
+            path: path.to_owned(),
+            reason,
+        };
+        let text =
+            std::fs::read_to_string(path).map_err(|error| describe_error(error.to_string()))?;
+        toml::from_str(&text).map_err(|error| describe_error(error.to_string()))
+    }
+
+    /// Returns the content of the plan's file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("TOML can hold every field")
+    }
+}

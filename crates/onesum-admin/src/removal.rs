@@ -1,0 +1,130 @@
+//! `onesum remove-store`: drains a store, copies its blobs to the others, and drops it from the map.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use onesum_protocol::RoundNumber;
+use onesum_state::blobs::{RESULTS, list_archive_directories, parse_round};
+use onesum_storage::{BlobStore, ClusterMap, RepairReport, StoreId, StoreOptions, StoreSet};
+
+use crate::error::{AdminError, Result};
+use crate::{RepairMode, VerifiedLedger};
+
+/// How long a store drains before its blobs are copied, so that most writes in flight end first. One
+/// that ends later notices the change, and is repeated.
+const DRAIN_DURATION: Duration = Duration::from_secs(5);
+
+/// What [`VerifiedLedger::remove_store`] does if the removed store may have files that the archive lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LostResults {
+    /// It fails with [`AdminError::ResultsMissing`].
+    Refuse,
+    /// It removes the store.
+    Accept,
+}
+
+impl VerifiedLedger<'_> {
+    /// Moves what store `id` holds to the others, and then stops every aggregator from using it. If the
+    /// report is not complete, the store still drains. It is safe during a round, and if the store is lost.
+    pub async fn remove_store(
+        &self,
+        id: StoreId,
+        lost_results: LostResults,
+    ) -> Result<RepairReport> {
+        let is_removed = |map: &ClusterMap| id < map.next_store_id && !map.stores.contains_key(&id);
+        let start_removal = |map: &mut ClusterMap| match is_removed(map) {
+            true => Ok(()),
+            false => Ok(map.start_removal(id)?),
+        };
+        let mut planned = self.fetch_map().await?;
+        if is_removed(&planned) {
+            // The replicas may lack the last step.
+            return self
+                .change_map(start_removal)
+                .await
+                .map(|_| RepairReport::default());
+        }
+        // A drain cannot be undone, and enlarges the archive's majority. So it is first made only locally.
+        start_removal(&mut planned)?;
+        let (store, opener) = (planned.get_store(id)?, self.admin.get_stores().opener());
+        let must_check = store.is_archive && lost_results == LostResults::Refuse;
+        let planned_stores = StoreSet::open(&planned, opener.clone(), StoreOptions::default())?;
+        planned_stores.skip_silent_stores();
+        check_archive_without(&planned_stores, id).await?;
+        let planned_blobs = BlobStore::new(planned_stores);
+        // The only store of an archive must answer, since it is needed for a majority.
+        planned_blobs.list(RESULTS).await?;
+        if must_check {
+            self.require_complete_archive(&planned_blobs, id).await?;
+        }
+
+        self.change_map(start_removal).await?;
+        tokio::time::sleep(DRAIN_DURATION).await;
+        let copied_map = self.fetch_map().await?;
+        let report = self.repair_stores(RepairMode::List).await?;
+        if !report.is_complete() {
+            return Ok(report);
+        }
+        if must_check && !is_removed(&copied_map) {
+            // Only the stores that remain count now.
+            let mut remaining = copied_map.clone();
+            remaining.finish_removal(id)?;
+            let stores = StoreSet::open(&remaining, opener.clone(), StoreOptions::default())?;
+            (self.require_complete_archive(&BlobStore::new(stores), id)).await?;
+        }
+        let finish_removal = |map: &mut ClusterMap| match is_removed(map) {
+            true => Ok(()),
+            // A store that was formatted since the copy lacks its blobs again.
+            false if !map.keeps_stores_of(&copied_map) => Err(AdminError::StoreChanged(id)),
+            false => map.finish_removal(id).map_err(AdminError::from),
+        };
+        self.change_map(finish_removal).await?;
+        Ok(report)
+    }
+
+    /// Fails if `blobs` lacks the certificate or the retained result of a finished round. Even a store
+    /// `id` that answers does not show that they are lost, since it may run on a copy of its disk.
+    async fn require_complete_archive(&self, blobs: &BlobStore, id: StoreId) -> Result<()> {
+        let (task, head) = (self.get_task(), self.read_head().await?);
+        let pending_round = head.pending_round();
+        // The ledger has the latest certificate.
+        let mut certified = BTreeSet::from_iter(task.count_back(pending_round, 1));
+        let mut stored = BTreeSet::new();
+        for directory in list_archive_directories(pending_round) {
+            let mut names = blobs.read_listing(&directory).await?.names;
+            // A published model is in a directory below that of its round.
+            names.retain(|name| directory != RESULTS || name.directory.matches('/').count() == 1);
+            let rounds = names.iter().filter_map(parse_round);
+            match directory == RESULTS {
+                true => stored.extend(rounds),
+                false => certified.extend(rounds),
+            }
+        }
+        // Results may have expired during the listing.
+        let head = self.read_head().await?;
+        let finished = (1..).map_while(|age| task.count_back(pending_round, age));
+        let is_incomplete = |round: &RoundNumber| {
+            !(certified.contains(round)
+                && (stored.contains(round) || head.retention.is_expired(*round)))
+        };
+        (finished.filter(is_incomplete).min()).map_or(Ok(()), |round| {
+            Err(AdminError::ResultsMissing { id, round })
+        })
+    }
+}
+
+/// Requires every store of the archive other than `removed` to take a write.
+async fn check_archive_without(stores: &StoreSet, removed: StoreId) -> Result<()> {
+    let archive_ids = stores.list_archive_ids();
+    let is_needed = |id| id != removed && archive_ids.contains(&id);
+    for backend in stores.check_backends(is_needed).await {
+        if let Some(reason) = backend.error {
+            return Err(AdminError::ArchiveIncomplete {
+                removed,
+                failed: backend.id,
+                reason,
+            });
+        }
+    }
+    Ok(())
+}

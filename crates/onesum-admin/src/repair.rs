@@ -1,0 +1,110 @@
+//! `onesum repair`: restores the missing copies of results, certificates, checkpoints and the map.
+
+use std::collections::BTreeSet;
+
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
+use onesum_state::blobs::{
+    RESULTS, list_archive_directories, locate_checkpoint, needs_repair, parse_round,
+};
+use onesum_state::ledger::RoundLog;
+use onesum_storage::{
+    BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, CopyCheck, RepairReport,
+};
+
+use crate::VerifiedLedger;
+use crate::error::Result;
+
+/// How thoroughly [`VerifiedLedger::repair_stores`] looks for bad copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairMode {
+    /// Compares listings, which finds missing copies.
+    List,
+    /// Reads every copy, which also finds corrupt ones.
+    Scrub,
+}
+
+impl VerifiedLedger<'_> {
+    /// Copies each result and certificate to every store of the archive that lacks an intact copy, and
+    /// gives each checkpoint its two copies. It is safe during a round.
+    pub async fn repair_stores(&self, mode: RepairMode) -> Result<RepairReport> {
+        let (head, blobs) = (self.fetch_head().await?, self.admin.get_blobs());
+        let pending_round = head.pending_round();
+        // The stores are ahead of a ledger that was lost or rolled back.
+        let results = blobs.list(RESULTS).await?;
+        let last_round = (results.iter().filter_map(parse_round)).fold(pending_round, Ord::max);
+        let mut total = self.repair_checkpoints(mode).await?;
+        for directory in list_archive_directories(last_round) {
+            let is_needed = |name: &_| needs_repair(&head, name);
+            let report = match mode {
+                RepairMode::List => blobs.repair_where(&directory, is_needed).await?,
+                RepairMode::Scrub => blobs.scrub_where(&directory, is_needed).await?,
+            };
+            total.copied_count += report.copied_count;
+            total.failed_count += report.failed_count;
+            total
+                .unreachable_backends
+                .extend(report.unreachable_backends);
+            total
+                .unrecoverable
+                .extend(select_listed(blobs, report.unrecoverable).await?);
+        }
+        // This also reaches the stores outside the archive, and its errors name their remedies.
+        let mut failures = self.marks.stores.write_map(&head.map.value).await?;
+        failures.retain(|failure| Some(failure.id) != head.map.value.find_draining_store());
+        let mut names = BTreeSet::from_iter(total.unreachable_backends);
+        names.retain(|name| failures.iter().all(|failure| failure.name != *name));
+        total.unreachable_backends =
+            (failures.iter().map(ToString::to_string).chain(names)).collect();
+        Ok(total)
+    }
+
+    async fn repair_checkpoints(&self, mode: RepairMode) -> Result<RepairReport> {
+        let check = match mode {
+            RepairMode::List => CopyCheck::Presence,
+            RepairMode::Scrub => CopyCheck::Digest,
+        };
+        let store = CheckpointStore::new(self.marks.stores.clone());
+        let (mut report, mut absent) = (RepairReport::default(), Vec::new());
+        for location in self.list_checkpoints().await? {
+            match store.restore_copies(&location, check).await {
+                Ok(copied_count) => report.copied_count += copied_count,
+                Err(error) => absent.push((location, error)),
+            }
+        }
+        // A running aggregator may have superseded a checkpoint since it was listed.
+        let current = self.list_checkpoints().await?;
+        for (location, error) in absent.into_iter().filter(|(one, _)| current.contains(one)) {
+            match error {
+                BlobError::NotFound(_) => report.unrecoverable.push(location.name),
+                _ => report.failed_count += 1,
+            }
+        }
+        Ok(report)
+    }
+
+    /// Lists the checkpoints that the rounds without an outcome need.
+    async fn list_checkpoints(&self) -> Result<Vec<CheckpointLocation>> {
+        let head = self.read_head().await?;
+        let (max_clients, mut locations) = (self.get_task().parameters().max_clients, Vec::new());
+        // No round past the lookahead has been announced, so none has members.
+        let rounds = (head.pending_round().0..=head.open_round().0).map(RoundNumber);
+        for round in rounds.take(DESCRIPTOR_LOOKAHEAD as usize) {
+            let log = RoundLog::read(&*self.marks.ledger, round, max_clients).await?;
+            let checkpoints = log.list_checkpoints().into_iter();
+            locations.extend(checkpoints.map(|checkpoint| locate_checkpoint(round, checkpoint)));
+        }
+        Ok(locations)
+    }
+}
+
+/// Drops the names that a running aggregator has deleted since they were listed.
+async fn select_listed(blobs: &BlobStore, names: Vec<BlobName>) -> Result<Vec<BlobName>> {
+    let mut listed = Vec::new();
+    for name in names {
+        let listing = blobs.read_listing(&name.directory).await?;
+        if listing.names.contains(&name) || !listing.is_complete {
+            listed.push(name);
+        }
+    }
+    Ok(listed)
+}

@@ -1,0 +1,52 @@
+//! `onesum close`, `abort` and `confirm`, which let a round go on.
+
+use std::sync::Arc;
+
+use onesum_protocol::{QUORUM_SIZE, RoundNumber};
+use onesum_state::StateError;
+use onesum_state::ledger::{Clock, Head, run_transaction};
+use onesum_storage::CommitStatus;
+
+use crate::VerifiedLedger;
+use crate::error::{AdminError, Result};
+use crate::verified_ledger::MAX_ATTEMPT_COUNT;
+
+impl VerifiedLedger<'_> {
+    /// Closes `round` before its deadline, unless it is closed, and opens the next.
+    pub async fn close_round(&self, round: RoundNumber) -> Result<()> {
+        let plan_close = |head: Arc<Head>| async move {
+            let open_round = head.open_round();
+            if round > open_round {
+                return Err(AdminError::NotOpened { round, open_round });
+            }
+            let clock = Clock::start(head.get_round_duration());
+            Ok((round == open_round).then(|| head.build_close(round.next(), clock)))
+        };
+        (run_transaction(&*self.marks.ledger, self.get_task(), plan_close).await).map(drop)
+    }
+
+    /// Permits a public abort of a closed round whose checkpoints are lost. If the finalizer can
+    /// read them after all, it publishes the round instead.
+    pub async fn abort_round(&self, round: RoundNumber) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let head = self.read_head().await?;
+            if !(head.pending_round()..head.open_round()).contains(&round) {
+                return Err(AdminError::NotAbortable(round));
+            }
+            let request = head.build_abort_request(round);
+            if self.marks.ledger.commit(request).await? != CommitStatus::Conflict {
+                return Ok(());
+            }
+        }
+        Err(StateError::LedgerContended.into())
+    }
+
+    /// States that no replica's disk was reverted, so that decisions need not wait for uploads.
+    pub async fn confirm_replicas(&self) -> Result<()> {
+        let states = self.marks.quorum.fetch_replica_states(QUORUM_SIZE).await?;
+        let starts: Vec<_> = (states.iter())
+            .filter_map(|(index, state)| Some((*index, state.unconfirmed_start?)))
+            .collect();
+        Ok(self.marks.quorum.confirm_states(&starts).await?)
+    }
+}

@@ -1,0 +1,42 @@
+//! `onesum activate`: makes a restored, copied or moved ledger the task's.
+
+use std::process::ExitCode;
+
+use onesum_admin::{ActivationOptions, Admin};
+use onesum_state::ClusterAccess;
+use onesum_storage::LedgerId;
+
+use crate::output::print_line;
+use crate::runtime;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The ledger that the task has used until now, as `onesum restore` prints it
+    #[arg(long, value_name = "LEDGER_ID")]
+    replace: LedgerId,
+    /// Go on even if the ledger lacks the latest revoke commands
+    #[arg(long)]
+    accept_lost_revocations: bool,
+    /// Go on even if the ledger and the stores lack the latest changes of the cluster map
+    #[arg(long)]
+    accept_lost_map: bool,
+    #[command(flatten)]
+    aggregator: super::node::Arguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let access: ClusterAccess = arguments.aggregator.load_config()?;
+    let options = ActivationOptions {
+        accepts_lost_revocations: arguments.accept_lost_revocations,
+        accepts_lost_map: arguments.accept_lost_map,
+    };
+    let is_activated = runtime::block_on(async {
+        let admin = Admin::connect(&access).await?;
+        Ok(admin.activate(&arguments.replace, options).await?)
+    })?;
+    print_line(match is_activated {
+        true => "the task now uses this ledger; aggregators on any other ledger stop",
+        false => "the task already uses this ledger",
+    })?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,72 @@
+//! `onesum configure`: changes the settings that all aggregators share, and prints the cluster map.
+
+use std::process::ExitCode;
+
+use onesum_admin::ConfigurationChange;
+use onesum_storage::{ClusterMap, StoreId, StoreState};
+use url::Url;
+
+use super::operator::run_on_verified_ledger;
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The duration of each round that opens from now on
+    #[arg(long, value_name = "N")]
+    round_seconds: Option<u32>,
+    /// How many of the latest rounds keep their sum and member list
+    #[arg(long, value_name = "N")]
+    retained_rounds: Option<u64>,
+    /// Every URL at which nodes may use the etcd ledger, separated by commas
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    ledger_endpoints: Option<Vec<Url>>,
+    /// Add these stores, separated by commas, to the archive
+    #[arg(long, value_name = "STORES", value_delimiter = ',')]
+    archive: Vec<StoreId>,
+    #[command(flatten)]
+    aggregator: super::node::Arguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let change = ConfigurationChange {
+        round_seconds: arguments.round_seconds,
+        retained_rounds: arguments.retained_rounds,
+        ledger_endpoints: (arguments.ledger_endpoints)
+            .map(|urls| urls.iter().map(Url::to_string).collect()),
+        archive_ids: arguments.archive,
+    };
+    let map = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+        Ok(ledger.configure(change).await?)
+    })?;
+    print_map(&map)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_map(map: &ClusterMap) -> anyhow::Result<()> {
+    print_line(format_args!(
+        "cluster: {}\nmap version: {}\nround_seconds: {}\nretained_rounds: {}\nledger: {}",
+        map.cluster_id,
+        map.version,
+        map.task.round_seconds,
+        map.task.retained_rounds,
+        map.ledger_id
+    ))?;
+    for endpoint in &map.ledger_endpoints {
+        print_line(format_args!("ledger endpoint: {endpoint}"))?;
+    }
+    for (id, store) in &map.stores {
+        print_line(format_args!(
+            "{id}: {}, zone {}, volume {}{}{}",
+            store.address,
+            store.zone,
+            store.volume_id,
+            if store.is_archive { ", archive" } else { "" },
+            if store.state == StoreState::Draining {
+                ", draining"
+            } else {
+                ""
+            },
+        ))?;
+    }
+    Ok(())
+}
