@@ -37,6 +37,8 @@ pub enum ClusterError {
     MigrationRequired(PathBuf),
     #[error(transparent)]
     Migration(#[from] crate::MigrationError),
+    #[error(transparent)]
+    Conversion(#[from] onesum_migrate::ConversionError),
     #[error(
         "{0}; on separate hosts, run `onesum etcd --config etcd-N/etcd.yaml` for each member, and let this machine reach their client ports"
     )]

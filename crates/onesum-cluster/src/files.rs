@@ -30,8 +30,11 @@ pub(crate) enum Mode {
 ///
 /// A parse error gives the line, and names any key that `T` does not know.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
-    toml::from_str(&read_text_file(path, MAX_TOML_BYTES)?)
-        .map_err(|error| ClusterError::from_contents(path, error))
+    toml::from_str(&read_toml_text(path)?).map_err(|error| ClusterError::from_contents(path, error))
+}
+
+pub(crate) fn read_toml_text(path: &Path) -> Result<String, ClusterError> {
+    Ok(read_text_file(path, MAX_TOML_BYTES)?)
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ClusterError> {

@@ -56,6 +56,7 @@ pub const TLS_AUTHORITY_FILE: &str = "tls-authority.pem";
 pub(crate) const TLS_AUTHORITY_KEY_FILE: &str = "tls-authority.key";
 pub(crate) const URL_KEY_FILE: &str = "url.key";
 pub(crate) const STAGED_RECEIPT_KEY_FILE: &str = "receipt.staged.key";
+pub(crate) const MIGRATION_MAP_FILE: &str = "migrated-map.bin";
 pub(crate) const DEPLOYMENT_FILE: &str = "deployment.toml";
 pub(crate) const OTHER_TASKS_FILE: &str = "other-tasks.toml";
 pub(crate) const ENCLAVE_PID_FILE: &str = "enclave.pid";

@@ -70,7 +70,7 @@ pub use host::Host;
 pub use host_resources::measure_memory_share;
 pub use init::{InitOptions, create_deployment, create_deployment_with_routes};
 pub use manifest::Node;
-pub use migration::{MigrationError, MigrationOptions, MigrationReport, Release};
+pub use migration::{MigrationError, MigrationOptions, MigrationReport, MigrationWrite, Release};
 pub use node_files::Link;
 pub use permits::permit_epoch;
 pub use ports::PortReservation;

@@ -107,21 +107,25 @@ impl Deployment {
         Ok(paths)
     }
 
-    /// Writes the deployment's own trust file last, so that it is never ahead of a host's.
     pub(crate) fn write_trust_files(&self) -> Result<Vec<PathBuf>, ClusterError> {
+        let paths = self.list_trust_paths();
+        replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
+        Ok(paths)
+    }
+
+    /// Lists the deployment's own trust file last, so that it is never ahead of a host's.
+    pub(crate) fn list_trust_paths(&self) -> Vec<PathBuf> {
         let nodes = self.spec.topology.nodes.iter();
         let host_directories: BTreeSet<_> = nodes
             .map(|node| node.host.resolve_directory(&self.directory))
             .filter(|directory| *directory != self.directory)
             .collect();
-        let paths: Vec<_> = (host_directories.iter().chain([&self.directory]))
+        (host_directories.iter().chain([&self.directory]))
             .map(|directory| directory.join(layout::TRUST_FILE))
-            .collect();
-        replace_files(&paths, self.trust.to_toml().as_bytes(), Mode::Secret)?;
-        Ok(paths)
+            .collect()
     }
 
-    fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {
+    pub(crate) fn list_node_paths(&self, role: Role, file_name: &str) -> Vec<PathBuf> {
         let nodes = self.spec.topology.select_nodes(role);
         nodes
             .map(|node| node.resolve_directory(&self.directory).join(file_name))

@@ -1,6 +1,10 @@
 //! Why a migration was refused. Each message says what the operator does next.
 
+use std::io;
+use std::path::PathBuf;
+
 use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
+use onesum_storage::StoreId;
 
 /// Why a migration was refused.
 #[derive(Debug, thiserror::Error)]
@@ -9,10 +13,6 @@ use onesum_protocol::{MIN_MEMBER_COUNT, RoundNumber};
 pub enum MigrationError {
     #[error("{node} is running at {url}; stop every aggregator and enclave first")]
     StillRunning { node: String, url: String },
-    #[error(
-        "an aggregator is writing to the ledger; stop every aggregator and enclave, and run this command again"
-    )]
-    LedgerInUse,
     #[error(
         "the ledger is empty, or behind the replicas or the stores, so the last version 1 round is unknown; start the deployment once with the release that created it, which rebuilds the ledger"
     )]
@@ -50,11 +50,23 @@ pub enum MigrationError {
     )]
     AssignedModels(RoundNumber),
     #[error(
-        "nothing was changed: only the stores show whether a version 1 ledger has lost receipts, and they cannot be read ({0}); on separate hosts, run `onesum store --config store-N/config.toml` for each, and let this machine reach them"
-    )]
-    StoresUnavailable(String),
-    #[error(
         "nothing was changed: the stores do not confirm that round {0} is open without receipts, so the ledger was restored or the stores were lost. Start the old release, have it close and finish its open round, and run this command again. If it cannot, pass --abandon-unfinished-rounds, and any receipts of round {0} get no result"
     )]
     UnconfirmedRound(RoundNumber),
+    #[error(
+        "nothing was changed: the aggregators' files list the stores, and none is here. Copy each from its host, with any S3 secret and authority file that it names, to:{}",
+        String::from_iter(.0.iter().map(|path| format!("\n  {}", path.display())))
+    )]
+    ConfigsMissing(Vec<PathBuf>),
+    #[error(
+        "nothing was changed: the ledger is of an earlier release, but no aggregator's config.toml lists its stores. Restore those files from before the upgrade, or {} from after it",
+        .0.display()
+    )]
+    SavedMapMissing(PathBuf),
+    #[error(
+        "nothing was changed: the cluster map is final, and does not have {0} at that address. Run this command without --store, and then `onesum set-store`"
+    )]
+    FinalMap(StoreId),
+    #[error("cannot report the migration's progress: {0}; run this command again")]
+    Report(io::Error),
 }

@@ -1,20 +1,16 @@
 //! Checks that a deployment is stopped, and that its ledger is as recent as its replicas.
 
 use std::fs::File;
-use std::time::Duration;
 
-use onesum_admin::Admin;
 use onesum_launcher::read_next_round;
-use onesum_migrate::LedgerSnapshot;
+use onesum_migrate::{ConversionError, LedgerSnapshot};
 use onesum_protocol::{RoundNumber, Version};
+use onesum_storage::{Ledger, LedgerError};
 use tokio::time::sleep;
 
-use super::MigrationError;
+use super::{MigrationError, MigrationOptions};
 use crate::readiness::is_listening;
 use crate::{ClusterError, Deployment, Role, files, layout};
-
-/// A running aggregator of any release writes the round's clock at least twice in this time.
-const CLOCK_OBSERVATION_TIME: Duration = Duration::from_secs(2);
 
 impl Deployment {
     /// Returns the lock that keeps `onesum up` from starting.
@@ -36,12 +32,13 @@ impl Deployment {
     /// Returns `None` for an empty ledger.
     pub(super) async fn read_idle_ledger(
         &self,
-        admin: &Admin,
+        ledger: &dyn Ledger,
+        options: &MigrationOptions,
     ) -> Result<Option<LedgerSnapshot>, ClusterError> {
-        let snapshot = onesum_migrate::read_snapshot(admin, &self.trust)
-            .await
-            .map_err(Box::new)?;
-        // No aggregator's config is here to confirm the key prefix.
+        let snapshot = match LedgerSnapshot::read(ledger, &self.trust).await {
+            Err(ConversionError::Ledger(LedgerError::Missing(_))) => None,
+            result => result?,
+        };
         if snapshot.is_none() && self.spec.topology.has_separate_hosts() {
             let key_prefix = self.spec.aggregator.resolve_key_prefix();
             return Err(MigrationError::LedgerMissing(key_prefix).into());
@@ -50,12 +47,10 @@ impl Deployment {
         if let Some(earlier) = &snapshot
             && (earlier.is_version_1 || self.spec.topology.has_separate_hosts())
         {
-            sleep(CLOCK_OBSERVATION_TIME).await;
-            let later = onesum_migrate::read_snapshot(admin, &self.trust)
-                .await
-                .map_err(Box::new)?;
+            sleep(options.clock_observation_time).await;
+            let later = LedgerSnapshot::read(ledger, &self.trust).await?;
             if later.is_none_or(|later| later.has_clock_changed(earlier)) {
-                return Err(MigrationError::LedgerInUse.into());
+                return Err(ConversionError::LedgerInUse.into());
             }
         }
         // A ledger that is behind would put first_round before rounds of version 1.

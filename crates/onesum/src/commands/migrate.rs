@@ -1,10 +1,14 @@
 //! `onesum migrate`: upgrades a stopped deployment of an earlier release.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use onesum_cluster::{Deployment, MigrationOptions, MigrationReport, Release, layout};
+use onesum_cluster::{
+    Deployment, MigrationOptions, MigrationReport, MigrationWrite, Release, layout,
+};
+use onesum_storage::{StoreAddress, StoreId};
 
 use super::init::{ModelArguments, PolicyArguments};
 use crate::output::print_line;
@@ -22,6 +26,14 @@ pub struct Arguments {
     /// Declare the rounds that release 0.1.0 cannot finish a public gap; their receipts get no result
     #[arg(long)]
     abandon_unfinished_rounds: bool,
+    /// Use this volume for the store NAME, whatever the aggregators' files and the bindings say; repeat it for each store
+    #[arg(long = "store", value_name = "NAME=ADDRESS", value_parser = parse_store)]
+    stores: Vec<(StoreId, StoreAddress)>,
+}
+
+fn parse_store(text: &str) -> anyhow::Result<(StoreId, StoreAddress)> {
+    let (name, address) = text.split_once('=').context("expected NAME=ADDRESS")?;
+    Ok((name.parse()?, address.parse()?))
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -31,22 +43,67 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         norm_bound: arguments.policy.norm_bound,
         has_models: arguments.models.get_choice(),
         abandons_unfinished_rounds: arguments.abandon_unfinished_rounds,
+        declared_stores: arguments.stores.into_iter().collect(),
+        ..MigrationOptions::default()
     };
     let deployment = Deployment::open(&arguments.directory)?;
-    let report = runtime::block_on(async { Ok(deployment.migrate(&program, &options).await?) })?;
+    let migration = deployment.migrate(&program, &options, |write| {
+        print_write(&arguments.directory, &write)
+    });
+    let report = runtime::block_on(async { Ok(migration.await?) })?;
+    print_storage(&report)?;
     print_report(&arguments.directory, &report)?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()> {
-    let hosts_directory = directory.join(layout::HOSTS_DIRECTORY);
-    for path in &report.written_paths {
-        let instruction = match path.starts_with(&hosts_directory) {
-            true => "; copy it to its host",
-            false => "",
+fn print_write(directory: &Path, write: &MigrationWrite) -> io::Result<()> {
+    let line = match write {
+        MigrationWrite::File(path) if path.starts_with(directory.join(layout::HOSTS_DIRECTORY)) => {
+            format!("wrote {}; copy it to its host", path.display())
+        }
+        MigrationWrite::File(path) => format!("wrote {}", path.display()),
+        MigrationWrite::Label(id, address) => format!("labelled {id} at {address}"),
+        MigrationWrite::MapCopies => "copied the cluster map to the stores".to_owned(),
+        MigrationWrite::Ledger => "migrated the ledger".to_owned(),
+    };
+    print_line(line).map_err(io::Error::other)
+}
+
+fn print_storage(report: &MigrationReport) -> anyhow::Result<()> {
+    let Some(storage) = &report.storage else {
+        return Ok(());
+    };
+    print_line(format_args!(
+        "Rounds last {} s, and {} of them keep their results. `onesum configure` changes both. The stores are:",
+        storage.round_seconds, storage.retained_rounds
+    ))?;
+    for store in &storage.stores {
+        let role = if store.is_archive {
+            "archive"
+        } else {
+            "checkpoints only"
         };
-        print_line(format_args!("wrote {}{instruction}", path.display()))?;
+        print_line(format_args!(
+            "  {} at {} (zone {}, {role})",
+            store.name, store.address, store.zone
+        ))?;
     }
+    for (id, reason) in &report.waiting_stores {
+        print_line(format_args!(
+            "{id} is not in use yet, and keeps its data ({reason}).\n\
+             After the start, run `onesum set-store {id} --address ADDRESS --config CONFIG`, with --format if its disk is lost."
+        ))?;
+    }
+    for path in &report.absent_configs {
+        print_line(format_args!(
+            "{} is absent. If that aggregator still exists, copy the file here from its host, and run this command again.",
+            path.display()
+        ))?;
+    }
+    Ok(())
+}
+
+fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()> {
     let task = &report.trust.task;
     if let Some(epoch) = task.epoch() {
         print_line(format_args!(
@@ -79,7 +136,8 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
             "{} Start every node, and give {trust_path} to every device.\n\
              Delete every backup and snapshot of an enclave-N/data: release 0.1.0 could release its rounds again.",
             match report.needs_recovery {
-                true => "Uploads continue only after `onesum recover`, once the nodes are up.".to_owned(),
+                true => "Uploads continue only after `onesum recover`, once the nodes are up."
+                    .to_owned(),
                 false => format!(
                     "Uploads continue in round {}, once all four replicas are up.",
                     task.parameters().first_round
@@ -89,27 +147,23 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
         _ if report.needs_recovery => format!(
             "Start every node, run `onesum recover`, and give {trust_path} to every device."
         ),
-        Release::V0_2 => format!(
-            "Start every node; the open round goes on. Give {trust_path} to every device."
-        ),
+        Release::V0_2 => {
+            format!("Start every node; the open round goes on. Give {trust_path} to every device.")
+        }
         Release::V0_3 if report.has_empty_ledger => format!(
-            "The ledger is empty. Start every node, and run `onesum restore` if it was lost, or `onesum recover` if the task has never run. Give {trust_path} to every device."
-        ),
-        Release::V0_4 if report.has_empty_ledger => format!(
-            "The ledger is empty. Start every node, and run `onesum restore` if it was lost. Give {trust_path} to every device."
+            "The task has never run. Start every node, run `onesum recover`, and give {trust_path} to every device."
         ),
         Release::V0_3 | Release::V0_4 => format!(
             "Start every node; the open round goes on. Devices need {trust_path}, unless they have the trust file from `onesum upgrade-enclave`."
         ),
-        Release::Current if report.written_paths.is_empty() && report.had_old_ledger => {
-            "The ledger is migrated. For separate hosts, copy any file under hosts/ to its host. Start every node.".to_owned()
-        }
-        Release::Current if report.written_paths.is_empty() => format!(
+        Release::Current if report.is_up_to_date => format!(
             "{0} is up to date. For separate hosts, copy any file under hosts/ to its host.\n\
              This command does not see those hosts. If one has the enclave binary of an earlier release, run\n\
              `onesum upgrade-enclave {0}` and `onesum upgrade-enclave {0} --activate`, which write its files again.",
             directory.display()
         ),
-        Release::Current => format!("Start every node, and give {trust_path} to every device."),
+        Release::Current => format!(
+            "For separate hosts, copy every file under hosts/ to its host. Start every node, and give {trust_path} to every device."
+        ),
     })
 }

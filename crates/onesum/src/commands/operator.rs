@@ -10,9 +10,17 @@ pub fn run_on_verified_ledger<T>(
     aggregator: &super::node::Arguments,
     command: impl AsyncFnOnce(&VerifiedLedger<'_>) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    run_with_access(aggregator, async |ledger, _| command(ledger).await)
+}
+
+/// Like [`run_on_verified_ledger`], for a command that also uses the configuration.
+pub fn run_with_access<T>(
+    aggregator: &super::node::Arguments,
+    command: impl AsyncFnOnce(&VerifiedLedger<'_>, &ClusterAccess) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let access: ClusterAccess = aggregator.load_config()?;
     runtime::block_on(async {
         let admin = Admin::connect(&access).await?;
-        command(&admin.verify_ledger().await?).await
+        command(&admin.verify_ledger().await?, &access).await
     })
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use onesum_admin::StoreChange;
 use onesum_storage::{StoreAddress, StoreId, Zone};
 
-use super::operator::run_on_verified_ledger;
+use super::operator::run_with_access;
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -33,7 +33,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         zone: arguments.zone,
         is_formatted: arguments.format,
     };
-    let map = run_on_verified_ledger(&arguments.aggregator, async |ledger| {
+    let map = run_with_access(&arguments.aggregator, async |ledger, access| {
+        if let Some(address) = change.address.as_ref().filter(|_| !change.is_formatted) {
+            onesum_migrate::label_waiting_store(access, id, address).await?;
+        }
         Ok(ledger.set_store(id, change).await?)
     })?;
     print_line(format_args!(

@@ -1,6 +1,8 @@
 //! `onesum migrate` on data that the earlier releases wrote. The READMEs under `fixtures/` list the
 //! files and derive the sums.
 
+mod crashes;
+mod disagreements;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;
@@ -9,15 +11,17 @@ mod release_0_4_early;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use onesum_client::npy;
 use onesum_cluster::Cluster;
 use onesum_protocol::Digest;
-use onesum_testing::extract_fixture;
+use onesum_testing::{extract_fixture, wait_until};
 
-use crate::harness::{ENCLAVES, ETCD_MEMBERS, Service, restore_etcd_snapshot};
+use self::crashes::migrate_with_crashes;
+use crate::harness::{AGGREGATORS, ENCLAVES, ETCD_MEMBERS, Service, restore_etcd_snapshot};
 use crate::support::{ChildGuard, Workspace, get_program, list_files};
 
 type Sum = [i64; 4];
@@ -90,7 +94,8 @@ async fn start_replicas(workspace: Workspace) -> Service {
     service
 }
 
-/// Makes `ceremony` the directory from `init`, and `task` that of its only separate host.
+/// Makes `ceremony` the directory from `init`, and `task` that of its only separate host. It also copies
+/// the aggregators' files back, as the operator does.
 fn separate_ceremony(workspace: &Workspace) {
     let [task, ceremony] = ["task", "ceremony"].map(|name| workspace.resolve(name));
     fs::create_dir_all(ceremony.join("authority")).unwrap();
@@ -108,34 +113,76 @@ fn separate_ceremony(workspace: &Workspace) {
         path,
         text.replace(r#"directory = """#, r#"directory = "hosts/a""#),
     );
-}
-
-/// Runs the etcd members of `task` until the result is dropped.
-fn start_etcd_members(workspace: &Workspace) -> [ChildGuard; 3] {
-    ETCD_MEMBERS.map(|name| {
-        let mut command = workspace.build_command(&format!("etcd --config task/{name}/etcd.yaml"));
-        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
-    })
-}
-
-/// Like [`start_etcd_members`], for the stores.
-fn start_stores(workspace: &Workspace) -> [ChildGuard; 3] {
-    std::array::from_fn(|index| {
-        let arguments = format!("store --config task/store-{index}/config.toml");
-        let mut command = workspace.build_command(&arguments);
-        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
-    })
-}
-
-/// Copies the files that the `output` of `migrate` names from `source_prefix` to `host_prefix`.
-fn copy_host_files(workspace: &Workspace, output: &str, source_prefix: &str, host_prefix: &str) {
-    for line in output.lines() {
-        if let Some(line) = line.strip_suffix("; copy it to its host") {
-            let path = line.strip_prefix("wrote ").unwrap();
-            let host_path = path.replacen(source_prefix, host_prefix, 1);
-            fs::copy(workspace.resolve(path), workspace.resolve(host_path)).unwrap();
-        }
+    for name in AGGREGATORS {
+        let path = format!("{name}/config.toml");
+        copy_file(&task.join(&path), &ceremony.join("hosts/a").join(path));
     }
+}
+
+fn copy_file(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination.parent().unwrap()).unwrap();
+    fs::copy(source, destination).unwrap();
+}
+
+/// Copies every file under the workspace's directory `source` to `destination`.
+fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
+    let [source, destination] = [source, destination].map(|name| workspace.resolve(name));
+    for path in list_files(&source) {
+        copy_file(
+            &path,
+            &destination.join(path.strip_prefix(&source).unwrap()),
+        );
+    }
+}
+
+fn spawn_command(workspace: &Workspace, arguments: &str) -> ChildGuard {
+    let mut command = workspace.build_command(arguments);
+    // A proxy in the environment must not receive requests for a loopback server.
+    command.env("NO_PROXY", "*").stdout(Stdio::null());
+    ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// Runs the etcd members and the stores in the directory `host` until the result is dropped.
+fn start_storage_nodes(workspace: &Workspace, host: &str) -> Vec<ChildGuard> {
+    let manifest: toml::Table =
+        (workspace.read_text(&format!("{host}/nodes.toml")).parse()).unwrap();
+    let start_node = |node: &toml::Value| {
+        let [name, role] = ["name", "role"].map(|key| node[key].as_str().unwrap());
+        let file_name = match role {
+            "etcd" => "etcd.yaml",
+            "store" => "config.toml",
+            _ => return None,
+        };
+        let process = spawn_command(
+            workspace,
+            &format!("{role} --config {host}/{name}/{file_name}"),
+        );
+        let address = node["listen"][0].as_str().unwrap();
+        wait_until("the node listens", || TcpStream::connect(address).is_ok());
+        Some(process)
+    };
+    manifest["node"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter_map(start_node)
+        .collect()
+}
+
+/// Migrates `ceremony` with a crash after each write, and copies its files to the host `task`.
+fn migrate_separate_host(workspace: &Workspace) {
+    let _nodes = start_storage_nodes(workspace, "task");
+    migrate_with_crashes(workspace, "ceremony");
+    let output = workspace.expect_success("migrate ceremony");
+    assert!(output.contains("up to date"), "{output}");
+    copy_directory(workspace, "ceremony/hosts/a", "task");
+}
+
+/// Migrates `task` with a crash after each write.
+fn migrate_one_host(workspace: &Workspace) {
+    // Each run would otherwise wait for an election.
+    let _nodes = start_storage_nodes(workspace, "task");
+    migrate_with_crashes(workspace, "task");
 }
 
 /// Leaves out the locks, and the files of the ledger, which opening it changes.

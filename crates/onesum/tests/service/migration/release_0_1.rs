@@ -123,8 +123,9 @@ async fn version_1_backup_restores_results_and_revocations() {
     let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     workspace.expect_success("migrate task");
     empty_directory(&workspace.resolve("task/storage"));
-    let service = start_service(workspace).await;
-    service.run_operator_command("restore backup");
+    let mut service = start_replicas(workspace).await;
+    service.replace_storage("restore backup");
+    service.start_nodes().await;
     assert_result(&service, 1, LOCAL_ROUND_1_SUM).await;
     assert_revocation(&service, "");
 }
@@ -133,12 +134,7 @@ async fn version_1_backup_restores_results_and_revocations() {
 async fn separate_host_runs_with_the_files_that_migrate_names() {
     let workspace = extract_deployment(&FINISHED_CLUSTER, "task");
     separate_ceremony(&workspace);
-    let nodes = (start_etcd_members(&workspace), start_stores(&workspace));
-    let output = workspace.expect_success("migrate ceremony");
-    let repeated_output = workspace.expect_success("migrate ceremony");
-    assert!(repeated_output.contains("up to date"), "{repeated_output}");
-    drop(nodes);
-    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
+    migrate_separate_host(&workspace);
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
     service.fill_round(3, 1).await;
@@ -330,18 +326,19 @@ fn ledger_from_before_a_published_round_is_refused_on_separate_hosts() {
     }
     restore_etcd_snapshot(&directory);
     separate_ceremony(&workspace);
-    let _nodes = (start_etcd_members(&workspace), start_stores(&workspace));
+    let _nodes = start_storage_nodes(&workspace, "task");
     onesum_testing::wait_until("the receipts of round 2 are deleted", || {
         run_etcdctl(&directory, "etcd-0", "del --prefix onesum/rounds/2/log/").is_ok()
     });
+    let expected = list_files(&workspace.resolve("ceremony/hosts"));
     workspace.expect_failure("migrate ceremony", 1, "the last version 1 round is unknown");
-    assert!(!workspace.resolve("ceremony/hosts").exists());
+    assert_eq!(list_files(&workspace.resolve("ceremony/hosts")), expected);
 }
 
 async fn check_migrated_deployment(archives: &[&str], round_1_sum: Sum) {
     let workspace = extract_deployment(archives, "task");
     workspace.expect_failure("up task", 1, "onesum migrate");
-    workspace.expect_success("migrate task");
+    migrate_one_host(&workspace);
     let service = start_service(workspace).await;
     let workspace = &service.workspace;
     assert_result(&service, 1, round_1_sum).await;

@@ -6,7 +6,7 @@ use std::process::Command;
 use onesum_cluster::PortReservation;
 
 use super::*;
-use crate::harness::{AGGREGATORS, CONFIG_ARGUMENT, empty_directory};
+use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
 use crate::support::get_mode;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -14,7 +14,7 @@ async fn open_round_on_sqlite_goes_on_and_is_published() {
     let workspace = extract_deployment(&["v2/local"], "task");
     workspace.expect_failure("up task", 1, "onesum migrate");
     let old_trust = workspace.read_trust();
-    workspace.expect_success("migrate task");
+    migrate_one_host(&workspace);
     let trust = workspace.read_trust();
     assert_eq!((trust.has_models, trust.task), (Some(true), old_trust.task));
     check_migrated_deployment(workspace, LOCAL_ROUND_1_SUM).await;
@@ -24,10 +24,7 @@ async fn open_round_on_sqlite_goes_on_and_is_published() {
 async fn open_round_on_a_separate_host_goes_on_and_is_published() {
     let workspace = extract_deployment(&["v2/cluster"], "task");
     separate_ceremony(&workspace);
-    let members = start_etcd_members(&workspace);
-    let output = workspace.expect_success("migrate ceremony");
-    drop(members);
-    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
+    migrate_separate_host(&workspace);
     check_migrated_deployment(workspace, CLUSTER_ROUND_1_SUM).await;
 }
 
@@ -103,12 +100,15 @@ async fn restore_needs_the_revocations_from_before_the_migration() {
         service.kill_nodes(&AGGREGATORS);
         empty_directory(&ledger_directory);
 
-        service.expect_operator_failure("restore", "--accept-lost-revocations");
+        let output = service.run_operator_command("restore");
+        let activation = find_activate_command(&output);
+        service.expect_operator_failure(&activation, "--accept-lost-revocations");
+        service.run_operator_command("restore backup");
         if is_backup_complete {
-            service.run_operator_command("restore backup");
+            service.run_operator_command(&activation);
         } else {
-            service.expect_operator_failure("restore backup", "--accept-lost-revocations");
-            service.run_operator_command("restore backup --accept-lost-revocations");
+            service.expect_operator_failure(&activation, "--accept-lost-revocations");
+            service.activate_ledger(&output, "--accept-lost-revocations");
         }
         service.start_nodes().await;
         let expected = service.workspace.read_text("revoked-id.txt");
@@ -133,21 +133,28 @@ fn has_models_is_inferred_or_required_and_can_be_changed() {
     expect_refusal(&workspace, "", 1, "pass --models or --no-models");
 }
 
-#[test]
-fn models_cannot_be_turned_off_while_an_unclosed_round_has_one() {
+#[tokio::test(flavor = "multi_thread")]
+async fn models_cannot_be_turned_off_while_an_unclosed_round_has_one() {
     let workspace = extract_deployment(&["v2/local"], "task");
     expect_refusal(&workspace, "--no-models", 1, "up to round 3");
     workspace.expect_success("migrate task");
     for round in [2, 3] {
         expect_refusal(&workspace, "--no-models", 1, "up to round 3");
-        workspace.expect_success(&format!("close {round} {CONFIG_ARGUMENT}"));
+        let _replicas = ENCLAVES.map(|name| {
+            spawn_command(
+                &workspace,
+                &format!("enclave --config task/{name}/config.toml"),
+            )
+        });
+        wait_until("the round is closed", || {
+            let mut command = workspace.build_command(&format!("close {round} {CONFIG_ARGUMENT}"));
+            command.output().unwrap().status.success()
+        });
     }
     workspace.expect_success("migrate task --no-models");
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let service = start_service(workspace).await;
-        assert_result(&service, 2, ROUND_2_SUM).await;
-        service.fill_round(4, 1).await;
-    });
+    let service = start_service(workspace).await;
+    assert_result(&service, 2, ROUND_2_SUM).await;
+    service.fill_round(4, 1).await;
 }
 
 #[test]
@@ -258,17 +265,15 @@ async fn check_migrated_deployment(workspace: Workspace, round_1_sum: Sum) {
     assert!(output.contains("last round: 2\n"), "{output}");
 }
 
-#[test]
-fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
+#[tokio::test(flavor = "multi_thread")]
+async fn first_backup_after_the_migration_refuses_a_ledger_that_lost_a_revocation() {
     let workspace = extract_deployment(&["v2/local"], "task");
     let ledger = rusqlite::Connection::open(workspace.resolve("task/storage/ledger/ledger.sqlite"));
     let deletion = (ledger.unwrap()).execute("DELETE FROM records WHERE key LIKE 'revoked/%'", []);
     assert_eq!(deletion.unwrap(), 1);
     workspace.expect_success("migrate task");
-    let mut backup =
-        workspace.build_command("backup backup --config task/aggregator-0/config.toml");
-    let is_refused = !backup.output().unwrap().status.success();
-    assert!(is_refused, "the backup dropped a revocation");
+    let service = start_replicas(workspace).await;
+    service.expect_operator_failure("backup backup", "revo");
 }
 
 /// Returns the open round after the migration of a ledger that has lost the members of round 2.
@@ -286,8 +291,8 @@ async fn start_on_restored_ledger(is_old_key_retired: bool) -> u64 {
         workspace.write_file("task/trust.toml", trust.to_toml());
     }
     let service = start_service(workspace).await;
-    let admin = service.connect_admin().await;
-    admin.read_open_round().await.unwrap().0
+    let open_round = service.build_client().fetch_open_round().await;
+    open_round.unwrap().round.number().0
 }
 
 #[tokio::test(flavor = "multi_thread")]

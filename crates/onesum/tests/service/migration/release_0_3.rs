@@ -3,13 +3,13 @@
 use onesum_protocol::RoundNumber;
 
 use super::*;
-use crate::harness::{CONFIG_ARGUMENT, empty_directory};
+use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn open_round_of_the_first_build_goes_on_and_is_published() {
     let workspace = extract_deployment(&["v3/73a71b8-local"], "task");
     stage_enclave_binary(&workspace, "task");
-    workspace.expect_success("migrate task");
+    migrate_one_host(&workspace);
     check_migrated_deployment(workspace, 2).await;
 }
 
@@ -17,6 +17,7 @@ async fn open_round_of_the_first_build_goes_on_and_is_published() {
 async fn open_round_after_a_recovery_goes_on_and_is_published() {
     let workspace = extract_deployment(&["v3/dcf348c-recovered"], "task");
     stage_enclave_binary(&workspace, "task");
+    migrate_one_host(&workspace);
     let output = workspace.expect_success("migrate task");
     assert!(!output.contains("aborted"), "{output}");
     check_migrated_deployment(workspace, 1_000_001).await;
@@ -27,10 +28,7 @@ async fn open_round_on_a_separate_host_goes_on_and_is_published() {
     let workspace = extract_deployment(&["v3/dcf348c-cluster"], "task");
     separate_ceremony(&workspace);
     stage_enclave_binary(&workspace, "ceremony");
-    let members = start_etcd_members(&workspace);
-    let output = workspace.expect_success("migrate ceremony");
-    drop(members);
-    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
+    migrate_separate_host(&workspace);
     check_migrated_deployment(workspace, 2).await;
 }
 
@@ -41,7 +39,7 @@ async fn backup_of_each_build_restores_results_and_revocations() {
         workspace.expect_success("migrate task");
         empty_directory(&workspace.resolve("task/storage"));
         let mut service = start_replicas(workspace).await;
-        service.run_operator_command("restore backup");
+        service.replace_storage("restore backup");
         service.start_nodes().await;
         assert_result(&service, 1, read_expected_sum(&service.workspace, 0)).await;
         assert_eq!(
@@ -131,7 +129,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     let ledger_files = list_files(&workspace.resolve("task/storage/ledger")).into_iter();
     let old_ledger: Vec<_> = (ledger_files.map(|path| (fs::read(&path).unwrap(), path))).collect();
     workspace.expect_success("migrate task");
-    assert_eq!(read_versions(), (5, 5));
+    assert_eq!(read_versions(), (6, 5));
 
     // As after a crash before the last write, or after the restore of an old snapshot.
     let migrated = hash_files(&workspace);
@@ -142,7 +140,7 @@ fn migration_raises_the_format_versions_and_is_then_a_no_op() {
     for expected in ["Start every node", "up to date"] {
         let output = workspace.expect_success("migrate task");
         assert!(output.contains(expected), "{output}");
-        assert_eq!(read_versions(), (5, 5));
+        assert_eq!(read_versions(), (6, 5));
         assert_eq!(hash_files(&workspace), migrated);
     }
 }
@@ -173,15 +171,27 @@ fn read_expected_sum(workspace: &Workspace, round_index: usize) -> Vec<i64> {
     (sum.iter().zip(update).map(|(left, right)| left + right)).collect()
 }
 
+/// The replicas know that a ledger is a copy, unless it is an etcd snapshot on its original ports.
+pub fn activate_extracted_ledger(workspace: &Workspace, config_argument: &str) {
+    let mut message = String::new();
+    wait_until("the replicas answer", || {
+        let mut command = workspace.build_command(&format!("configure {config_argument}"));
+        let output = command.output().unwrap();
+        message = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success(), "the copy needs no activation");
+        message.contains("onesum activate")
+    });
+    workspace.expect_success(&format!(
+        "{} {config_argument}",
+        find_activate_command(&message)
+    ));
+}
+
 /// Also confirms the replicas, whose states no host remembers.
 pub async fn start_on_adopted_ledger(workspace: Workspace) -> Service {
     let mut service = open_service(workspace);
     service.cluster.start_all().unwrap();
-    // The replicas know that an extracted ledger is a copy.
-    onesum_testing::wait_until("the ledger is adopted", || {
-        let mut command = (service.workspace).build_command(&format!("restore {CONFIG_ARGUMENT}"));
-        command.output().unwrap().status.success()
-    });
+    activate_extracted_ledger(&service.workspace, CONFIG_ARGUMENT);
     service.start_nodes().await;
     assert!(service.fetch_status().await.delay_reason.is_some());
     service.run_operator_command("confirm");
@@ -231,7 +241,7 @@ fn a_key_prefix_without_a_ledger_is_refused_on_separate_hosts() {
     let text =
         (workspace.read_text(path)).replace("[aggregator]", "[aggregator]\nkey_prefix = 'other'");
     workspace.write_file(path, &text);
-    let _members = start_etcd_members(&workspace);
+    let _nodes = start_storage_nodes(&workspace, "task");
     workspace.expect_failure("migrate ceremony", 1, "no ledger under the key prefix");
     assert_eq!(workspace.read_text(path), text);
 }

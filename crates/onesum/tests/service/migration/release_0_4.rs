@@ -3,12 +3,15 @@
 use std::os::unix::fs::symlink;
 
 use onesum_cluster::PortReservation;
-use onesum_storage::BackendConfig;
-use onesum_testing::{wait_until, wait_until_async};
+use onesum_storage::{ClusterMap, VolumeOpener};
+use onesum_testing::wait_until_async;
 
+use super::release_0_3::{
+    activate_extracted_ledger, assert_commands_are_refused, stage_enclave_binary,
+};
 use super::release_0_4_early::compute_sum;
 use super::*;
-use crate::harness::AGGREGATORS;
+use crate::harness::{CONFIG_ARGUMENT, empty_directory, find_activate_command};
 use crate::s3::start_minio;
 
 /// An extracted `v6/NAME`, on the ports on which it ran.
@@ -61,25 +64,24 @@ impl Fixture {
         restore_etcd_snapshot(&self.workspace.resolve(""));
     }
 
-    fn spawn_command(&self, arguments: &str) -> ChildGuard {
-        let mut command = self.workspace.build_command(arguments);
-        // A proxy in the environment must not receive requests for a loopback server.
-        command.env("NO_PROXY", "*").stdout(Stdio::null());
-        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
-    }
-
     fn start_hosts(&mut self) {
         let commands = self.hosts.iter().map(|host| format!("up {host}"));
-        self.supervisors = commands.map(|one| self.spawn_command(&one)).collect();
+        self.supervisors = commands
+            .map(|one| spawn_command(&self.workspace, &one))
+            .collect();
     }
 
-    /// The replicas know that an extracted SQLite ledger is a copy.
-    fn activate_ledger(&self) {
-        wait_until("the ledger is activated", || {
-            let command = self.format_operator_command("restore --take-over-stores");
-            let mut command = self.workspace.build_command(&command);
-            command.output().unwrap().status.success()
-        });
+    /// Starts a deployment on SQLite.
+    fn start_on_copied_ledger(&mut self) {
+        self.start_hosts();
+        activate_extracted_ledger(&self.workspace, CONFIG_ARGUMENT);
+    }
+
+    fn wait_for_hosts(&self) {
+        for host in &self.hosts {
+            let path = self.workspace.resolve(host).join("processes.json");
+            wait_until("the host is ready", || path.exists());
+        }
     }
 
     fn format_operator_command(&self, command: &str) -> String {
@@ -105,10 +107,7 @@ impl Fixture {
     /// Checks the stored data, and publishes `open_round` with the receipts from before the upgrade.
     fn check_service(&self, open_round: u64) {
         let workspace = &self.workspace;
-        for host in &self.hosts {
-            let path = workspace.resolve(host).join("processes.json");
-            wait_until("the host is ready", || path.exists());
-        }
+        self.wait_for_hosts();
         self.run_operator_command("confirm");
         let trust = "--trust task/trust.toml";
         workspace.expect_success(&format!(
@@ -139,24 +138,84 @@ impl Fixture {
             "submit updates/{update} --device devices/0.json --receipt next.receipt"
         ));
         self.run_client_command(&format!("audit --from 1 --to {open_round}"));
+        self.run_operator_command("repair");
     }
 }
+
+/// Returns the version and the settings of the migrated map, and one line for each store.
+pub fn describe_map(workspace: &Workspace) -> Vec<String> {
+    let bytes = fs::read(workspace.resolve("task/authority/migrated-map.bin")).unwrap();
+    let ClusterMap {
+        version,
+        task,
+        next_store_id,
+        stores,
+        ..
+    } = ClusterMap::decode(&bytes).unwrap();
+    let (seconds, count) = (task.round_seconds, task.retained_rounds);
+    let mut lines = vec![format!(
+        "version {version}, {seconds} s, {count} rounds, then {next_store_id}"
+    )];
+    let root = workspace.resolve("").canonicalize().unwrap();
+    for (id, store) in stores {
+        let address = store
+            .address
+            .to_string()
+            .replace(root.to_str().unwrap(), "");
+        let role = if store.is_archive { "archive" } else { "other" };
+        lines.push(format!(
+            "{id} {address} {} {role} {:?}",
+            store.zone, store.state
+        ));
+    }
+    lines
+}
+
+pub const LOCAL_MAP: [&str; 4] = [
+    "version 1, 3600 s, 600 rounds, then store-3",
+    "store-0 blobs-0 store-0 archive Active",
+    "store-1 blobs-1 store-1 archive Active",
+    "store-2 /task/disks/moved store-2 archive Active",
+];
 
 #[test]
 fn open_round_goes_on_in_directories() {
-    for (name, open_round) in [("local", 3), ("recovered", 1_000_001)] {
-        let mut fixture = Fixture::extract(name);
-        fixture.workspace.expect_success("migrate task");
-        fixture.start_hosts();
-        fixture.activate_ledger();
-        fixture.check_service(open_round);
-    }
+    let mut fixture = Fixture::extract("local");
+    let workspace = &fixture.workspace;
+    stage_enclave_binary(workspace, "task");
+    assert_commands_are_refused(workspace, &[&format!("close 3 {CONFIG_ARGUMENT}")]);
+    migrate_one_host(workspace);
+    assert_eq!(describe_map(workspace), LOCAL_MAP);
+    assert_eq!(
+        workspace.read_text("task/trust.toml"),
+        workspace.read_text("device-trust.toml")
+    );
+    fixture.start_on_copied_ledger();
+    fixture.check_service(3);
 }
 
 #[test]
+fn open_round_goes_on_after_a_recovery() {
+    let mut fixture = Fixture::extract("recovered");
+    migrate_one_host(&fixture.workspace);
+    fixture.start_on_copied_ledger();
+    fixture.check_service(1_000_001);
+}
+
+/// The ledger keeps its id, so the first start replaces the replicas' old mark without an operator.
+#[test]
 fn open_round_goes_on_with_added_draining_removed_and_moved_stores() {
     let mut fixture = Fixture::extract("stores");
-    fixture.workspace.expect_success("migrate task");
+    migrate_one_host(&fixture.workspace);
+    let expected = [
+        "version 4, 3600 s, 600 rounds, then store-6",
+        "store-0 https://127.0.0.1:16135 store-0 archive Active",
+        "store-2 https://127.0.0.1:16158 store-2 archive Active",
+        "store-3 https://127.0.0.1:16138 store-3 archive Draining",
+        "store-4 https://127.0.0.1:16145 store-4 archive Active",
+        "store-5 https://127.0.0.1:16146 store-5 other Active",
+    ];
+    assert_eq!(describe_map(&fixture.workspace), expected);
     fixture.start_hosts();
     fixture.check_service(3);
     fixture.run_operator_command("remove-store store-3");
@@ -166,7 +225,7 @@ fn open_round_goes_on_with_added_draining_removed_and_moved_stores() {
 async fn open_round_goes_on_in_a_bucket() {
     let mut fixture = Fixture::extract("bucket");
     let workspace = &fixture.workspace;
-    let (_minio, config) = start_minio(workspace);
+    let (_minio, config, address) = start_minio(workspace);
     for name in AGGREGATORS {
         let path = format!("task/{name}/config.toml");
         let authority = config.authority.as_ref().unwrap();
@@ -174,7 +233,10 @@ async fn open_round_goes_on_in_a_bucket() {
         let text = (workspace.read_text(&path)).replace("\"http://127.0.0.1:16202\"", &settings);
         workspace.write_file(&path, text);
     }
-    let bucket = BackendConfig::S3(config).open(None).unwrap();
+    let volume = VolumeOpener::new(None, &[config], None)
+        .unwrap()
+        .open(&address);
+    let bucket = volume.unwrap().open_backend(None);
     let directory = workspace.resolve("bucket/task");
     for path in list_files(&directory) {
         let name = path.strip_prefix(&directory).unwrap().to_str().unwrap();
@@ -184,9 +246,10 @@ async fn open_round_goes_on_in_a_bucket() {
         })
         .await;
     }
-    workspace.expect_success("migrate task");
-    fixture.start_hosts();
-    fixture.activate_ledger();
+    // The extracted ledger is a copy, and its original could be in service on the same bucket.
+    expect_refusal(workspace, "", 1, "bound to another ledger");
+    workspace.expect_success(&format!("migrate task --store store-0={address}"));
+    fixture.start_on_copied_ledger();
     fixture.check_service(3);
 }
 
@@ -194,13 +257,121 @@ async fn open_round_goes_on_in_a_bucket() {
 fn open_round_goes_on_on_separate_hosts() {
     let mut fixture = Fixture::extract("hosts");
     let workspace = &fixture.workspace;
-    let members = ETCD_MEMBERS.map(|name| {
-        let directory = fixture.find_node(name).unwrap();
-        fixture.spawn_command(&format!("etcd --config {directory}/etcd.yaml"))
-    });
+    let start_nodes = |host: &String| start_storage_nodes(workspace, host);
+    let nodes = Vec::from_iter(fixture.hosts.iter().map(start_nodes));
+    expect_refusal(
+        workspace,
+        "",
+        1,
+        "task/hosts/host-b/aggregator-1/config.toml",
+    );
+    let copy_config = |name| {
+        let path = format!("{}/config.toml", fixture.find_node(name).unwrap());
+        copy_file(
+            &workspace.resolve(&path),
+            &workspace.resolve("task").join(&path),
+        );
+    };
+    // The ledger shows the retention of aggregator-1, whose file is converted by a later run.
+    copy_config("aggregator-0");
+    copy_config("aggregator-2");
+    migrate_with_crashes(workspace, "task");
+    copy_config("aggregator-1");
     let output = workspace.expect_success("migrate task");
-    drop(members);
-    copy_host_files(workspace, &output, "task/", "");
+    assert!(
+        output.contains("aggregator-1/config.toml; copy it to its host"),
+        "{output}"
+    );
+    drop(nodes);
+    let expected = [
+        "version 2, 7200 s, 600 rounds, then store-4",
+        "store-0 https://127.0.0.11:16257 host-a archive Active",
+        "store-1 https://127.0.0.12:16257 host-b archive Active",
+        "store-2 https://127.0.0.13:16257 host-c archive Active",
+        "store-3 https://127.0.0.18:16256 host-h other Active",
+    ];
+    assert_eq!(describe_map(workspace), expected);
+    copy_directory(workspace, "task/hosts", "hosts");
+    assert!(
+        (workspace.read_text("hosts/host-b/aggregator-1/config.toml"))
+            .contains("zone = \"host-b\"")
+    );
     fixture.start_hosts();
     fixture.check_service(3);
+}
+
+#[test]
+fn unmounted_store_keeps_its_data_and_joins_through_set_store() {
+    let mut fixture = Fixture::extract("local");
+    let [store, disk] =
+        ["task/storage/blobs-1", "disk"].map(|path| fixture.workspace.resolve(path));
+    fs::rename(&store, &disk).unwrap();
+    fs::create_dir(&store).unwrap();
+    let output = fixture.workspace.expect_success("migrate task");
+    assert!(output.contains("`onesum set-store store-1 "), "{output}");
+    assert_eq!(describe_map(&fixture.workspace), LOCAL_MAP);
+    fixture.start_on_copied_ledger();
+    fixture.wait_for_hosts();
+    assert_eq!(list_files(&store), [] as [PathBuf; 0]);
+
+    // An unlabelled copy of another store, or of one that has its label, does not pass for it.
+    copy_directory(
+        &fixture.workspace,
+        "finished/task/storage/blobs-0",
+        "task/storage/copy",
+    );
+    for (name, expected) in [("store-1", "bound as store-0"), ("store-0", "no label")] {
+        let command = fixture.format_operator_command(&format!("set-store {name} --address copy"));
+        fixture.workspace.expect_failure(&command, 1, expected);
+    }
+    fs::rename(&disk, &store).unwrap();
+    let expected = list_files(&store.join("results"));
+    fixture.run_operator_command("set-store store-1 --address blobs-1");
+    assert_eq!(list_files(&store.join("results")), expected);
+    fixture.check_service(3);
+}
+
+#[test]
+fn backup_restores_the_results_after_the_loss_of_all_storage() {
+    let mut fixture = Fixture::extract("recovered");
+    let workspace = &fixture.workspace;
+    workspace.expect_success("migrate task");
+    empty_directory(&workspace.resolve("task/storage"));
+    fixture.run_operator_command("format");
+    fixture.start_hosts();
+    let mut output = String::new();
+    wait_until("the replicas answer", || {
+        let command = fixture.format_operator_command("restore backup");
+        let result = fixture.workspace.build_command(&command).output().unwrap();
+        output = String::from_utf8(result.stdout).unwrap();
+        output.contains("onesum activate --replace")
+    });
+    // The backup precedes the reinstatement.
+    let activation = find_activate_command(&output);
+    fixture.run_operator_command(&format!("{activation} --accept-lost-revocations"));
+    fixture.wait_for_hosts();
+    fixture.run_client_command("result 1 --output result --receipt receipts/1-0.receipt");
+    assert_eq!(
+        fixture
+            .run_operator_command("revoke --list")
+            .lines()
+            .count(),
+        2
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_that_never_ran_is_formatted_at_its_first_start() {
+    let mut fixture = Fixture::extract("local");
+    let workspace = &fixture.workspace;
+    fs::remove_dir_all(workspace.resolve("task")).unwrap();
+    fs::rename(workspace.resolve("unused/task"), workspace.resolve("task")).unwrap();
+    workspace.expect_success("migrate task");
+    // The extracted permits are copies.
+    workspace.expect_success("recover task");
+    fixture.start_hosts();
+    fixture.wait_for_hosts();
+    fixture.run_client_command(
+        "submit updates/4-0.npy --device devices/unused.json --receipt new.receipt",
+    );
 }

@@ -34,8 +34,7 @@ async fn deployment_of_the_second_build_migrates_alike() {
 }
 
 async fn check_migration(workspace: Workspace) {
-    let output = workspace.expect_success("migrate task");
-    assert!(output.contains("the open round goes on"), "{output}");
+    migrate_one_host(&workspace);
     assert_eq!(
         workspace.read_text("task/trust.toml"),
         workspace.read_text("device-trust.toml")

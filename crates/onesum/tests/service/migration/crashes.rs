@@ -1,0 +1,60 @@
+//! Interrupts a migration after each of its writes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use std::{io, thread};
+
+use onesum_cluster::{ClusterError, Deployment, MigrationError, MigrationOptions, MigrationWrite};
+
+use super::*;
+
+/// Migrates `directory`, and ends each run at the first write that no earlier run has made. The migration has
+/// no cleanup after an error, so each run starts from what a crash leaves. All must use the same map.
+pub fn migrate_with_crashes(workspace: &Workspace, directory: &str) {
+    let directory = workspace.resolve(directory);
+    let (mut writes, mut saved_maps) = (BTreeSet::new(), BTreeSet::new());
+    let mut run_migration = || {
+        let mut is_finished = false;
+        wait_until("the migration has the deployment's locks", || {
+            match run_until_new_write(&directory, &mut writes) {
+                // The child of another test holds a lock's descriptor until its `exec`.
+                Err(ClusterError::ConcurrentChange(_) | ClusterError::AlreadyRunning(_)) => {
+                    return false;
+                }
+                Err(ClusterError::Migration(MigrationError::Report(_))) => {}
+                Err(error) => panic!("after {writes:?}: {error}"),
+                Ok(()) => is_finished = true,
+            }
+            true
+        });
+        saved_maps.insert(fs::read(directory.join("authority/migrated-map.bin")).unwrap());
+        is_finished
+    };
+    // The caller may be inside a runtime.
+    thread::scope(|scope| drop(scope.spawn(|| while !run_migration() {})));
+    assert_eq!(saved_maps.len(), 1);
+    assert!(
+        writes.contains(&MigrationWrite::MapCopies) && writes.contains(&MigrationWrite::Ledger)
+    );
+}
+
+fn run_until_new_write(
+    directory: &Path,
+    writes: &mut BTreeSet<MigrationWrite>,
+) -> Result<(), ClusterError> {
+    let options = MigrationOptions {
+        clock_observation_time: Duration::ZERO,
+        ..MigrationOptions::default()
+    };
+    let observer = |write| match writes.insert(write) {
+        true => Err(io::Error::other("the process crashes")),
+        false => Ok(()),
+    };
+    let migration =
+        Deployment::open(directory)?.migrate(get_program().as_ref(), &options, observer);
+    let report = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(migration)?;
+    assert_eq!(report.waiting_stores, BTreeMap::new());
+    Ok(())
+}
