@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onesum_client::ClientOptions;
-use onesum_cluster::{Cluster, InitOptions, layout};
+use onesum_cluster::{Cluster, InitOptions, Role, layout};
 use onesum_protocol::RoundNumber;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;

@@ -125,11 +125,9 @@ impl Deployment {
         // A refusal of the host needs no ledger.
         self.place_node(self.spec.clone(), Role::Store, location.clone())?;
         let connection = self.connect_ledger(program).await?;
-        let ledger = Admin::connect(&connection.access)
-            .await?
-            .verify_ledger()
-            .await?;
-        let map = ledger.get_map();
+        let admin = Admin::connect(&connection.access).await?;
+        let ledger = admin.verify_ledger().await?;
+        let map = ledger.fetch_map().await?;
         let is_removed = |node: &Placement| {
             node.role == Role::Store && !map.stores.contains_key(&node.get_store_id())
         };

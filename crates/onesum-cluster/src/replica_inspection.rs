@@ -68,7 +68,7 @@ impl Deployment {
     ) -> Result<ReplicaInspection, ClusterError> {
         let start_time = Instant::now();
         loop {
-            let inspection = admin.inspect_replicas().await;
+            let inspection = admin.inspect_replicas().await?;
             let silent_index = (inspection.list_unreachable_replicas())
                 .find(|&index| Some(index) != absent_replica);
             let Some(index) = silent_index else {

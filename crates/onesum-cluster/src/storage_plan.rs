@@ -102,7 +102,8 @@ pub(crate) async fn apply_pending_format(config_path: &Path) -> Result<(), Clust
     }
     let plan = files::read_toml(&config_path.with_file_name(StoragePlan::FILE_NAME))?;
     let admin = Admin::create(&read_cluster_access(config_path)?).await?;
-    match admin.format(&plan, ClusterId::generate(&mut rand::rng())).await {
+    let cluster_id = ClusterId::generate(&mut rand::rng());
+    match admin.format(&plan, cluster_id).await {
         // The file has returned with a copy of the node, and commands have changed the stores since.
         Ok(_) | Err(AdminError::OtherMap) => {}
         Err(error) => return Err(error.into()),

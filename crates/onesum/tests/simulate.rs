@@ -268,8 +268,8 @@ async fn a_recovered_deployment_passes_the_run_and_the_check_of_its_history() {
     let mut cluster = Cluster::create(&path, program.as_ref(), options).unwrap();
     let deployment = Deployment::open(&path).unwrap();
     let options = RecoveryOptions::default();
-    let task = deployment.recover(program.as_ref(), &options).await;
-    let first_round = task.unwrap().parameters().first_round.0;
+    let task = deployment.recover(program.as_ref(), &options, |_| {}).await;
+    let first_round = task.unwrap().task.parameters().first_round.0;
     cluster.start_all().unwrap();
     (cluster.wait_until_ready(Duration::from_secs(120)).await).unwrap();
 

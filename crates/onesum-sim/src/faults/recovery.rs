@@ -37,10 +37,8 @@ impl Injector {
         let index = (self.list_components(Role::Store)).position(|other| other.name == store.name);
         let id = StoreId(index.expect("the component is a store") as u16);
         let format_store = async || {
-            let ledger = Admin::connect(&self.operator_access)
-                .await?
-                .verify_ledger()
-                .await?;
+            let admin = Admin::connect(&self.operator_access).await?;
+            let ledger = admin.verify_ledger().await?;
             ledger
                 .set_store(
                     id,

@@ -132,9 +132,10 @@ fn add_existing_store(
         local_volume: None,
     };
     let id = runtime::block_on(async {
-        let ledger = Admin::connect(&access).await?.verify_ledger().await?;
+        let admin = Admin::connect(&access).await?;
+        let ledger = admin.verify_ledger().await?;
         // A default zone beside declared ones could count one failure domain as two.
-        let mut stores = ledger.get_map().stores.clone().into_iter();
+        let mut stores = ledger.fetch_map().await?.stores.into_iter();
         if store.zone.is_none()
             && let Some((id, other)) = stores.find(|(id, other)| other.zone != Zone::from(*id))
         {
