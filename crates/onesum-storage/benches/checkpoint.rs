@@ -13,8 +13,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use onesum_storage::testing::build_map;
 use onesum_storage::{
-    BackendConfig, BlobBuffer, BlobStore, CheckpointStore, StoreConfig, StoreServer,
+    BlobBuffer, BlobStore, CheckpointStore, LabelCondition, LedgerId, StoreAddress, StoreConfig,
+    StoreOptions, StoreServer, StoreSet, VolumeOpener,
 };
 use onesum_transport::ServerConfig;
 use rand::rngs::StdRng;
@@ -64,15 +66,14 @@ async fn main() {
     })
     .await;
 
-    let directories = ["a", "b", "c"].map(|name| BackendConfig::Directory {
-        path: root.path().join(name),
-    });
+    let opener = VolumeOpener::new(Some(root.path()), &[], Some(&certificates.client)).unwrap();
+    let directories = ["a", "b", "c"].map(|path| path.parse().unwrap());
     let mut servers = Vec::new();
     for name in ["d", "e", "f"] {
         servers.push(start_server(&root.path().join(name), &certificates).await);
     }
-    for (kind, backends) in [("directories", &directories[..]), ("stores", &servers)] {
-        let store = BlobStore::open(backends, Some(&certificates.client)).unwrap();
+    for (kind, addresses) in [("directories", &directories[..]), ("stores", &servers)] {
+        let store = format_archive(addresses, &opener).await;
         let checkpoints = CheckpointStore::new(store.stores().clone());
         let mut previous = None;
         measure_row(&format!("{kind}: checkpoint"), async |index| {
@@ -133,7 +134,7 @@ fn connect_to_tls_sink(certificates: &tls::Certificates) -> impl Read + Write {
     rustls::StreamOwned::new(client.unwrap(), socket)
 }
 
-async fn start_server(directory: &Path, certificates: &tls::Certificates) -> BackendConfig {
+async fn start_server(directory: &Path, certificates: &tls::Certificates) -> StoreAddress {
     let config = StoreConfig {
         server: ServerConfig::new(
             "127.0.0.1:0".parse().unwrap(),
@@ -142,11 +143,21 @@ async fn start_server(directory: &Path, certificates: &tls::Certificates) -> Bac
         directory: directory.into(),
     };
     let server = StoreServer::bind(&config).await.unwrap();
-    let url = format!("https://{}", server.get_local_address())
-        .parse()
-        .unwrap();
+    let url = format!("https://{}", server.get_local_address());
     tokio::spawn(server.serve(CancellationToken::new()));
-    BackendConfig::Store { url }
+    StoreAddress::Server { url }
+}
+
+async fn format_archive(addresses: &[StoreAddress], opener: &VolumeOpener) -> BlobStore {
+    let mut map = build_map(LedgerId::Memory(0), &["a", "b", "c"], 3);
+    for (store, address) in map.stores.values_mut().zip(addresses) {
+        store.address = address.clone();
+    }
+    for store in map.stores.values() {
+        let (volume, label) = (opener.open(&store.address).unwrap(), map.get_label(store));
+        (volume.write_label(label, LabelCondition::Empty).await).unwrap();
+    }
+    BlobStore::new(StoreSet::open(&map, opener.clone(), StoreOptions::default()).unwrap())
 }
 
 async fn time_call<T>(call: impl Future<Output = T>) -> (T, Duration) {

@@ -88,7 +88,8 @@ impl StoreSet {
     }
 }
 
-/// Returns the intact maps on `volume`, whatever its label, from the highest version to the lowest.
+/// Returns the intact maps on `volume`, from the highest version to the lowest. Any label will do, but
+/// an unlabelled volume is an error.
 pub async fn read_maps(volume: &dyn Volume) -> Result<Vec<ClusterMap>, BackendError> {
     read_selected_maps(volume, |_| true).await
 }

@@ -20,7 +20,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use onesum_fs::{FileIdentity, create_durable_directory, ignore_not_found};
 use onesum_runtime::run_blocking;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags, OptionalExtension, Row, TransactionBehavior, params,
+};
 use tokio::sync::{Mutex, OnceCell, watch};
 
 use super::history::{COMMIT_ID_KEY, CompactionMargin, collect_commits};
@@ -110,7 +112,7 @@ impl SqliteLedger {
                 if is_missing && !may_create_file {
                     return Err(LedgerError::Missing(path));
                 }
-                Connections::open(&path)
+                Connections::open(&path, may_create_file)
             })
         };
         apply_timeout(self.connections.get_or_try_init(open_connections)).await
@@ -177,11 +179,11 @@ impl SqliteLedger {
 }
 
 impl Connections {
-    fn open(path: &Path) -> Result<Self, LedgerError> {
+    fn open(path: &Path, may_create_file: bool) -> Result<Self, LedgerError> {
         let reject = |reason: &dyn std::fmt::Display| {
             LedgerError::Configuration(format!("{}: {reason}", path.display()))
         };
-        if let Some(parent) = Path::new(".").join(path).parent() {
+        if may_create_file && let Some(parent) = Path::new(".").join(path).parent() {
             create_durable_directory(parent).map_err(|error| match error.kind() {
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
                     LedgerError::Full(error.to_string())
@@ -195,7 +197,7 @@ impl Connections {
         let _armed = pause_timer.arm();
         let start_time = Instant::now();
         loop {
-            let error = match Self::try_open(path) {
+            let error = match Self::try_open(path, may_create_file) {
                 Ok(Ok([writer, reader, scanner])) => {
                     return Ok(Self {
                         identity: read_identity(path)?,
@@ -233,8 +235,13 @@ impl Connections {
     }
 
     /// The inner error is an unsupported schema version.
-    fn try_open(path: &Path) -> rusqlite::Result<Result<[SharedConnection; 3], i32>> {
-        let mut writer = open_connection(path)?;
+    fn try_open(
+        path: &Path,
+        may_create_file: bool,
+    ) -> rusqlite::Result<Result<[SharedConnection; 3], i32>> {
+        let mut flags = OpenFlags::default();
+        flags.set(OpenFlags::SQLITE_OPEN_CREATE, may_create_file);
+        let mut writer = open_connection(path, flags)?;
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
         match transaction.pragma_query_value(None, "user_version", |row| row.get(0))? {
             0 => {
@@ -249,7 +256,11 @@ impl Connections {
         // write synchronizes the WAL, so that no read returns a record that is not durable.
         begin_revision(&transaction)?;
         transaction.commit()?;
-        let connections = [writer, open_connection(path)?, open_connection(path)?];
+        let connections = [
+            writer,
+            open_connection(path, flags)?,
+            open_connection(path, flags)?,
+        ];
         Ok(Ok(
             connections.map(|connection| Arc::new(Mutex::new(connection)))
         ))
@@ -378,8 +389,8 @@ fn read_identity(path: &Path) -> Result<FileIdentity, LedgerError> {
         .ok_or_else(|| LedgerError::Replaced(path.to_owned()))
 }
 
-fn open_connection(path: &Path) -> rusqlite::Result<Connection> {
-    let mut connection = Connection::open(path)?;
+fn open_connection(path: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    let mut connection = Connection::open_with_flags(path, flags)?;
     connection.busy_handler(Some(|poll_count| {
         std::thread::sleep(LOCK_POLL_INTERVAL);
         poll_count < MAX_LOCK_POLLS

@@ -1,77 +1,25 @@
 //! The placement of checkpoints, and changes of the stores, in virtual time.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, ready};
 use onesum_storage::CopyCheck::{Digest, Presence};
-use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
+use onesum_storage::testing::{CallKind, Fault};
 use onesum_storage::{
-    Backend, BlobError, BlobName, BlobStore, CheckpointLocation, CheckpointStore, Holders,
-    StoreChanges, StoreId, StoreSet,
+    Backend, BlobError, BlobStore, CheckpointLocation, Holders, MapError, RepairReport, StoreId,
 };
 use tokio::time::{Instant, sleep};
 
-use crate::support::compute_name;
-
-const CONTENT: Bytes = Bytes::from_static(b"content");
-const BACKEND_COUNT: usize = 10;
-
-/// Backends whose URL is their index. The first three are the archive.
-struct Fixture {
-    stores: StoreSet,
-    checkpoints: CheckpointStore,
-    backends: [MemoryBackend; BACKEND_COUNT],
-    faults: [FaultInjector; BACKEND_COUNT],
-}
-
-impl Fixture {
-    fn new(configured_count: usize) -> Self {
-        Self::with_archive(configured_count, 3)
-    }
-
-    fn with_archive(configured_count: usize, archive_count: usize) -> Self {
-        let backends = std::array::from_fn(|index| MemoryBackend::new(index.to_string()));
-        let faults = std::array::from_fn(|_| FaultInjector::new());
-        let wrapped: Vec<_> = (faults.iter().zip(backends.clone()))
-            .map(|(faults, backend)| faults.wrap_backend(Arc::new(backend)))
-            .collect();
-        let configured = wrapped[..configured_count].to_vec();
-        let open_url = move |_, url: &str| Ok(wrapped[url.parse::<usize>().unwrap()].clone());
-        let stores = StoreSet::from_backends(configured, archive_count, open_url).unwrap();
-        Self {
-            checkpoints: CheckpointStore::new(stores.clone()),
-            stores,
-            backends,
-            faults,
-        }
-    }
-
-    async fn put_checkpoint(&self) -> CheckpointLocation {
-        let written = self.checkpoints.put("checkpoints", CONTENT).await;
-        written.unwrap().location
-    }
-
-    /// Lets background calls finish, and lists the backends with an intact copy of `name`.
-    async fn list_holders(&self, name: &BlobName) -> Vec<usize> {
-        sleep(Duration::from_millis(1)).await;
-        let reads = join_all(self.backends.iter().map(|backend| backend.get(name))).await;
-        Vec::from_iter((0..BACKEND_COUNT).filter(|&index| reads[index] == Ok(CONTENT)))
-    }
-
-    fn count_calls(&self) -> usize {
-        let calls = self.faults.iter().flat_map(FaultInjector::take_calls);
-        calls.count()
-    }
-}
+use crate::support::memory::{CONTENT, Fixture};
+use crate::support::{compute_name, list_errors};
 
 #[tokio::test(start_paused = true)]
 async fn two_copies_are_spread_over_any_count_of_stores() {
     const BLOB_COUNT: usize = 400;
     for store_count in [3, 4, 9] {
-        let fixture = Fixture::new(store_count);
+        let fixture = Fixture::new(store_count).await;
         for index in 0..BLOB_COUNT {
             let content = Bytes::from(index.to_string());
             fixture.checkpoints.put("a", content).await.unwrap();
@@ -86,7 +34,7 @@ async fn two_copies_are_spread_over_any_count_of_stores() {
 
 #[tokio::test(start_paused = true)]
 async fn calls_after_a_put_reach_only_its_holders() {
-    let fixture = Fixture::new(9);
+    let fixture = Fixture::new(9).await;
     let store = &fixture.checkpoints;
     let written = store.put("checkpoints", CONTENT).await.unwrap();
     let location = &written.location;
@@ -110,7 +58,7 @@ async fn a_checkpoint_without_recorded_holders_is_found_on_any_store() {
         holders: Holders::default(),
     };
     for index in 0..5 {
-        let fixture = Fixture::new(5);
+        let fixture = Fixture::new(5).await;
         let backend = &fixture.backends[index];
         backend.put(&location.name, CONTENT).await.unwrap();
         assert_eq!(fixture.checkpoints.get(&location).await, Ok(CONTENT));
@@ -127,7 +75,7 @@ async fn a_checkpoint_without_recorded_holders_is_found_on_any_store() {
 #[tokio::test(start_paused = true)]
 async fn a_put_replaces_a_failed_or_hung_store_and_a_delete_reaches_all_three() {
     for fault in [Fault::FailAfter, Fault::BlockBefore] {
-        let fixture = Fixture::new(4);
+        let fixture = Fixture::new(4).await;
         let name = fixture.put_checkpoint().await.name;
         let faults = &fixture.faults[fixture.list_holders(&name).await[0]];
         let outage = faults.inject_once(fault, |_| true);
@@ -143,16 +91,17 @@ async fn a_put_replaces_a_failed_or_hung_store_and_a_delete_reaches_all_three() 
 
 #[tokio::test(start_paused = true)]
 async fn a_put_fails_with_one_working_store() {
-    let fixture = Fixture::new(4);
+    let fixture = Fixture::new(4).await;
     for faults in &fixture.faults[1..] {
         faults.inject_always(Fault::FailBefore, |_| true);
     }
-    assert!(fixture.checkpoints.put("a", CONTENT).await.is_err());
+    let errors = list_errors(fixture.checkpoints.put("a", CONTENT).await);
+    assert_eq!(errors.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_put_stops_hedging_when_every_store_is_slow() {
-    let fixture = Fixture::new(3);
+    let fixture = Fixture::new(3).await;
     let mut write_counts = Vec::new();
     for duration in [400, 400, 400, 400, 1_100].map(Duration::from_millis) {
         let faults = fixture.faults.iter();
@@ -172,10 +121,10 @@ async fn a_put_stops_hedging_when_every_store_is_slow() {
 #[tokio::test(start_paused = true)]
 async fn a_restored_copy_survives_the_loss_of_both_holders_in_turn() {
     for fault in [None, Some(Fault::FailBefore), Some(Fault::BlockBefore)] {
-        let fixture = Fixture::new(6);
+        let fixture = Fixture::new(6).await;
         let location = fixture.put_checkpoint().await;
         for index in fixture.list_holders(&location.name).await {
-            fixture.backends[index].clear();
+            fixture.replace_disk(index).await;
             if let Some(fault) = fault {
                 fixture.faults[index].inject_always(fault, |_| true);
             }
@@ -202,7 +151,7 @@ async fn a_restored_copy_survives_the_loss_of_both_holders_in_turn() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_a_failed_disk_still_lists_or_caches_is_replaced() {
     for failing_kind in [CallKind::GetBlob, CallKind::PutBlob] {
-        let fixture = Fixture::new(3);
+        let fixture = Fixture::new(3).await;
         let location = fixture.put_checkpoint().await;
         let faults = &fixture.faults[fixture.list_holders(&location.name).await[0]];
         faults.inject_always(Fault::FailBefore, move |call| call.kind == failing_kind);
@@ -220,7 +169,7 @@ async fn a_copy_that_a_failed_disk_still_lists_or_caches_is_replaced() {
 
 #[tokio::test(start_paused = true)]
 async fn a_check_of_digests_rewrites_a_corrupt_copy() {
-    let fixture = Fixture::new(6);
+    let fixture = Fixture::new(6).await;
     let location = fixture.put_checkpoint().await;
     let holders = fixture.list_holders(&location.name).await;
     let backend = &fixture.backends[holders[1]];
@@ -234,7 +183,7 @@ async fn a_check_of_digests_rewrites_a_corrupt_copy() {
 
 #[tokio::test(start_paused = true)]
 async fn obsolete_blobs_are_deleted_beside_a_hung_store() {
-    let fixture = Fixture::new(4);
+    let fixture = Fixture::new(4).await;
     let name = fixture.put_checkpoint().await.name;
     let holders = fixture.list_holders(&name).await;
     fixture.faults[holders[0]].inject_always(Fault::BlockBefore, |_| true);
@@ -247,7 +196,7 @@ async fn obsolete_blobs_are_deleted_beside_a_hung_store() {
 
 #[tokio::test(start_paused = true)]
 async fn obsolete_blobs_are_deleted_from_a_slow_store() {
-    let fixture = Fixture::new(3);
+    let fixture = Fixture::new(3).await;
     let name = fixture.put_checkpoint().await.name;
     let faults = &fixture.faults[fixture.list_holders(&name).await[0]];
     let delay = faults.inject_always(Fault::BlockBefore, |_| true);
@@ -262,7 +211,7 @@ async fn obsolete_blobs_are_deleted_from_a_slow_store() {
 #[tokio::test(start_paused = true)]
 async fn a_second_store_does_not_stop_an_archive_of_one() {
     for fault in [Fault::FailBefore, Fault::BlockBefore] {
-        let fixture = Fixture::with_archive(2, 1);
+        let fixture = Fixture::with_archive(2, 1).await;
         assert_eq!(
             fixture
                 .put_checkpoint()
@@ -281,27 +230,20 @@ async fn a_second_store_does_not_stop_an_archive_of_one() {
         );
         outage.release().await;
         fixture.faults[0].inject_always(fault, |_| true);
-        assert!(
-            fixture
-                .checkpoints
-                .put("checkpoints", CONTENT)
-                .await
-                .is_err()
-        );
+        let result = fixture.checkpoints.put("checkpoints", CONTENT).await;
+        assert_eq!(list_errors(result).len(), 1);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_write_counts_that_the_removal_of_a_store_may_have_missed() {
-    let fixture = Fixture::with_archive(1, 1);
-    let changes = StoreChanges {
-        added: [(StoreId(1), "1".into())].into(),
-        draining: Some(StoreId(0)),
-        ..StoreChanges::default()
-    };
-    let recorded = changes.clone();
+    let fixture = Fixture::with_archive(1, 1).await;
+    let mut map = fixture.get_map();
+    fixture.add_store(&mut map, "added").await;
+    map.start_removal(StoreId(0)).unwrap();
+    let recorded = map.clone();
     let archive = BlobStore::new(fixture.stores.clone())
-        .with_change_reader(move || ready(Ok(recorded.clone())).boxed());
+        .with_map_reader(move || ready(Ok(recorded.clone())).boxed());
     let location = fixture.put_checkpoint().await;
     let result = archive.put("results", CONTENT).await;
     assert!(
@@ -309,7 +251,7 @@ async fn no_write_counts_that_the_removal_of_a_store_may_have_missed() {
         "{result:?}"
     );
 
-    fixture.stores.apply_changes(&changes).unwrap();
+    fixture.stores.apply_map(&map).unwrap();
     assert_eq!(fixture.checkpoints.has_copy(&location).await, Ok(false));
     let name = archive.put("results", CONTENT).await.unwrap();
     assert_eq!(fixture.list_holders(&name).await, [0, 1]);
@@ -317,17 +259,18 @@ async fn no_write_counts_that_the_removal_of_a_store_may_have_missed() {
 
 #[tokio::test(start_paused = true)]
 async fn every_store_can_be_replaced_by_an_added_one() {
-    let fixture = Fixture::new(3);
+    let fixture = Fixture::new(3).await;
     let archive = BlobStore::new(fixture.stores.clone());
     let result = archive.put("results", CONTENT).await.unwrap();
     let location = fixture.put_checkpoint().await;
-    let mut changes = StoreChanges::default();
+    let mut map = fixture.get_map();
     for index in 0..3 {
-        changes.draining = Some(StoreId(index));
-        assert!(fixture.stores.apply_changes(&changes).is_err());
-        (changes.added).insert(StoreId(index + 3), (index + 3).to_string());
-        fixture.stores.apply_changes(&changes).unwrap();
-        assert_eq!(fixture.stores.list_ids().1, 4);
+        let id = StoreId(index);
+        assert_eq!(map.start_removal(id), Err(MapError::NoSuccessor(id)));
+        fixture.add_store(&mut map, &format!("added-{index}")).await;
+        map.start_removal(id).unwrap();
+        fixture.stores.apply_map(&map).unwrap();
+        assert_eq!(fixture.stores.list_archive_ids().len(), 4);
         let faults = &fixture.faults[usize::from(index)];
         faults.inject_always(Fault::FailBefore, |call| call.kind == CallKind::PutBlob);
         assert!(archive.repair("results").await.unwrap().is_complete());
@@ -337,12 +280,57 @@ async fn every_store_can_be_replaced_by_an_added_one() {
             .await
             .unwrap();
 
-        changes.removed.extend(changes.draining.take());
-        fixture.stores.apply_changes(&changes).unwrap();
+        map.finish_removal(id).unwrap();
+        fixture.stores.apply_map(&map).unwrap();
         fixture.backends[usize::from(index)].clear();
         assert_eq!(fixture.list_holders(&result).await.len(), 3);
         assert_eq!(fixture.list_holders(&location.name).await.len(), 2);
     }
     assert_eq!(archive.get(&result).await, Ok(CONTENT));
     assert_eq!(fixture.checkpoints.get(&location).await, Ok(CONTENT));
+}
+
+/// Returns stores whose only copy of a result is on the draining `store-0`.
+async fn drain_only_holder() -> (Fixture, BlobStore) {
+    let fixture = Fixture::new(4).await;
+    let name = compute_name("results", &CONTENT);
+    fixture.backends[0].put(&name, CONTENT).await.unwrap();
+    let mut map = fixture.get_map();
+    map.start_removal(StoreId(0)).unwrap();
+    fixture.stores.apply_map(&map).unwrap();
+    let archive = BlobStore::new(fixture.stores.clone());
+    (fixture, archive)
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_reports_a_draining_store_that_is_unreachable_or_emptied() {
+    let (fixture, archive) = drain_only_holder().await;
+    let expected = Ok(RepairReport {
+        unreachable_draining_store: Some(StoreId(0)),
+        ..RepairReport::default()
+    });
+    let outage = fixture.faults[0].inject_always(Fault::FailBefore, |_| true);
+    assert_eq!(archive.repair("results").await, expected);
+    assert_eq!(archive.scrub("results").await, expected);
+    outage.release().await;
+    let disk = fixture.backends[0].create_snapshot();
+    fixture.backends[0].clear();
+    assert_eq!(archive.repair("results").await, expected);
+
+    fixture.backends[0].restore_snapshot(&disk);
+    let report = archive.repair("results").await.unwrap();
+    assert_eq!(
+        (report.copied_count, report.unreachable_draining_store),
+        (3, None)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_is_incomplete_if_the_draining_store_returns_between_its_listings() {
+    let (fixture, archive) = drain_only_holder().await;
+    let other_name = compute_name("results/other", &CONTENT);
+    fixture.backends[1].put(&other_name, CONTENT).await.unwrap();
+    fixture.faults[0].inject_once(Fault::FailBefore, |_| true);
+    assert_eq!(archive.repair("results").await.unwrap().failed_count, 1);
+    assert_eq!(archive.repair("results").await.unwrap().copied_count, 3);
 }

@@ -1,7 +1,7 @@
 //! The documented configuration samples, and configurations that must be rejected.
 
 use onesum_storage::{
-    BackendConfig, BlobError, BlobStore, LedgerConfig, LedgerError, StoreConfig, open_ledger,
+    BlobError, BucketConfig, LedgerConfig, LedgerError, StoreConfig, VolumeOpener, open_ledger,
 };
 
 #[test]
@@ -13,10 +13,10 @@ fn documented_samples_parse() {
         .map(|text| text.split("```").next().unwrap());
     let is_valid = |sample: &str| {
         toml::from_str::<LedgerConfig>(sample).is_ok()
-            || toml::from_str::<BackendConfig>(sample).is_ok()
+            || toml::from_str::<BucketConfig>(sample).is_ok()
             || toml::from_str::<StoreConfig>(sample).is_ok()
     };
-    assert_eq!(samples.clone().count(), 6);
+    assert_eq!(samples.clone().count(), 4);
     for sample in samples {
         assert!(is_valid(sample), "{sample}");
         assert!(!is_valid(&format!("unknown_key = 1\n{sample}")), "{sample}");
@@ -24,22 +24,14 @@ fn documented_samples_parse() {
 }
 
 #[test]
-fn unusable_backends_are_rejected() {
-    let directory = |path: &str| BackendConfig::Directory { path: path.into() };
-    let store = |url: &str| BackendConfig::Store {
-        url: url.parse().unwrap(),
-    };
-    for (backends, expected) in [
-        (vec![], "at least 3"),
-        (vec![directory("a"), directory("b")], "at least 3"),
-        (
-            vec![directory("a"), directory("b"), directory("./a/")],
-            "configured twice",
-        ),
-        (vec![store("https://127.0.0.1:1")], "client certificate"),
-        (vec![store("localhost:1")], "must begin with"),
+fn an_address_without_its_local_settings_names_them() {
+    let opener = VolumeOpener::new(None, &[], None).unwrap();
+    for (address, expected) in [
+        ("blobs/0", "storage_root"),
+        ("https://127.0.0.1:1", "client certificate"),
+        ("s3://bucket@http://127.0.0.1:1", "[[buckets]]"),
     ] {
-        let error = BlobStore::open(&backends, None).err().unwrap();
+        let error = opener.open(&address.parse().unwrap()).err().unwrap();
         assert!(
             matches!(&error, BlobError::Configuration(message) if message.contains(expected)),
             "{error}"
@@ -50,8 +42,8 @@ fn unusable_backends_are_rejected() {
 #[test]
 fn empty_s3_credentials_are_rejected_by_field() {
     let parse_config = |access_key_id: &str, secret_path: &str| {
-        toml::from_str::<BackendConfig>(&format!(
-            "type = 's3'\nendpoint = 'http://127.0.0.1:1'\nregion = 'region'\nbucket = 'bucket'\n\
+        toml::from_str::<BucketConfig>(&format!(
+            "endpoint = 'http://127.0.0.1:1'\nregion = 'region'\nbucket = 'bucket'\n\
              access_key_id = '{access_key_id}'\nsecret_access_key_file = '{secret_path}'"
         ))
     };
@@ -67,7 +59,10 @@ fn empty_s3_credentials_are_rejected_by_field() {
     std::fs::write(&secret_file, "\r\n").unwrap();
     let secret_path = secret_file.path().to_str().unwrap();
     let config = parse_config("id", secret_path).unwrap();
-    let message = config.open(None).err().unwrap().to_string();
+    let message = VolumeOpener::new(None, &[config], None)
+        .err()
+        .unwrap()
+        .to_string();
     let expected = format!("secret_access_key_file {secret_path} is empty");
     assert!(message.contains(&expected), "{message}");
 }

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use onesum_storage::testing::MemoryLedger;
 use onesum_storage::{
     CommitStatus, Ledger, LedgerConfig, LedgerError, MAX_TRANSACTION_OPERATIONS,
-    MAX_TRANSACTION_SIZE, Position, Transaction, open_ledger,
+    MAX_TRANSACTION_SIZE, Position, Transaction, create_ledger,
 };
 
 use crate::support::etcd::EtcdCluster;
@@ -34,7 +34,8 @@ async fn sqlite_ledger_conforms() {
         let config = LedgerConfig::Sqlite {
             path: directory.path().join(name).join("ledger.db"),
         };
-        let (first, second) = tokio::join!(open_ledger(&config, None), open_ledger(&config, None));
+        let (first, second) =
+            tokio::join!(create_ledger(&config, None), create_ledger(&config, None));
         [first.unwrap(), second.unwrap()]
     })
     .await;

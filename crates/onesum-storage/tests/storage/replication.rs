@@ -8,7 +8,7 @@ use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend};
 use onesum_storage::{Backend, BlobError, BlobName, BlobStore, RepairReport};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{compute_name, generate_content};
+use crate::support::{compute_name, generate_content, list_errors};
 
 const CONTENT: Bytes = Bytes::from_static(b"content");
 
@@ -116,9 +116,9 @@ async fn only_reads_succeed_without_a_majority() {
             panic!("a put succeeded on one backend of three");
         };
         assert_eq!(failures.len(), 2);
-        assert!(store.list("").await.is_err());
-        assert!(store.repair("").await.is_err());
-        assert!(store.delete(&name).await.is_err());
+        assert_eq!(list_errors(store.list("").await).len(), 2);
+        assert_eq!(list_errors(store.repair("").await).len(), 2);
+        assert_eq!(list_errors(store.delete(&name).await).len(), 2);
     }
 }
 

@@ -2,84 +2,54 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Router;
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, Method};
 use bytes::Bytes;
-use onesum_storage::{Backend, BackendConfig, BackendError, BlobError, BlobName, S3Config};
+use onesum_storage::{Backend, BackendError, BlobError, BlobName, LabelCondition, LabelMismatch};
 use parking_lot::Mutex;
-use tempfile::NamedTempFile;
-use tokio::net::TcpListener;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep};
 
+use crate::support::backend::LABEL;
 use crate::support::compute_name;
+use crate::support::mock_s3::{MockS3, format_error, format_label};
 
 /// The input of the standard check value of a CRC.
 const CONTENT: Bytes = Bytes::from_static(b"123456789");
+const EMPTY_PAGE: &str = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+const LABEL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Gives its responses in order, and repeats the last.
+/// Has [`LABEL`]. To other requests it gives its responses in order, and repeats the last.
 struct ScriptedServer {
-    config: S3Config,
+    mock: MockS3,
     last_request_headers: Arc<Mutex<HeaderMap>>,
-    _secret_file: NamedTempFile,
-    _task: AbortOnDropHandle<std::io::Result<()>>,
 }
 
 impl ScriptedServer {
     async fn start(script: &[(u16, String)]) -> Self {
-        let script = Arc::new(Mutex::new(VecDeque::from(script.to_vec())));
+        let mut script = VecDeque::from(script.to_vec());
         let last_request_headers = Arc::<Mutex<HeaderMap>>::default();
         let recorded_headers = last_request_headers.clone();
-        let router = Router::new().fallback(async move |headers: HeaderMap, _: Bytes| {
-            *recorded_headers.lock() = headers;
-            let mut script = script.lock();
-            let (status, body) = script[0].clone();
+        let mock = MockS3::start(move |request, _| {
+            if request.uri.path().ends_with("/_label") {
+                return (200, format_label(LABEL));
+            }
+            *recorded_headers.lock() = request.headers;
+            let response = script[0].clone();
             if script.len() > 1 {
                 script.pop_front();
             }
-            build_response(status, body)
+            response
         });
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let secret_file = NamedTempFile::new().unwrap();
-        std::fs::write(&secret_file, "secret").unwrap();
         Self {
-            config: S3Config {
-                endpoint: endpoint.parse().unwrap(),
-                region: "us-east-1".into(),
-                bucket: "blobs".into(),
-                key_prefix: String::new(),
-                access_key_id: "key".into(),
-                secret_access_key_file: secret_file.path().into(),
-                authority: None,
-                omit_checksum: false,
-            },
+            mock: mock.await,
             last_request_headers,
-            _secret_file: secret_file,
-            _task: AbortOnDropHandle::new(tokio::spawn(
-                axum::serve(listener, router).into_future(),
-            )),
         }
     }
 
     fn open_backend(&self) -> Arc<dyn Backend> {
-        BackendConfig::S3(self.config.clone()).open(None).unwrap()
+        self.mock.open_volume("").unwrap().open_backend(Some(LABEL))
     }
-}
-
-/// An empty body stands for a successful PUT, which alone has an `ETag`.
-fn build_response(status: u16, body: String) -> Response {
-    let status = StatusCode::from_u16(status).unwrap();
-    if body.is_empty() {
-        (status, [("etag", "\"1\"")]).into_response()
-    } else {
-        (status, body).into_response()
-    }
-}
-
-fn format_error(code: &str) -> String {
-    format!("<Error><Code>{code}</Code></Error>")
 }
 
 fn format_page(name: &BlobName, paging: &str) -> String {
@@ -137,7 +107,11 @@ async fn a_put_is_retried_and_needs_a_real_acknowledgement() {
     .await;
     let backend = server.open_backend();
     assert_eq!(backend.put(&name, CONTENT).await, Ok(()));
-    assert!(backend.put(&name, CONTENT).await.is_err());
+    let result = backend.put(&name, CONTENT).await;
+    assert!(
+        matches!(&result, Err(BackendError::Failed(message)) if message.contains("ETag")),
+        "{result:?}"
+    );
 }
 
 #[tokio::test]
@@ -164,7 +138,7 @@ async fn a_put_carries_a_checksum_unless_it_is_omitted() {
     let mut server = ScriptedServer::start(&[(200, String::new())]).await;
     // The check value 0xae8b14860a799888, in Base64.
     for (omit_checksum, expected) in [(false, Some("rosUhgp5mIg=")), (true, None)] {
-        server.config.omit_checksum = omit_checksum;
+        server.mock.config.omit_checksum = omit_checksum;
         let name = compute_name("results", &CONTENT);
         server.open_backend().put(&name, CONTENT).await.unwrap();
         let headers = server.last_request_headers.lock();
@@ -175,8 +149,53 @@ async fn a_put_carries_a_checksum_unless_it_is_omitted() {
 
 #[tokio::test]
 async fn a_key_prefix_that_leaves_no_room_for_a_name_is_rejected() {
-    let mut server = ScriptedServer::start(&[]).await;
-    server.config.key_prefix = "a".repeat(257);
-    let error = BackendConfig::S3(server.config).open(None).err().unwrap();
+    let server = ScriptedServer::start(&[]).await;
+    let error = server.mock.open_volume(&"a".repeat(257)).err().unwrap();
     assert!(matches!(error, BlobError::Configuration(message) if message.contains("key_prefix")));
+}
+
+#[tokio::test]
+async fn a_service_without_conditional_writes_can_be_formatted() {
+    let mut label = None;
+    let server = MockS3::start(move |request, body| match request.method {
+        _ if request.uri.query().is_some() => (200, EMPTY_PAGE.into()),
+        Method::GET => (label.clone()).map_or((404, format_error("NoSuchKey")), |text| (200, text)),
+        _ if request.headers.contains_key("if-none-match") => (501, format_error("NotImplemented")),
+        _ => {
+            label = Some(body);
+            (200, String::new())
+        }
+    });
+    let server = server.await;
+    let volume = server.open_volume("").unwrap();
+    assert_eq!(
+        volume.write_label(LABEL, LabelCondition::Empty).await,
+        Ok(())
+    );
+    assert_eq!(volume.read_label().await, Ok(Some(LABEL)));
+}
+
+#[tokio::test]
+async fn writes_share_a_check_of_the_label_and_stop_soon_after_it_vanishes() {
+    let mut label_read_count = 0;
+    let server = MockS3::start(move |request, _| {
+        if request.method == Method::PUT {
+            return (200, String::new());
+        }
+        label_read_count += 1;
+        match label_read_count {
+            1 => (200, format_label(LABEL)),
+            _ => (404, format_error("NoSuchKey")),
+        }
+    });
+    let server = server.await;
+    let backend = server.open_volume("").unwrap().open_backend(Some(LABEL));
+    let name = compute_name("results", &CONTENT);
+    let start_time = Instant::now();
+    backend.put(&name, CONTENT).await.unwrap();
+    let second_result = backend.put(&name, CONTENT).await;
+    assert!(second_result.is_ok() || start_time.elapsed() >= LABEL_CHECK_INTERVAL);
+    sleep(LABEL_CHECK_INTERVAL).await;
+    let result = backend.put(&name, CONTENT).await;
+    assert_eq!(result, Err(LabelMismatch::Unlabelled.into()));
 }

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, open_ledger};
+use onesum_storage::{Ledger, LedgerConfig, LedgerError, Transaction, create_ledger, open_ledger};
 use onesum_testing::wait_until_async;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 
@@ -16,7 +16,7 @@ use crate::support::{append_to_log, apply_transaction, generate_content, read_lo
 const PATH_VARIABLE: &str = "ONESUM_TEST_LEDGER_PATH";
 
 async fn open_sqlite(path: &Path) -> Result<Arc<dyn Ledger>, LedgerError> {
-    open_ledger(&LedgerConfig::Sqlite { path: path.into() }, None).await
+    create_ledger(&LedgerConfig::Sqlite { path: path.into() }, None).await
 }
 
 #[tokio::test]
@@ -208,4 +208,19 @@ async fn a_replaced_file_fails_every_call_and_a_renamed_one_keeps_its_id() {
     assert_ne!(new_ledger.read_id().await.unwrap(), id);
     let renamed = open_sqlite(&second.join("ledger.db")).await.unwrap();
     assert_eq!(renamed.read_id().await.unwrap(), id);
+}
+
+#[tokio::test]
+async fn only_create_ledger_creates_a_file() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("ledger/ledger.sqlite");
+    let config = LedgerConfig::Sqlite { path: path.clone() };
+    let ledger = open_ledger(&config, None).await.unwrap();
+    let commit = ledger.commit(Transaction::new().put("key", "value")).await;
+    assert_eq!(commit, Err(LedgerError::Missing(path.clone())));
+    assert!(!parent.path().join("ledger").exists());
+
+    let id = open_sqlite(&path).await.unwrap().read_id().await.unwrap();
+    assert_eq!(ledger.read_id().await, Ok(id.clone()));
+    assert_eq!(id.to_string().parse(), Ok(id));
 }

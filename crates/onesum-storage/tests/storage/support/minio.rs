@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use onesum_cluster::PortReservation;
-use onesum_storage::S3Config;
+use onesum_storage::BucketConfig;
 use onesum_testing::wait_until_async;
 use onesum_transport::build_client;
 use tempfile::TempDir;
@@ -17,7 +17,7 @@ const ACCESS_KEY_ID: &str = "test-access-key";
 const SECRET_ACCESS_KEY: &str = "test-secret-key";
 
 pub struct MinioServer {
-    pub config: S3Config,
+    pub config: BucketConfig,
     process: Process,
     _certificates: Certificates,
     directory: TempDir,
@@ -79,11 +79,10 @@ impl MinioServer {
                 "data",
             ]);
         Self {
-            config: S3Config {
+            config: BucketConfig {
                 endpoint: Url::parse(&format!("https://127.0.0.1:{port}/")).unwrap(),
                 region: "us-east-1".into(),
                 bucket: "blobs".into(),
-                key_prefix: "task/".into(),
                 access_key_id: ACCESS_KEY_ID.into(),
                 secret_access_key_file: root.join("secret"),
                 authority: Some(certificates.client.authority.clone()),

@@ -2,13 +2,17 @@
 
 pub mod backend;
 pub mod etcd;
+pub mod memory;
 pub mod minio;
+pub mod mock_s3;
 pub mod process;
 pub mod proxy;
 pub mod tls;
 
 use bytes::Bytes;
-use onesum_storage::{BlobName, CommitStatus, Ledger, LedgerError, Transaction, Version};
+use onesum_storage::{
+    BackendError, BlobError, BlobName, CommitStatus, Ledger, LedgerError, Transaction, Version,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -22,6 +26,17 @@ pub fn compute_name(directory: &str, content: &[u8]) -> BlobName {
     BlobName {
         directory: directory.into(),
         digest: blake3::hash(content).into(),
+    }
+}
+
+/// Returns the error of each store in `result`, which must be [`BlobError::Unavailable`].
+#[track_caller]
+pub fn list_errors<T: std::fmt::Debug>(result: Result<T, BlobError>) -> Vec<BackendError> {
+    match result {
+        Err(BlobError::Unavailable(failures)) => {
+            failures.into_iter().map(|failure| failure.error).collect()
+        }
+        other => panic!("expected BlobError::Unavailable, got {other:?}"),
     }
 }
 
