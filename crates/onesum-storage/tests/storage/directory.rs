@@ -1,6 +1,7 @@
 //! The directory backend under concurrent use, crashes and replacement of its directory.
 
 use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -177,4 +178,20 @@ async fn truncated_and_altered_files_are_restored() {
             .iter()
             .all(|root| fs::read(root.join(name.to_string())).unwrap() == content)
     );
+}
+
+#[tokio::test]
+async fn new_files_belong_to_the_owner_of_the_directory() {
+    let root = tempfile::tempdir().unwrap();
+    // Only the superuser can create a directory of another user.
+    if rustix::process::geteuid().is_root() {
+        chown(root.path(), Some(1234), Some(1234)).unwrap();
+    }
+    let name = compute_name("cluster-map/1", &CONTENT);
+    let backend = format_directory(root.path()).await;
+    backend.put(&name, CONTENT).await.unwrap();
+    let read_owner = |path: &str| fs::metadata(root.path().join(path)).unwrap().uid();
+    for path in ["_label", "cluster-map", "cluster-map/1", &name.to_string()] {
+        assert_eq!(read_owner(path), read_owner(""), "{path}");
+    }
 }

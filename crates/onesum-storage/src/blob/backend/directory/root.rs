@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use onesum_fs::ignore_not_found;
@@ -114,7 +114,12 @@ impl Root {
         for directory in list_ancestors(directory).into_iter().rev() {
             match rustix::fs::mkdirat(&self.0, directory, Mode::from_raw_mode(0o777)) {
                 Err(rustix::io::Errno::EXIST) => {}
-                result => result?,
+                result => {
+                    result?;
+                    let flags = READ_FLAGS | OFlags::DIRECTORY | OFlags::NOFOLLOW;
+                    let created = rustix::fs::openat(&self.0, directory, flags, Mode::empty())?;
+                    self.transfer_ownership(&created.into())?;
+                }
             }
         }
         let path = directory.join(format!("{STAGING_PREFIX}{:016x}", rand::random::<u64>()));
@@ -125,8 +130,23 @@ impl Root {
             path: Some(path.clone()),
         };
         staging.file.lock()?;
+        self.transfer_ownership(&staging.file)?;
         // A listing may have removed the file before it was locked.
         self.read_status(&path).map(|_| staging)
+    }
+
+    /// Gives what the superuser has just created to the root directory's owner. Otherwise a command
+    /// under `sudo` would write a label that the store's own user cannot read.
+    fn transfer_ownership(&self, created: &File) -> io::Result<()> {
+        let root = self.0.metadata()?;
+        if root.uid() == 0 || created.metadata()?.uid() != 0 {
+            return Ok(());
+        }
+        match fchown(created, Some(root.uid()), Some(root.gid())) {
+            // A node in a container can be user 0 without the capability, and then reads its own files.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            result => result,
+        }
     }
 
     /// Removes the staging file at `path` if it has no writer, and returns whether it did.
