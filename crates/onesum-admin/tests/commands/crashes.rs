@@ -1,0 +1,333 @@
+//! Each command crashes before each of its writes and after the last, and is then repeated.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use onesum_admin::{
+    Admin, AdminError, ConfigurationChange, LostResults, RestoreOptions, ResultRetention,
+};
+use onesum_enclave::message::{Call, Request};
+use onesum_protocol::{DeviceId, Document, RoundNumber};
+use onesum_quorum::{LinkError, LinkReply, ReplicaLink};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::{Backend, ClusterId, ClusterMap, LedgerId, StoreId};
+use tokio::sync::Notify;
+
+use crate::harness::*;
+
+const DEVICE_ID: DeviceId = DeviceId([7; 16]);
+
+#[tokio::test(start_paused = true)]
+async fn format_is_repeatable() {
+    let attempt_count = AtomicUsize::default();
+    let format = async |admin: &Admin| {
+        let cluster_id =
+            ClusterId((attempt_count.fetch_add(1, Ordering::Relaxed) as u128).to_le_bytes());
+        admin.format(&build_plan(), cluster_id).await?;
+        admin
+            .verify_ledger()
+            .await?
+            .configure(Default::default())
+            .await
+    };
+    let check =
+        async |_: &Deployment, map: ClusterMap| assert_eq!((map.version, map.stores.len()), (1, 4));
+    check_every_crash(async || Deployment::new(), format, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn add_store_is_repeatable() {
+    let add = async |admin: &Admin| {
+        admin
+            .verify_ledger()
+            .await?
+            .add_store(build_new_store("new"))
+            .await
+    };
+    let check = async |_: &Deployment, map: ClusterMap| {
+        assert_eq!(map.stores[&StoreId(4)].address, build_address("new"));
+        assert_eq!((map.version, map.stores.len()), (2, 5));
+    };
+    check_every_crash(Deployment::start, add, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_is_repeatable() {
+    let prepare = async || {
+        let deployment = Deployment::start().await;
+        (deployment.get_disk("moved")).restore_snapshot(&deployment.get_disk(1));
+        deployment
+    };
+    let set_store = async |admin: &Admin| {
+        admin
+            .verify_ledger()
+            .await?
+            .set_store(StoreId(1), build_move("moved"))
+            .await
+    };
+    let check = async |deployment: &Deployment, map: ClusterMap| {
+        let store = &map.stores[&StoreId(1)];
+        assert_eq!(store.address, build_address("moved"));
+        assert_ne!(deployment.read_disk(1).await.0, Some(map.get_label(store)));
+    };
+    check_every_crash(prepare, set_store, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_replacement_is_repeatable() {
+    let prepare = async || {
+        let deployment = Deployment::start().await;
+        deployment.get_disk(1).move_to(&deployment.get_disk("old"));
+        deployment
+    };
+    let set_store = async |admin: &Admin| {
+        admin
+            .verify_ledger()
+            .await?
+            .set_store(StoreId(1), build_format())
+            .await
+    };
+    let check = async |deployment: &Deployment, map: ClusterMap| {
+        assert_eq!(map.version, 2);
+        assert_ne!(
+            deployment.read_disk("old").await.0,
+            deployment.read_disk(1).await.0
+        );
+    };
+    check_every_crash(prepare, set_store, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn remove_store_is_repeatable() {
+    let prepare = async || {
+        let deployment = Deployment::start().await;
+        let blobs = deployment.open_blobs().await;
+        blobs.put("results/1", Bytes::from("sum")).await.unwrap();
+        deployment
+    };
+    let remove = async |admin: &Admin| {
+        let ledger = admin.verify_ledger().await?;
+        assert!(
+            ledger
+                .remove_store(StoreId(0), LostResults::Refuse)
+                .await?
+                .is_complete()
+        );
+        Ok(())
+    };
+    let check = async |deployment: &Deployment, map: ClusterMap| {
+        assert_eq!(
+            (map.version, map.list_archive_ids()),
+            (3, [1, 2, 3].map(StoreId).into())
+        );
+        assert_eq!(
+            deployment.get_disk(3).list("results").await.unwrap().len(),
+            1
+        );
+    };
+    check_every_crash(prepare, remove, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn configure_is_repeatable() {
+    let configure = async |admin: &Admin| {
+        admin
+            .verify_ledger()
+            .await?
+            .configure(build_retention_change())
+            .await
+    };
+    let check = async |_: &Deployment, map: ClusterMap| {
+        assert_eq!((map.version, map.task.retained_rounds), (2, 500))
+    };
+    check_every_crash(Deployment::start, configure, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_and_activate_are_repeatable_after_the_loss_of_the_ledger() {
+    check_restore_crashes(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn format_restore_and_activate_are_repeatable_after_the_loss_of_all_storage() {
+    check_restore_crashes(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_steps_of_a_recovery_are_repeatable() {
+    let recovered = Deployment::new()
+        .enclave
+        .fixture
+        .recover(None, RoundNumber(1_000_001));
+    let recover = async |admin: &Admin| {
+        admin
+            .begin_recovery(None, &recovered.trust.task.to_chain())
+            .await?;
+        for index in 0..4 {
+            admin.adopt_store(StoreId(index), None).await?;
+        }
+        admin.generate_ratchet().await?;
+        admin
+            .verify_ledger()
+            .await?
+            .configure(Default::default())
+            .await
+    };
+    let prepare = async || {
+        let mut deployment = Deployment::start().await;
+        let enclave = &mut deployment.enclave;
+        enclave.fixture = recovered.clone();
+        enclave.permit_epoch();
+        deployment
+    };
+    let check = async |_: &Deployment, map: ClusterMap| {
+        assert_eq!(map.version, 2);
+        assert_ne!(map.cluster_id, ClusterId([1; 16]));
+    };
+    check_every_crash(prepare, recover, check).await;
+}
+
+fn build_retention_change() -> ConfigurationChange {
+    ConfigurationChange {
+        retained_rounds: Some(500),
+        ..ConfigurationChange::default()
+    }
+}
+
+async fn check_restore_crashes(are_stores_lost: bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let backup = directory.path().join("backup");
+    let prepare = async || {
+        let mut deployment = Deployment::start().await;
+        let blobs = deployment.open_blobs().await;
+        blobs.put("results/1", Bytes::from("sum")).await.unwrap();
+        let admin = deployment.connect();
+        let ledger = admin.verify_ledger().await.unwrap();
+        ledger.revoke_devices(&[DEVICE_ID]).await.unwrap();
+        ledger.configure(build_retention_change()).await.unwrap();
+        // Every deployment of this test has the same contents.
+        if !backup.exists() {
+            ledger
+                .write_backup(&backup, ResultRetention::All)
+                .await
+                .unwrap();
+        }
+        deployment.lose_ledger();
+        (0..4)
+            .filter(|_| are_stores_lost)
+            .for_each(|index| deployment.get_disk(index).clear());
+        deployment
+    };
+    let restore = async |admin: &Admin| {
+        if are_stores_lost {
+            admin.format(&build_plan(), ClusterId([2; 16])).await?;
+        }
+        let options = RestoreOptions {
+            backup: Some(backup.clone()),
+            ..RestoreOptions::default()
+        };
+        admin.restore(options).await?;
+        admin
+            .activate(&LedgerId::Memory(0), Default::default())
+            .await
+    };
+    let check = async |deployment: &Deployment, map: ClusterMap| {
+        assert_eq!(
+            (map.ledger_id, map.task.retained_rounds),
+            (LedgerId::Memory(1), 500)
+        );
+        assert_eq!(
+            deployment.connect().list_revoked_devices().await.unwrap(),
+            [DEVICE_ID]
+        );
+        assert_eq!(
+            deployment
+                .open_blobs()
+                .await
+                .list("results")
+                .await
+                .unwrap()
+                .len(),
+            1
+        );
+    };
+    check_every_crash(prepare, restore, check).await;
+}
+
+/// Runs `command` once for each crash, on a new deployment. `check` gets the map after the repetition.
+async fn check_every_crash<T>(
+    prepare: impl AsyncFn() -> Deployment,
+    command: impl AsyncFn(&Admin) -> Result<T, AdminError>,
+    check: impl AsyncFn(&Deployment, ClusterMap),
+) {
+    for write_index in 0.. {
+        let deployment = prepare().await;
+        let crash = Arc::new(Crash {
+            write_index,
+            write_count: AtomicUsize::default(),
+            notification: Notify::new(),
+        });
+        let admin = crash.connect(&deployment);
+        let has_crashed = tokio::select! {
+            biased;
+            () = crash.notification.notified() => true,
+            result = command(&admin) => result.map(|_| false).unwrap(),
+        };
+        // The writes in flight end before the operator repeats the command.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let repetition = command(&deployment.connect()).await;
+        repetition.unwrap_or_else(|error| panic!("write {write_index}: {error}"));
+        check(&deployment, deployment.read_agreed_map().await).await;
+        if !has_crashed {
+            assert!(
+                write_index >= 8,
+                "the command made only {write_index} writes"
+            );
+            break;
+        }
+    }
+}
+
+/// Ends a process at one write to the ledger, a volume or a replica. No later write takes effect.
+struct Crash {
+    write_index: usize,
+    write_count: AtomicUsize,
+    notification: Notify,
+}
+
+impl Crash {
+    fn connect(self: &Arc<Self>, deployment: &Deployment) -> Admin {
+        let (faults, crash) = (FaultInjector::new(), self.clone());
+        faults.inject_always(Fault::BlockBefore, move |call| {
+            use CallKind::{Commit, DeleteBlob, PutBlob, WriteLabel};
+            matches!(call.kind, Commit | DeleteBlob | PutBlob | WriteLabel) && !crash.begin_write()
+        });
+        let links = (deployment.enclave.to_links())
+            .map(|link| Arc::new(CrashingLink(link, self.clone())) as _);
+        deployment.connect_through(&faults, links)
+    }
+
+    /// Returns whether the write takes effect.
+    fn begin_write(&self) -> bool {
+        let index = self.write_count.fetch_add(1, Ordering::Relaxed);
+        if index == self.write_index {
+            self.notification.notify_one();
+        }
+        index < self.write_index
+    }
+}
+
+struct CrashingLink(Arc<dyn ReplicaLink>, Arc<Crash>);
+
+#[async_trait::async_trait]
+impl ReplicaLink for CrashingLink {
+    async fn send_request(&self, request: Bytes) -> Result<LinkReply, LinkError> {
+        let call = Call::from_bytes(&request).unwrap();
+        if matches!(call.request, Request::SwapLedgerMark { .. }) && !self.1.begin_write() {
+            return pending().await;
+        }
+        self.0.send_request(request).await
+    }
+}

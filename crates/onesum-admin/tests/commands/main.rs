@@ -1,0 +1,7 @@
+//! The commands, on a ledger, volumes and replicas in memory.
+
+mod activation;
+mod concurrency;
+mod crashes;
+mod harness;
+mod volumes;
