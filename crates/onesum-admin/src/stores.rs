@@ -9,8 +9,8 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use onesum_protocol::Digest;
 use onesum_storage::{
-    BackendError, ClusterMap, LabelCondition, StoreAddress, StoreId, StoreRecord, StoreState,
-    Volume, VolumeId, VolumeLabel, Zone,
+    BackendError, BlobStore, ClusterMap, LabelCondition, StoreAddress, StoreId, StoreRecord,
+    StoreState, Volume, VolumeId, VolumeLabel, Zone,
 };
 use tokio::time::timeout;
 
@@ -48,10 +48,7 @@ impl VerifiedLedger<'_> {
     /// Formats an empty volume, and has every aggregator write checkpoints to it.
     pub async fn add_store(&self, store: NewStore) -> Result<StoreId> {
         let add_to = |map: &mut ClusterMap| {
-            // A removed store's disk at the same address has another count.
-            let removed_count = usize::from(map.next_store_id.0) - map.stores.len();
-            let seed = ("added store", map.cluster_id, &store.address, removed_count);
-            let volume_id = VolumeId(derive_id(&seed));
+            let volume_id = derive_added_id(map, &store.address, count_removed_stores(map));
             let known = (map.stores.iter()).find(|(_, known)| known.volume_id == volume_id);
             let id = match known {
                 Some((&id, _)) => id,
@@ -80,7 +77,17 @@ impl VerifiedLedger<'_> {
             let target =
                 self.admin
                     .select_target(id, &store.address, store.local_volume.clone())?;
-            target.write_label(label, LabelCondition::Empty).await?;
+            let is_earlier_attempt = |found: &VolumeLabel| {
+                (0..count_removed_stores(&planned)).any(|count| {
+                    found.volume_id == derive_added_id(&planned, &store.address, count)
+                })
+            };
+            // A removal since an unfinished attempt has changed the id. A removed store itself has blobs.
+            let condition = match target.read_label().await?.filter(is_earlier_attempt) {
+                Some(found) if !target.has_blobs(found).await? => LabelCondition::Labelled(found),
+                _ => LabelCondition::Empty,
+            };
+            target.write_label(label, condition).await?;
         }
         let has_label = |map: &ClusterMap, id| {
             map.stores
@@ -148,6 +155,20 @@ impl VerifiedLedger<'_> {
     }
 }
 
+/// With `removed_count`, the disk of a removed store does not pass for a later store at its address.
+fn derive_added_id(map: &ClusterMap, address: &StoreAddress, removed_count: usize) -> VolumeId {
+    VolumeId(derive_id(&(
+        "added store",
+        map.cluster_id,
+        address,
+        removed_count,
+    )))
+}
+
+fn count_removed_stores(map: &ClusterMap) -> usize {
+    usize::from(map.next_store_id.0) - map.stores.len()
+}
+
 /// A volume that a command is about to label as store `id`.
 pub(crate) struct LabelTarget {
     id: StoreId,
@@ -187,6 +208,11 @@ impl LabelTarget {
     pub async fn write_label(&self, label: VolumeLabel, condition: LabelCondition) -> Result<()> {
         self.run_call(self.volume.write_label(label, condition))
             .await
+    }
+
+    async fn has_blobs(&self, label: VolumeLabel) -> Result<bool> {
+        let blobs = BlobStore::from_backends(vec![self.volume.open_backend(Some(label))])?;
+        Ok(!blobs.list("").await?.is_empty())
     }
 
     async fn run_call<T>(&self, call: impl Future<Output = Result<T, BackendError>>) -> Result<T> {

@@ -165,6 +165,7 @@ async fn the_disk_of_a_removed_store_is_not_added_again() {
     let admin = deployment.connect();
     let ledger = admin.verify_ledger().await.unwrap();
     let id = ledger.add_store(build_new_store("added")).await.unwrap();
+    write_stray_blob(&deployment, "added").await;
     (ledger
         .remove_store(id, onesum_admin::LostResults::Refuse)
         .await)

@@ -3,17 +3,17 @@
 use std::fs;
 use std::path::PathBuf;
 
-use onesum_admin::StorageAdmin;
-use onesum_aggregator::{AggregatorConfig, AggregatorError};
-use onesum_cluster::{Backend, read_toml};
+use onesum_admin::{Admin, AdminError};
+use onesum_cluster::{Backend, InitOptions, read_cluster_access};
 use onesum_protocol::api::{
     build_members_path, build_model_file_path, build_outcome_path, build_refusals_path,
     build_update_path,
 };
 use onesum_protocol::{DeviceId, ModelDigest, RoundNumber};
+use onesum_state::StateError;
 use onesum_testing::{wait_until, wait_until_async};
 
-use crate::backup::{abort_empty_round, lose_storage, recover_task};
+use crate::backup::{abort_empty_round, lose_storage, recover_task, restore_ledger};
 use crate::copies::FIRST_RECOVERED_ROUND;
 use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
@@ -61,7 +61,7 @@ async fn a_certified_file_that_every_store_has_lost_gets_a_final_error() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     abort_empty_round(&service, 1).await;
     lose_storage(&mut service);
-    service.run_operator_command("restore");
+    service.replace_storage("restore");
     service.start_nodes().await;
     service.wait_for_outcome(1).await;
     let round = RoundNumber::FIRST;
@@ -87,30 +87,20 @@ async fn a_sqlite_snapshot_is_restored_while_the_aggregators_run() {
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "onesum restore").await;
     fs::copy(saved_path, ledger_directory.join("ledger.sqlite")).unwrap();
-    service.run_operator_command("restore");
+    restore_ledger(&service, "restore");
     service.start_nodes().await;
     service.publish_round(&cohort).await;
 }
 
-/// A command that went on would use epoch 0 and the configured stores once the ledger answers.
+/// A command that went on would use epoch 0 and no stores once the ledger answers.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_does_not_start_without_the_ledger() {
     let service = Service::create(build_options(Backend::Cluster));
     let config_path = service.cluster.get_config_path(AGGREGATORS[0]);
-    let mut config: AggregatorConfig = read_toml(&config_path).unwrap();
-    let tls = &mut config.internal_tls;
-    for path in [
-        &mut config.trust,
-        &mut config.receipt_key,
-        &mut tls.authority,
-        &mut tls.certificate,
-        &mut tls.private_key,
-    ] {
-        *path = config_path.with_file_name(&path);
-    }
-    let error = StorageAdmin::connect(&config).await.err();
+    let access = read_cluster_access(&config_path).unwrap();
+    let error = Admin::connect(&access).await.err();
     assert!(
-        matches!(error, Some(AggregatorError::Ledger(_))),
+        matches!(error, Some(AdminError::State(StateError::Ledger(_)))),
         "{error:?}"
     );
 }
@@ -138,6 +128,8 @@ async fn repair_copies_the_certificates_that_a_restored_ledger_lacks() {
         fs::remove_dir_all(directory).unwrap();
     }
     service.expect_operator_failure("repair", "onesum restore");
+    restore_ledger(&service, "restore");
+    service.run_operator_command("repair");
     assert!(has_all_copies());
 }
 
@@ -168,15 +160,17 @@ async fn certificates_inside_a_gap_are_repaired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repair_approves_no_replacement_without_a_second_copy_or_a_ledger() {
-    let mut service = Service::create(build_options(Backend::Local));
+    let mut service = Service::create(InitOptions {
+        defers_format: true,
+        ..build_options(Backend::Local)
+    });
     service.expect_operator_failure("repair", "the ledger is empty");
-    for name in AGGREGATORS {
-        service.edit_aggregator_config(name, |config| config.archive_store_count = Some(1));
-    }
+    service.edit_storage_plan(|plan| {
+        (plan.stores[1..].iter_mut()).for_each(|store| store.is_archive = false)
+    });
     service.start_nodes().await;
     service.expect_operator_failure("repair", "the only copy");
-    service.edit_aggregator_config(AGGREGATORS[0], |config| {
-        config.archive_store_count = Some(3)
-    });
+    service.expect_operator_failure("configure --archive store-1", "use 1, or at least 3");
+    service.run_operator_command("configure --archive store-1,store-2");
     service.run_operator_command("repair");
 }

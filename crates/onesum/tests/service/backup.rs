@@ -12,7 +12,9 @@ use crate::copies::{
     FIRST_RECOVERED_ROUND, assert_round_is_in_gap, copy_contents, stop_nodes, wait_for_epoch,
     wait_for_halt,
 };
-use crate::harness::{AGGREGATORS, FLOOR, Service, build_options, empty_directory};
+use crate::harness::{
+    AGGREGATORS, FLOOR, Service, build_options, empty_directory, find_activate_command,
+};
 use crate::ledger_copies::{
     replace_etcd_ledger, replace_sqlite_ledger, save_etcd_ledger, save_sqlite_ledger,
     wait_until_unready,
@@ -48,11 +50,14 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
 
     service.kill_nodes(&AGGREGATORS);
     empty_directory(&service.workspace.resolve("task/storage"));
-    service.expect_operator_failure("backup saved", "the ledger is empty");
+    service.expect_operator_failure("backup saved", "onesum restore");
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "onesum restore").await;
-    service.expect_operator_failure("backup saved", "restore it first");
-    service.expect_operator_failure("restore", "--accept-lost-revocations");
+    service.expect_operator_failure("restore saved", "run `onesum format`");
+    service.run_operator_command("format");
+    service.expect_operator_failure("backup saved", "the task uses another ledger");
+    let activate = find_activate_command(&service.run_operator_command("restore"));
+    service.expect_operator_failure(&activate, "--accept-lost-revocations");
     service.expect_operator_failure("revoke --list", "may be incomplete");
     service.expect_operator_failure("restore missing", "cannot use the backup");
     let saved = service.workspace.resolve("saved");
@@ -64,8 +69,10 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
         1,
         "it belongs to task",
     );
-    service.run_operator_command("restore saved");
-    service.run_operator_command("restore saved");
+    for command in ["restore saved", &activate, "restore saved", &activate] {
+        service.run_operator_command(command);
+    }
+    service.start_nodes().await;
 
     old_cohort.assert_published(&service.build_client()).await;
     assert_eq!(
@@ -77,6 +84,53 @@ async fn backup_survives_the_loss_of_the_ledger_and_all_stores() {
         .publish_round(&service.fill_round(3, FLOOR).await)
         .await;
     service.run_client_command("audit --wait --to 3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_survives_the_loss_of_all_stores_under_the_ledger() {
+    let mut service = Service::start(build_options(Backend::Local)).await;
+    let old_cohort = service.fill_round(1, FLOOR).await;
+    service.publish_round(&old_cohort).await;
+    service.run_operator_command("backup saved");
+    for index in 0..3 {
+        empty_directory(
+            &service
+                .workspace
+                .resolve(format!("task/storage/blobs-{index}")),
+        );
+    }
+    service.expect_operator_failure("restore saved", "onesum set-store store-");
+    for index in 0..3 {
+        service.run_operator_command(&format!("set-store store-{index} --format"));
+    }
+    let output = service.run_operator_command("restore saved");
+    assert!(output.contains("the task uses this ledger"), "{output}");
+    service.start_nodes().await;
+    old_cohort.assert_published(&service.build_client()).await;
+    service
+        .publish_round(&service.fill_round(2, FLOOR).await)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_ledger_takes_its_map_from_the_stores() {
+    let restore = |service: &mut Service| {
+        service.run_operator_command("configure --retained-rounds 77");
+        empty_directory(&service.workspace.resolve("task/storage/ledger"));
+        service
+            .expect_operator_failure("format", "if only the ledger is lost, run `onesum restore`");
+        service.activate_ledger(
+            &service.run_operator_command("restore"),
+            "--accept-lost-revocations",
+        );
+        service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+        assert!(
+            service
+                .run_operator_command("configure")
+                .contains("retained_rounds: 77\n")
+        );
+    };
+    check_ledger_recovery(Backend::Local, |_| {}, restore).await;
 }
 
 /// Runs `save` in round 1 and `restore` in round 2, with the aggregators down.
@@ -112,7 +166,7 @@ async fn aggregators_recover_from_an_old_sqlite_backup() {
         |service: &Service| save_sqlite_ledger(service, &service.workspace.resolve("saved.sqlite"));
     let restore = |service: &mut Service| {
         replace_sqlite_ledger(service, &service.workspace.resolve("saved.sqlite"));
-        service.run_operator_command("restore");
+        restore_ledger(service, "restore");
     };
     check_ledger_recovery(Backend::Local, save, restore).await;
 }
@@ -124,15 +178,12 @@ async fn aggregators_recover_from_an_old_etcd_snapshot() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_keeps_expired_results_unless_it_is_pruned() {
-    let mut service = Service::start(build_options(Backend::Local)).await;
+    let service = Service::start(build_options(Backend::Local)).await;
     service
         .publish_round(&service.fill_round(1, FLOOR).await)
         .await;
     service.run_operator_command("backup saved");
-    for name in AGGREGATORS {
-        service.edit_aggregator_config(name, |config| config.retained_rounds = 1);
-    }
-    service.restart_in_turn(&AGGREGATORS).await;
+    service.run_operator_command("configure --retained-rounds 1");
     for round in 2..=3 {
         service.run_operator_command(&format!("close {round}"));
         service.wait_for_outcome(round).await;
@@ -160,7 +211,7 @@ async fn backup_keeps_and_restores_the_retained_results_before_a_gap() {
     assert_eq!(list_files(&saved_results).len(), 2);
 
     lose_storage(&mut service);
-    service.run_operator_command("restore saved");
+    service.replace_storage("restore saved");
     wait_for_epoch(&mut service, 1).await;
     cohort.assert_published(&service.build_client()).await;
 }
@@ -172,7 +223,7 @@ async fn restore_moves_an_empty_ledger_to_the_epoch_of_the_replicas() {
     service.fill_round(FIRST_RECOVERED_ROUND, 5).await;
 
     lose_storage(&mut service);
-    service.run_operator_command("restore");
+    service.replace_storage("restore");
     wait_for_epoch(&mut service, 1).await;
     (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::StorageLost)).await;
 }
@@ -211,7 +262,7 @@ async fn restored_certificates_of_a_forked_epoch_are_not_served() {
 
     service.kill_nodes(&AGGREGATORS);
     replace_sqlite_ledger(&service, &saved_ledger);
-    service.run_operator_command("restore");
+    restore_ledger(&service, "restore");
     wait_for_epoch(&mut service, 2).await;
     abort_empty_round(&service, 2_000_001).await;
     assert_round_is_in_gap(&service, FIRST_RECOVERED_ROUND).await;
@@ -225,6 +276,7 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     let authority = service.workspace.resolve("task/authority");
     fs::remove_file(authority.join("epochs.bin")).unwrap();
 
+    service.run_operator_command("format");
     (service.workspace).expect_failure("recover task", 1, "onesum restore");
     // A recovery that reached the replicas would continue their epoch instead of forking from it.
     service.kill_nodes(&crate::harness::ENCLAVES);
@@ -241,6 +293,7 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     wait_for_epoch(&mut service, 2).await;
 
     lose_storage(&mut service);
+    service.run_operator_command("format");
     fs::remove_file(authority.join("epochs.bin")).unwrap();
     recover_task(&mut service, 3).await;
 }
@@ -252,7 +305,7 @@ async fn certificate_that_every_store_has_lost_gets_a_final_error() {
         abort_empty_round(&service, round).await;
     }
     lose_storage(&mut service);
-    service.run_operator_command("restore");
+    service.replace_storage("restore");
     service.start_nodes().await;
 
     let base_path = service.cluster.get_trust().build_base_path().unwrap();
@@ -284,6 +337,11 @@ pub async fn abort_empty_round(service: &Service, round: u64) {
     service.wait_for_round(round).await;
     service.run_operator_command(&format!("close {round}"));
     service.wait_for_outcome(round).await;
+}
+
+/// Runs `restore_command`, and then the activation that it names.
+pub fn restore_ledger(service: &Service, restore_command: &str) {
+    service.activate_ledger(&service.run_operator_command(restore_command), "");
 }
 
 /// Stops the aggregators, and deletes the local ledger and stores.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use onesum_cluster::Backend;
 
-use crate::backup::{abort_empty_round, lose_storage, recover_task};
+use crate::backup::{abort_empty_round, lose_storage, recover_task, restore_ledger};
 use crate::copies::{FIRST_RECOVERED_ROUND, copy_contents, stop_nodes, wait_for_epoch};
 use crate::harness::{AGGREGATORS, Service, build_options, empty_directory};
 use crate::ledger_copies::{replace_sqlite_ledger, save_sqlite_ledger, wait_until_unready};
@@ -35,14 +35,11 @@ async fn backup_of_a_lost_ledger_is_refused() {
     service.run_operator_command("backup saved");
 
     lose_storage(&mut service);
-    // With empty disks of their own, the aggregators create a new ledger.
-    for name in AGGREGATORS {
-        empty_directory(&service.cluster.get_data_directory(name));
-    }
+    service.run_operator_command("format");
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "onesum restore").await;
-    service.expect_operator_failure("backup saved", "that the ledger lost");
-    service.run_operator_command("restore saved");
+    service.expect_operator_failure("backup saved", "are in a later epoch");
+    restore_ledger(&service, "restore saved");
     wait_for_epoch(&mut service, 1).await;
     service.wait_for_outcome(FIRST_RECOVERED_ROUND).await;
     service.run_operator_command("backup saved");
@@ -75,9 +72,10 @@ async fn restore_names_the_rounds_that_a_partial_copy_lacks() {
     fs::rename(&original, &moved).unwrap();
 
     lose_storage(&mut service);
+    service.run_operator_command("format");
     service.expect_operator_failure("restore saved", "rounds 1 to 3");
     fs::rename(moved, original).unwrap();
-    service.run_operator_command("restore saved");
+    restore_ledger(&service, "restore saved");
     service.start_nodes().await;
     service.run_client_command("audit --to 3");
 }
@@ -96,7 +94,7 @@ async fn restore_reports_no_round_of_a_failed_backup() {
         fs::remove_dir_all(&path).unwrap();
         fs::write(path, "").unwrap();
     }
-    service.expect_operator_failure("backup saved", "");
+    service.expect_operator_failure("backup saved", "too few blob backends");
     assert!(
         service
             .workspace
@@ -105,6 +103,7 @@ async fn restore_reports_no_round_of_a_failed_backup() {
     );
 
     lose_storage(&mut service);
+    service.run_operator_command("format");
     let output = service.run_operator_command("restore saved");
     assert!(output.contains("last round: 1\n"), "{output}");
 }
@@ -147,7 +146,7 @@ async fn restore_repeats_a_reinstatement_that_the_ledger_lost() {
 
     service.kill_nodes(&AGGREGATORS);
     replace_sqlite_ledger(&service, &saved_path);
-    service.run_operator_command("restore saved");
+    restore_ledger(&service, "restore saved");
     assert_eq!(service.run_operator_command("revoke --list").trim(), "");
 
     service.run_operator_command(&format!("revoke {DEVICE_ID}"));

@@ -5,17 +5,18 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use onesum_admin::Admin;
+use onesum_aggregator::RoundControl;
 use onesum_cluster::{Backend, Cluster, InitOptions};
 use onesum_protocol::{AbortReason, RoundNumber};
 use onesum_storage::{LedgerConfig, open_ledger};
 use onesum_testing::{find_program, wait_until, wait_until_async};
 use url::Url;
 
-use crate::copies::{copy_contents, stop_nodes, wait_for_epoch};
+use crate::backup::restore_ledger;
+use crate::copies::{copy_contents, stop_nodes};
 use crate::harness::{
     AGGREGATORS, ENCLAVES, ETCD_MEMBERS, FLOOR, Service, build_options, empty_directory,
-    restore_etcd_snapshot, run_etcdctl,
+    find_activate_command, restore_etcd_snapshot, run_etcdctl,
 };
 use crate::support::{ChildGuard, TIMEOUT, Workspace, build_http_client, get_program};
 
@@ -34,8 +35,13 @@ async fn replaced_sqlite_file_stops_its_aggregators_and_aborts_no_round() {
 
     service.cluster.start_all().unwrap();
     wait_until_unready(&service, 0, "onesum restore").await;
-    assert!(service.run_operator_command("restore").contains("adopted"));
-    assert!(!service.run_operator_command("restore").contains("adopted"));
+    let output = service.run_operator_command("restore");
+    assert!(service.activate_ledger(&output, "").contains("now uses"));
+    assert!(
+        service
+            .activate_ledger(&output, "")
+            .contains("already uses")
+    );
     service.start_nodes().await;
     service.publish_round(&cohort).await;
 }
@@ -59,13 +65,13 @@ async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
     }
     for command in ["close 1", "abort 1", "repair"] {
         let command = format!("{command} --config task/aggregator-2/config.toml");
-        (service.workspace).expect_failure(&command, 1, "name another ledger");
+        (service.workspace).expect_failure(&command, 1, "the task uses another ledger");
     }
     let path = service.workspace.resolve("copy/ledger.sqlite");
     let copy = open_ledger(&LedgerConfig::Sqlite { path }, None).await;
-    let admin = Admin::new(copy.unwrap(), service.workspace.read_trust());
-    (admin
-        .close_round(RoundNumber(1), Duration::from_secs(3600))
+    let control = RoundControl::new(copy.unwrap(), service.workspace.read_trust());
+    (control
+        .set_remaining_time(RoundNumber(1), Duration::ZERO)
         .await)
         .unwrap();
 
@@ -75,11 +81,13 @@ async fn aggregators_on_an_empty_ledger_and_on_a_current_copy_harm_no_round() {
     service.run_operator_command("close 1");
     cohort.assert_published(&client).await;
 
-    // The other ledger is adopted only while the first is idle. That stops the first's aggregators.
-    let restore = "restore --config task/aggregator-1/config.toml";
-    (service.workspace).expect_failure(restore, 1, "stop those aggregators");
+    // The other ledger is activated only while the first is idle. That stops the first's aggregators.
+    let config = "--config task/aggregator-1/config.toml";
+    let output = (service.workspace).expect_success(&format!("restore {config}"));
+    let activate = format!("{} {config}", find_activate_command(&output));
+    (service.workspace).expect_failure(&activate, 1, "stop those aggregators");
     service.cluster.pause(AGGREGATORS[0]).unwrap();
-    service.workspace.expect_success(restore);
+    service.workspace.expect_success(&activate);
     service.cluster.resume(AGGREGATORS[0]).unwrap();
     wait_until("the node has exited", || {
         !service.cluster.is_running(AGGREGATORS[0])
@@ -95,17 +103,11 @@ async fn aggregator_on_another_ledger_does_not_take_over_after_a_recovery() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
     service.workspace.expect_success("recover task");
-    let trust = service.connect_admin().await.read_trust().await.unwrap();
-    let quorum = service.connect_quorum(trust);
-    wait_until_async("the replicas have generated the ratchet", async || {
-        quorum.generate_ratchet().await.is_ok()
-    })
-    .await;
 
     fs::create_dir(service.workspace.resolve("other")).unwrap();
-    let ledger = LedgerConfig::Sqlite {
-        path: service.workspace.resolve("other/ledger.sqlite"),
-    };
+    let path = service.workspace.resolve("other/ledger.sqlite");
+    save_sqlite_ledger(&service, &path);
+    let ledger = LedgerConfig::Sqlite { path };
     service.edit_aggregator_config(AGGREGATORS[2], |config| config.ledger = ledger);
     service.cluster.start(AGGREGATORS[2]).unwrap();
     wait_until_unready(&service, 2, "onesum restore").await;
@@ -122,9 +124,11 @@ async fn restored_etcd_that_lost_a_revocation_takes_no_upload() {
     replace_etcd_ledger(&mut service);
     wait_until_unready(&service, 0, "lost 1 revoke command").await;
 
-    service.expect_operator_failure("restore", "--accept-lost-revocations");
-    service.expect_operator_failure(&format!("revoke {DEVICE_ID}"), "the ledger has the change");
-    service.run_operator_command("restore --accept-lost-revocations");
+    let activate = find_activate_command(&service.run_operator_command("restore"));
+    service.expect_operator_failure(&activate, "--accept-lost-revocations");
+    service.expect_operator_failure(&format!("revoke {DEVICE_ID}"), "lost 1 revoke command");
+    service.run_operator_command(&format!("{activate} --accept-lost-revocations"));
+    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
     service.start_nodes().await;
     assert_eq!(
         service.run_operator_command("revoke --list").trim(),
@@ -143,19 +147,41 @@ async fn model_assignment_survives_the_loss_of_the_ledger_and_all_stores() {
     let restore = |service: &mut Service| {
         service.kill_nodes(&AGGREGATORS);
         empty_directory(&service.workspace.resolve("task/storage"));
-        service.run_operator_command("restore");
+        service.run_operator_command("format");
+        let output = service.run_operator_command("restore");
+        assert!(output.contains("round 1 has model"), "{output}");
+        service.activate_ledger(&output, "");
     };
     check_model_survives(Backend::Local, |_| {}, restore).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_after_a_recovery_asks_for_an_aggregator() {
+async fn no_command_changes_a_ledger_that_two_replicas_confirm() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    service.kill_nodes(&AGGREGATORS);
-    service.workspace.expect_success("recover task --force");
-    service.expect_operator_failure("restore", "start the enclave replicas and an aggregator");
-    wait_for_epoch(&mut service, 1).await;
-    service.run_operator_command("restore");
+    service.kill_nodes(&ENCLAVES[2..]);
+    expect_commands_to_fail(&service, 0, "three enclave replicas");
+    let output = service.run_operator_command("restore");
+    assert!(output.contains("three enclave replicas"), "{output}");
+    service.start_nodes().await;
+    service.fill_round(1, 1).await;
+}
+
+fn expect_commands_to_fail(service: &Service, aggregator_index: usize, expected_message: &str) {
+    for command in [
+        "close 1",
+        "abort 1",
+        "confirm",
+        "repair",
+        "backup saved",
+        &format!("revoke {DEVICE_ID}"),
+        "revoke --list",
+        "configure --retained-rounds 1",
+        "set-store store-0 --zone other",
+        "remove-store store-0",
+    ] {
+        let command = format!("{command} --config task/aggregator-{aggregator_index}/config.toml");
+        (service.workspace).expect_failure(&command, 1, expected_message);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,6 +194,7 @@ async fn model_assignment_survives_a_restore_of_etcd_at_new_endpoints() {
             set_endpoints(service, name, aliases.collect());
         }
         replace_etcd_ledger(service);
+        restore_ledger(service, "restore");
     };
     check_model_survives(Backend::Cluster, save_etcd_ledger, restore).await;
 }
@@ -191,7 +218,7 @@ struct EtcdCopy {
 
 fn start_etcd_copy(service: &mut Service) -> EtcdCopy {
     // The read makes the member apply every commit, and `defrag` makes it write its database.
-    for command in ["get onesum/endpoints --keys-only", "defrag"] {
+    for command in ["get onesum/ --keys-only", "defrag"] {
         wait_until("the member answers", || {
             run_etcdctl(service.cluster.get_directory(), "etcd-2", command).is_ok()
         });
@@ -226,20 +253,10 @@ fn start_etcd_copy(service: &mut Service) -> EtcdCopy {
     }
 }
 
-/// No earlier build has written that record.
 #[tokio::test(flavor = "multi_thread")]
-async fn without_a_record_of_endpoints_etcd_is_admitted_and_its_file_copy_is_not() {
+async fn no_command_works_on_a_file_copy_of_etcd_from_the_open_round() {
     let mut service = Service::start(build_options(Backend::Cluster)).await;
     service.fill_round(1, 5).await;
-    service.kill_nodes(&AGGREGATORS);
-    wait_until("the record is deleted", || {
-        run_etcdctl(
-            service.cluster.get_directory(),
-            "etcd-2",
-            "del onesum/endpoints",
-        )
-        .is_ok()
-    });
     let copy = start_etcd_copy(&mut service);
     service.start_nodes().await;
     service.fill_round(1, 5).await;
@@ -247,17 +264,14 @@ async fn without_a_record_of_endpoints_etcd_is_admitted_and_its_file_copy_is_not
     service.kill_nodes(&AGGREGATORS[1..2]);
     set_endpoints(&service, AGGREGATORS[1], vec![copy.url.clone()]);
     service.cluster.start(AGGREGATORS[1]).unwrap();
-    wait_until_unready(&service, 1, "a copy").await;
+    wait_until_unready(&service, 1, "it may be a copy").await;
     service.kill_nodes(&AGGREGATORS[1..2]);
+    expect_commands_to_fail(&service, 1, "it may be a copy");
     service.run_operator_command("close 1");
     assert_eq!(
         service.expect_abort(1, AbortReason::TooFewMembers).await,
         10
     );
-    for command in ["close 1", "backup backup"] {
-        let command = format!("{command} --config task/aggregator-1/config.toml");
-        (service.workspace).expect_failure(&command, 1, "it may be a copy");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -268,11 +282,7 @@ async fn no_process_on_a_recovered_file_copy_of_etcd_moves_a_replica() {
     stop_nodes(&mut service);
     let live_urls = set_endpoints(&service, AGGREGATORS[0], vec![copy.url.clone()]);
     copy_contents(&service, "task", "drill");
-    service.workspace.expect_success("recover drill");
-    // The drill's epoch has no ratchet at first.
-    wait_for_foreign_replicas(&mut service).await;
-
-    stop_nodes(&mut service);
+    service.workspace.expect_success("recover drill --force");
     let drill = Cluster::open(&service.workspace.resolve("drill"), get_program().as_ref());
     let mut drill = drill.unwrap();
     for name in [
@@ -287,9 +297,8 @@ async fn no_process_on_a_recovered_file_copy_of_etcd_moves_a_replica() {
     drop(drill);
     wait_for_foreign_replicas(&mut service).await;
     service.kill_nodes(&AGGREGATORS);
-    for command in ["recover task", "add-store task"] {
-        (service.workspace).expect_failure(command, 1, "another ledger");
-    }
+    (service.workspace).expect_failure("recover task", 1, "onesum restore");
+    (service.workspace).expect_failure("add-store task", 1, "another ledger");
 
     set_endpoints(&service, AGGREGATORS[0], live_urls);
     service.start_nodes().await;
@@ -309,7 +318,7 @@ async fn wait_for_foreign_replicas(service: &mut Service) {
         let Ok(reply) = http.get(url.clone()).send().await else {
             return false;
         };
-        (reply.text().await).is_ok_and(|text| text.contains("may be a drill's"))
+        (reply.text().await).is_ok_and(|text| text.contains("are in an earlier epoch"))
     })
     .await;
 }
@@ -324,11 +333,16 @@ async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_n
     service.cluster.start(AGGREGATORS[0]).unwrap();
     wait_until_unready(&service, 0, "it may be a copy").await;
     service.kill_nodes(&AGGREGATORS[..1]);
-    service.expect_operator_failure("restore", "on which aggregators are running");
+    let activate = find_activate_command(&service.run_operator_command("restore"));
+    service.expect_operator_failure(&activate, "on which aggregators are running");
 
     // A path makes another URL of the same server.
     let build_aliases = |path| Vec::from_iter(live_urls.iter().map(|url| url.join(path).unwrap()));
     let copy_urls = set_endpoints(&service, AGGREGATORS[0], build_aliases("first"));
+    let urls = [live_urls.clone(), build_aliases("first")].concat();
+    let urls = Vec::from_iter(urls.iter().map(Url::as_str)).join(",");
+    let config = "--config task/aggregator-1/config.toml";
+    (service.workspace).expect_success(&format!("configure --ledger-endpoints {urls} {config}"));
     service.start_nodes().await;
     let cohort = service.fill_round(1, FLOOR).await;
     service.kill_nodes(&AGGREGATORS);
@@ -340,6 +354,7 @@ async fn a_file_copy_of_etcd_is_refused_and_another_address_of_the_original_is_n
     for name in AGGREGATORS {
         set_endpoints(&service, name, build_aliases("second"));
     }
+    restore_ledger(&service, "restore");
     service.start_nodes().await;
     service.publish_round(&cohort).await;
 }

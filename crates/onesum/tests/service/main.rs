@@ -26,10 +26,10 @@ mod restores;
 mod rollout;
 mod rounds;
 mod s3;
-mod store_binding;
 #[path = "../support/mod.rs"]
 #[allow(dead_code, reason = "the command-line tests use the rest")]
 mod support;
 mod training;
 mod url_key;
 mod validation;
+mod volumes;

@@ -29,25 +29,50 @@ async fn the_only_store_is_not_removed_while_its_mount_is_missing() {
     service.cluster.load_added_nodes().unwrap();
     service.kill_nodes(&AGGREGATORS);
     service.kill_nodes(&["store-0"]);
-    // An earlier copy of the disk has its binding.
+    // An earlier copy of the disk has its label.
     let directory = service.cluster.get_data_directory("store-0");
     fs::remove_dir_all(directory.join("results")).unwrap();
     for name in ["store-0", "store-1"] {
         start_store(&mut service, name).await;
     }
-    let (command, reason) = ("remove-store store-0", "may have had another disk");
+    let (command, reason) = ("remove-store store-0", "has all files of round 1");
     service.expect_operator_failure(command, reason);
 
-    // This refusal precedes the aggregators' record of the disk change.
     service.kill_nodes(&["store-0"]);
     empty_directory(&directory);
     start_store(&mut service, "store-0").await;
-    service.expect_operator_failure(command, reason);
+    service.expect_operator_failure(command, "the volume has no label");
+    service.run_operator_command("set-store store-0 --format");
     service.start_nodes().await;
     service.expect_operator_failure(command, reason);
     service.run_operator_command("remove-store store-0 --accept-lost-results");
     service.kill_nodes(&["store-0"]);
     abort_empty_round(&service, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unreachable_store_with_the_only_copy_of_a_result_is_not_removed() {
+    let mut service = Service::start(build_options(Backend::Cluster)).await;
+    service.workspace.expect_success("add-store task");
+    service.cluster.load_added_nodes().unwrap();
+    service.start_nodes().await;
+    // Store 2 misses the round, and store 1 loses its disk before a repair.
+    service.kill_nodes(&["store-2"]);
+    let cohort = service.fill_round(1, FLOOR).await;
+    service.publish_round(&cohort).await;
+    service.kill_nodes(&[&AGGREGATORS[..], &["store-0", "store-1"]].concat());
+    empty_directory(&service.cluster.get_data_directory("store-1"));
+    for name in ["store-1", "store-2"] {
+        start_store(&mut service, name).await;
+    }
+    service.run_operator_command("set-store store-1 --format");
+    service.expect_operator_failure("remove-store store-0", "has all files of round 1");
+
+    start_store(&mut service, "store-0").await;
+    service.run_operator_command("remove-store store-0");
+    service.kill_nodes(&["store-0"]);
+    service.start_node(AGGREGATORS[0]).await;
+    cohort.assert_published(&service.build_client()).await;
 }
 
 /// Starts the store `name`, and waits until it listens.
@@ -75,7 +100,9 @@ async fn every_store_is_replaced_in_turn_during_a_round() {
         service.kill_nodes(&[name]);
         service.expect_operator_failure("repair", "replace no other store");
         empty_directory(&service.cluster.get_data_directory(name));
-        service.start_node(name).await;
+        start_store(&mut service, name).await;
+        service.expect_operator_failure("repair", "replace no other store");
+        service.run_operator_command(&format!("set-store {name} --format"));
         let output = service.run_operator_command("repair");
         assert!(!output.contains("copies written: 0"), "{output}");
     }

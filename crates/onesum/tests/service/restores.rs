@@ -21,9 +21,7 @@ use onesum_testing::{wait_for_value, wait_until, wait_until_async};
 use tokio::time::timeout;
 use url::Url;
 
-use crate::harness::{
-    AGGREGATORS, CONFIG_ARGUMENT, ENCLAVES, FLOOR, Service, build_options, empty_directory,
-};
+use crate::harness::{AGGREGATORS, ENCLAVES, FLOOR, Service, build_options, empty_directory};
 use crate::phones::{Cohort, Phone, list_members, start_upload};
 use crate::support::{TIMEOUT, build_http_client, list_files};
 
@@ -77,7 +75,7 @@ async fn storage_that_is_emptied_in_round_1_aborts_the_round() {
     service.fill_round(1, 5).await;
     kill_roles(&mut service, ALL_ROLES);
     empty_directory(&service.workspace.resolve("task/storage"));
-    adopt_ledger(&mut service);
+    replace_storage(&mut service);
     assert_only_round_1_is_lost(&mut service).await;
 }
 
@@ -141,7 +139,12 @@ async fn restored_deployment_directory_gives_no_receipt_and_no_second_outcome() 
     service.cluster.start_all().unwrap();
 
     assert_no_receipt(&service, &late_phone).await;
-    service.run_operator_command("close 1");
+    service.expect_operator_failure("close 1", "run `onesum recover`");
+    let control = service.connect_round_control().await;
+    (control
+        .set_remaining_time(RoundNumber(1), Duration::ZERO)
+        .await)
+        .unwrap();
     let client = service.build_client();
     let outcome = client.fetch_outcome(RoundNumber(1), Wait::UntilFinal);
     let outcome = timeout(REFUSAL_DURATION, outcome).await;
@@ -238,14 +241,16 @@ async fn publish_and_restore(
     (cohort, late_phone)
 }
 
-/// Starts every node, and runs `onesum restore`.
-fn adopt_ledger(service: &mut Service) {
+/// Starts every node, and activates new storage.
+fn replace_storage(service: &mut Service) {
     service.cluster.start_all().unwrap();
-    let command = format!("restore {CONFIG_ARGUMENT}");
+    service.run_operator_command("format");
+    let mut output = String::new();
     wait_until("enough replicas answer the command", || {
-        let output = service.workspace.build_command(&command).output();
-        output.unwrap().status.success()
+        output = service.run_operator_command("restore");
+        output.contains("onesum activate")
     });
+    service.activate_ledger(&output, "");
 }
 
 async fn assert_only_round_1_is_lost(service: &mut Service) {
