@@ -81,9 +81,9 @@ pub(crate) enum Unready {
     )]
     RolledBack,
     #[error(
-        "the enclave replicas are in an earlier epoch, and cannot confirm the ledger, so it may be a drill's; correct `ledger` and `enclave_urls`, or run `onesum recover --force` while the replicas run, which ends their epoch"
+        "the enclave replicas are in an earlier epoch than the ledger; if they are this deployment's, run `onesum permit` on their hosts as `onesum recover` has printed; otherwise correct `ledger` and `enclave_urls`"
     )]
-    ForeignReplicas,
+    EpochNotPermitted,
     #[error(
         "the task is halted: enclave replicas are in an epoch that the last recovery did not know of, because the ledger and the authority's directory were restored; run `onesum recover` again"
     )]

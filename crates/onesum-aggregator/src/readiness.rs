@@ -104,7 +104,7 @@ impl Readiness {
         if replicas.count_working_replicas() < QUORUM_SIZE
             && replicas.count_replicas_with(&Refusal::NotPermitted.into()) > 0
         {
-            return Err(Unready::ForeignReplicas);
+            return Err(Unready::EpochNotPermitted);
         }
         let replaced_count = replicas.count_replicas_with(&ReplicaError::Replaced);
         let unadmitted_count = replicas.count_replicas_with(&ReplicaError::NotAdmitted);

@@ -80,6 +80,7 @@ impl Simulation {
             unix_time_ms: self.start_unix_times_ms[index] + self.now.as_millis() as u64,
             round,
             clock: self.clock,
+            round_duration: self.round_duration,
             nodes: &self.records,
             member_count,
             min_member_count: self.min_member_count,
@@ -125,10 +126,8 @@ impl Simulation {
     fn restart(&mut self, nodes: Range<usize>) {
         for index in nodes {
             let process = ProcessId(self.now.as_nanos() + index as u128);
-            self.machines.insert(
-                index,
-                RoundMachine::new(index.to_string(), process, self.round_duration),
-            );
+            self.machines
+                .insert(index, RoundMachine::new(index.to_string(), process));
         }
     }
 }

@@ -1,21 +1,20 @@
-//! Every storage step of group commit and finalization, under every kind of fault.
+//! Every storage step of group commit, finalization and a change of the cluster map, under every kind of fault.
 //!
 //! Each step is tried with a failure before and after its effect, an effect that applies late, a
 //! crash before and after it, and a pause that ends only when another node has finished the round.
 
-use crate::testing::RoundControl;
 use std::sync::OnceLock;
-
 use std::time::Duration;
 
 use futures::future::join_all;
+use onesum_admin::{RepairMode, StoreChange};
 use onesum_protocol::RoundNumber;
 use onesum_protocol::api::ErrorCode;
-use onesum_storage::Ledger;
-use onesum_storage::testing::{CallKind, Fault};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_storage::{Ledger, StoreAddress, StoreId};
 use onesum_testing::{wait_for_value, wait_until_async};
 
-use super::harness::{Cluster, Phone, TestNode, get_code};
+use super::harness::{Cluster, Phone, TestNode, crash, get_code};
 
 type Step = (CallKind, &'static str);
 
@@ -32,6 +31,12 @@ const FINALIZATION_STEPS: [Step; 6] = [
     (CallKind::Commit, "head/outcome"),
     (CallKind::PutBlob, "outcomes/"),
     (CallKind::DeleteBlob, "checkpoints/"),
+];
+
+const MAP_CHANGE_STEPS: [Step; 3] = [
+    (CallKind::WriteLabel, ""),
+    (CallKind::PutBlob, "cluster-map/"),
+    (CallKind::Commit, "head/map"),
 ];
 
 /// What happens to the node once a call has reached the fault.
@@ -73,6 +78,35 @@ async fn a_fault_at_any_step_of_finalization_gives_the_same_result() {
         join_all(
             SCENARIOS
                 .map(|(fault, continuation)| run_finalization_scenario(step, fault, continuation)),
+        )
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fault_at_any_step_of_a_map_change_keeps_every_receipt() {
+    let faults = [
+        Fault::FailBefore,
+        Fault::FailAfter,
+        Fault::ApplyLate,
+        Fault::BlockBefore,
+        Fault::BlockAfter,
+    ];
+    for step in MAP_CHANGE_STEPS {
+        for is_formatted in [false, true] {
+            join_all(faults.map(|fault| run_map_change_scenario(step, fault, is_formatted))).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fault_at_any_step_of_taking_a_lost_map_back_keeps_every_receipt() {
+    for step in [
+        (CallKind::GetBlob, "cluster-map/"),
+        (CallKind::Commit, "head/map"),
+    ] {
+        join_all(
+            SCENARIOS.map(|(fault, continuation)| run_lost_map_scenario(step, fault, continuation)),
         )
         .await;
     }
@@ -159,8 +193,11 @@ async fn pass_restart_extension(cluster: &Cluster, round: RoundNumber) {
         head.open_round() > round || head.clock.value.restart_ms.is_some()
     })
     .await;
-    let admin = cluster.connect_admin();
-    (admin.set_remaining_time(round, Duration::ZERO).await).unwrap();
+    (cluster
+        .control_rounds()
+        .set_remaining_time(round, Duration::ZERO)
+        .await)
+        .unwrap();
 }
 
 async fn run_finalization_scenario(
@@ -216,6 +253,101 @@ async fn run_finalization_scenario(
     }
     wait_for_log_deletion(&cluster).await;
     wait_for_value(async || (cluster.count_blobs("checkpoints").await == 0).then_some(())).await;
+}
+
+/// Moves a store or replaces its disk during a round. The command fails or crashes, and is repeated.
+async fn run_map_change_scenario((kind, fragment): Step, fault: Fault, is_formatted: bool) {
+    println!("{kind:?} {fragment} {fault:?} {is_formatted}");
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    let node = cluster.start_node().await;
+    let mut members = fill_first_round(&cluster, &node).await;
+    let address: StoreAddress = "moved".parse().unwrap();
+    if !is_formatted {
+        cluster.stores[0].move_to(&cluster.volumes.get(&address));
+    }
+    let set_store = async |faults: &FaultInjector| {
+        let admin = cluster.connect_admin_on(cluster.open_dependencies(faults));
+        let change = StoreChange {
+            address: Some(address.clone()),
+            zone: None,
+            is_formatted,
+        };
+        admin
+            .verify_ledger()
+            .await?
+            .set_store(StoreId(0), change)
+            .await
+    };
+    let handle = faults.inject_always(fault, move |call| {
+        call.kind == kind && (fragment.is_empty() || call.matches(kind, fragment))
+    });
+    let is_crash = matches!(fault, Fault::BlockBefore | Fault::BlockAfter);
+    tokio::select! {
+        _failure_or_success = set_store(&faults) => assert!(handle.get_trigger_count() > 0),
+        () = handle.wait_until_triggered(), if is_crash => {}
+    }
+    members.extend(cluster.fill_round(&node, 1).await);
+
+    let map = set_store(&FaultInjector::new()).await.unwrap();
+    // A late write must not undo the repeated command.
+    handle.release().await;
+    assert_eq!(*cluster.read_head().await.map.value, map);
+    assert_eq!(map.stores[&StoreId(0)].address, address);
+    // The round now depends on the new volume.
+    cluster
+        .verify_ledger()
+        .await
+        .repair_stores(RepairMode::List)
+        .await
+        .unwrap();
+    cluster.stores[1].clear();
+    members.extend(cluster.fill_round(&node, 1).await);
+    cluster.close_round().await;
+    cluster.assert_published(&node, &members).await;
+}
+
+async fn run_lost_map_scenario((kind, fragment): Step, fault: Fault, continuation: Continuation) {
+    println!("{kind:?} {fragment} {fault:?} {continuation:?}");
+    let (cluster, faults) = (Cluster::new(2), FaultInjector::new());
+    let node = cluster.start_node().await;
+    let members = fill_first_round(&cluster, &node).await;
+    crash(node).await;
+    let snapshot = cluster.ledger.create_snapshot();
+    cluster.replace_disk(0).await;
+    cluster.ledger.restore_snapshot(&snapshot);
+
+    let handle = faults.inject_always(fault, move |call| call.matches(kind, fragment));
+    let dependencies = cluster.open_dependencies(&faults);
+    let faulty_node = cluster
+        .spawn_node_with(|default| *default = dependencies)
+        .await;
+    handle.wait_until_triggered().await;
+    let node = match continuation {
+        Continuation::Recover => {
+            handle.release().await;
+            faulty_node
+        }
+        Continuation::Crash => {
+            crash(faulty_node).await;
+            handle.release().await;
+            cluster.start_node().await
+        }
+        Continuation::StayFaulty => {
+            let _successor = cluster.start_node().await;
+            // A late write of the lost map must not undo a later one.
+            cluster.add_store("blobs/3", "d").await;
+            handle.release().await;
+            faulty_node
+        }
+    };
+    wait_for_value(async || node.get("/readyz").await.ok()).await;
+    let expected_version = 2 + u64::from(continuation == Continuation::StayFaulty);
+    assert_eq!(
+        cluster.read_head().await.map.value.version,
+        expected_version
+    );
+    cluster.close_round().await;
+    cluster.assert_published(&node, &members).await;
 }
 
 async fn wait_for_log_deletion(cluster: &Cluster) {

@@ -6,12 +6,12 @@ use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{DeviceId, Digest, Document, MemberList, RoundNumber};
 use onesum_state::ledger::{
     Batch, Checkpoint, Clock, CommandHistory, Decision, Decisions, Head, LeaseRecord, NewMembers,
-    NodeRecord, ProcessId, RoundLog, build_epoch_start, keys, load_epochs,
+    NodeRecord, ProcessId, RoundLog, build_ledger_start, keys, load_epochs,
 };
-use onesum_storage::testing::MemoryLedger;
+use onesum_storage::testing::{MemoryLedger, build_map};
 use onesum_storage::{Ledger, Transaction};
 
-use crate::AggregatorError;
+use onesum_state::{StateError, StepError};
 
 const MUTANT_COUNT: usize = 3_000;
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -80,7 +80,8 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
     let (task, round) = (&fixture.trust.task, fixture.derive_round(ROUND));
     let outcome = fixture.build_aborted_outcome(&round, Digest::default(), &MemberList::default());
     let original = MemoryLedger::new();
-    let start = build_epoch_start(None, task, Clock::default());
+    let map = build_map(original.read_id().await.unwrap(), &["a", "b", "c"], 3);
+    let start = build_ledger_start(task, &map);
     let _applied = original.commit(start).await.unwrap();
     let records = Transaction::new().put(keys::OUTCOME, fixture.certify(outcome).to_bytes());
     let max_clients = task.parameters().max_clients;
@@ -99,7 +100,7 @@ async fn mutated_ledger_records_are_read_or_reported_as_fatal() {
                 assert!(head.pending_round() >= RoundNumber::FIRST);
                 RoundLog::read(&ledger, ROUND, max_clients).await.map(drop)
             };
-            let result: Result<(), AggregatorError> = read.await;
+            let result: Result<(), StateError> = read.await;
             if let Err(error) = result {
                 assert!(error.is_fatal(), "{error}");
                 error_count += 1;

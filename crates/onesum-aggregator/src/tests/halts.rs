@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use onesum_protocol::{Digest, Document, MemberList, RoundNumber, Witness, api};
 use onesum_state::blobs::build_outcome_directory;
-use onesum_storage::testing::{FaultInjector, MemoryBackend};
+use onesum_storage::testing::FaultInjector;
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash};
@@ -98,7 +98,7 @@ async fn reverted_replicas_halt_if_only_the_ledger_or_only_a_store_has_a_later_o
         }
         match is_ledger_reverted {
             true => cluster.ledger.restore_snapshot(&snapshot),
-            false => cluster.stores.iter().for_each(MemoryBackend::clear),
+            false => cluster.delete_round_blobs().await,
         }
         wait_for_reason(&cluster.spawn_node().await, "onesum recover").await;
     }

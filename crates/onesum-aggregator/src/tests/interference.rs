@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{DeviceId, RoundNumber};
 use onesum_state::ledger::Duty;
@@ -34,7 +35,7 @@ async fn a_slow_read_of_revocations_stalls_nothing_and_covers_only_the_changed_s
         call.matches(CallKind::Scan, "revoked/")
     });
     node.faults.take_calls();
-    let admin = cluster.connect_ledger_admin();
+    let admin = cluster.verify_ledger().await;
     admin.revoke_devices(&[revoked.device.id()]).await.unwrap();
     scan.wait_until_triggered().await;
 
@@ -77,7 +78,11 @@ fn start_endless_duty(
                 }
             };
             let lease = node.build_lease(Duty::Finalize);
-            tokio::try_join!(node.build_follower().run(), lease.run_until_done(attempt)).unwrap();
+            tokio::try_join!(
+                node.build_follower().run().err_into(),
+                lease.run_until_done(attempt)
+            )
+            .unwrap();
         }))
     };
     let tasks = (0..16).map(start_node).collect();

@@ -1,7 +1,6 @@
 //! Promises that the README's known issues break. Each test panics at its promise's assertion.
 
 use futures::future::join_all;
-use onesum_admin::LostRevocations;
 use onesum_crypto::ClippedUpdate;
 use onesum_crypto::testing::{Part, prepare_altered_upload};
 use onesum_protocol::testing::sign_custom_upload;
@@ -9,7 +8,7 @@ use onesum_protocol::{Round, api};
 use onesum_quorum::testing::TestReplicas;
 use onesum_testing::wait_for_value;
 
-use super::harness::{Cluster, Phone, TestNode, crash};
+use super::harness::{Cluster, Phone, TestNode};
 
 /// Returns whether the final answer to the upload of `phone` is a receipt.
 async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
@@ -18,20 +17,6 @@ async fn upload_until_verdict(node: &TestNode, phone: &Phone) -> bool {
         result => Some(result.is_ok()),
     })
     .await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a drill adopts its ledger")]
-async fn a_drill_on_the_live_replicas_is_refused_while_every_aggregator_is_down() {
-    let mut cluster = Cluster::new(2);
-    crash(cluster.start_node().await).await;
-    cluster.ledger = cluster.ledger.create_snapshot();
-    let (admin, duration) = (
-        cluster.connect_ledger_admin(),
-        cluster.settings.round_duration,
-    );
-    let result = admin.adopt_ledger(duration, LostRevocations::Refuse).await;
-    assert!(result.is_err(), "known issue: a drill adopts its ledger");
 }
 
 /// Replaces the update of `phone` by `first_value` and zeros, with an honest proof.

@@ -1,21 +1,18 @@
 //! What the replicas hold about the ledger: under unknown keys, about a ledger in use, and in bulk.
 
-use std::sync::Arc;
-
-use onesum_admin::{LostRevocations, ResultRetention, StorageAdmin};
+use onesum_admin::{ConfigurationChange, ResultRetention};
 use onesum_protocol::{AbortReason, DeviceId, Document, ModelDigest, RoundNumber, SigningKey};
 use onesum_state::blobs::build_outcome_directory;
 use onesum_state::ledger::Head;
 use onesum_state::recovery::MAX_LEAD_ROUND_COUNT;
-use onesum_state::store_binding::{ForeignStores, StoreBinder};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryBackend, MemoryLedger};
-use onesum_storage::{Ledger, StoreId, Transaction};
+use onesum_storage::{Ledger, Transaction};
 use onesum_testing::wait_until_async;
 
 use super::halts::wait_for_reason;
 use super::harness::{Cluster, crash};
 use super::witnesses::witness_outcome;
-use crate::{AggregatorError, Settings};
+use crate::Settings;
 
 /// Activates a new receipt key, and returns the settings of a host that has missed that.
 fn rotate_receipt_key(cluster: &mut Cluster) -> Settings {
@@ -24,20 +21,6 @@ fn rotate_receipt_key(cluster: &mut Cluster) -> Settings {
     settings.receipt_key = SigningKey::generate();
     (settings.trust.receipt_keys).push(settings.receipt_key.public_key());
     old_settings
-}
-
-fn connect_storage_admin(cluster: &Cluster) -> StorageAdmin {
-    let (dependencies, settings) = (
-        cluster.open_dependencies(&FaultInjector::new()),
-        cluster.settings.clone(),
-    );
-    let (trust, key) = (settings.trust, settings.receipt_key);
-    StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100)
-}
-
-async fn adopt_ledger(cluster: &Cluster) -> Result<bool, AggregatorError> {
-    let admin = cluster.connect_ledger_admin();
-    (admin.adopt_ledger(cluster.settings.round_duration, LostRevocations::Refuse)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -83,14 +66,14 @@ async fn a_lost_revocation_under_an_unknown_key_keeps_the_node_unready() {
     let old_settings = rotate_receipt_key(&mut cluster);
     crash(cluster.start_node().await).await;
     let snapshot = cluster.ledger.create_snapshot();
-    let admin = cluster.connect_ledger_admin();
+    let admin = cluster.verify_ledger().await;
     admin.revoke_devices(&[DeviceId([1; 16])]).await.unwrap();
 
     cluster.ledger.restore_snapshot(&snapshot);
     let new_settings = std::mem::replace(&mut cluster.settings, old_settings);
     let new_key = new_settings.receipt_key.public_key().to_string();
     wait_for_reason(&cluster.spawn_node().await, &new_key).await;
-    let error = adopt_ledger(&cluster).await.unwrap_err();
+    let error = cluster.restore_and_activate(None).await.unwrap_err();
     assert!(error.to_string().contains(&new_key), "{error}");
 
     cluster.settings = new_settings;
@@ -121,13 +104,13 @@ async fn every_permitted_model_assignment_returns_to_a_restored_or_new_ledger() 
         let put = Head::put_model(Transaction::new(), round, ModelDigest([1; 32]));
         let _ = cluster.ledger.commit(put).await.unwrap();
     }
-    assert!(!adopt_ledger(&cluster).await.unwrap());
+    assert!(!cluster.restore_and_activate(None).await.unwrap());
 
     cluster.ledger.restore_snapshot(&snapshot);
-    assert!(!adopt_ledger(&cluster).await.unwrap());
+    assert!(!cluster.restore_and_activate(None).await.unwrap());
     assert_eq!(cluster.read_head().await.models.len() as u64, model_count);
     cluster.ledger = MemoryLedger::new().create_snapshot();
-    assert!(adopt_ledger(&cluster).await.unwrap());
+    assert!(cluster.restore_and_activate(None).await.unwrap());
     assert_eq!(cluster.read_head().await.models.len() as u64, model_count);
 }
 
@@ -150,7 +133,7 @@ async fn a_restored_ledger_with_models_of_many_finished_rounds_catches_up() {
     crash(node).await;
 
     cluster.ledger.restore_snapshot(&snapshot);
-    adopt_ledger(&cluster).await.unwrap();
+    cluster.restore_and_activate(None).await.unwrap();
     let node = cluster.start_node().await;
     for round in round_count + 1..=round_count + 2 {
         let model = cluster.read_head().await.find_model(RoundNumber(round));
@@ -162,12 +145,12 @@ async fn a_restored_ledger_with_models_of_many_finished_rounds_catches_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn another_ledger_is_not_adopted_while_an_aggregator_uses_the_marked_one() {
+async fn another_ledger_is_not_activated_while_an_aggregator_uses_the_marked_one() {
     let mut cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
     let live_ledger = std::mem::replace(&mut cluster.ledger, MemoryLedger::new().create_snapshot());
-    let error = adopt_ledger(&cluster).await.unwrap_err();
+    let error = cluster.restore_and_activate(None).await.unwrap_err();
     assert!(error.to_string().contains("another ledger"), "{error}");
 
     cluster.ledger = live_ledger;
@@ -180,17 +163,14 @@ async fn a_revoke_command_without_devices_is_not_lost_with_the_ledger() {
     let cluster = Cluster::new(1);
     crash(cluster.start_node().await).await;
     let snapshot = cluster.ledger.create_snapshot();
-    (cluster.connect_ledger_admin().revoke_devices(&[]).await).unwrap();
+    (cluster.verify_ledger().await.revoke_devices(&[]).await).unwrap();
     cluster.ledger.restore_snapshot(&snapshot);
-    assert!(!adopt_ledger(&cluster).await.unwrap());
+    assert!(!cluster.restore_and_activate(None).await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_marked_one() {
+async fn another_ledger_is_not_activated_while_an_aggregator_is_starting_on_the_marked_one() {
     let mut cluster = Cluster::new(1);
-    // A store's first binding needs the listing that fails below.
-    let binder = connect_storage_admin(&cluster).binder;
-    binder.bind_stores(ForeignStores::Refuse).await.unwrap();
     let replicas = cluster.enclave.replicas.clone();
     replicas.iter().for_each(|replica| replica.set_paused(true));
     let node = cluster.spawn_node().await;
@@ -212,19 +192,13 @@ async fn another_ledger_is_not_adopted_while_an_aggregator_is_starting_on_the_ma
     }
 
     cluster.ledger = MemoryLedger::new().create_snapshot();
-    let error = adopt_ledger(&cluster).await.unwrap_err();
+    let error = cluster.restore_and_activate(None).await.unwrap_err();
     assert!(error.to_string().contains("another ledger"), "{error}");
     wait_for_reason(&node, "starting").await;
 }
 
-/// Starts and stops the node `name` with `retained_rounds`, after `round_count` rounds.
-async fn run_with_retention(
-    cluster: &mut Cluster,
-    name: &str,
-    retained_rounds: u64,
-    round_count: u64,
-) {
-    (cluster.settings.name, cluster.settings.retained_rounds) = (name.into(), retained_rounds);
+/// Starts and stops a node, after `round_count` rounds.
+async fn run_rounds(cluster: &Cluster, round_count: u64) {
     let node = cluster.start_node().await;
     for _ in 0..round_count {
         let round = cluster.fetch_open_round(&node).await.number();
@@ -232,51 +206,61 @@ async fn run_with_retention(
         cluster.fetch_outcome(&node, round).await;
     }
     crash(node).await;
-    // This records the mark, as a running node does within seconds.
-    assert!(!adopt_ledger(cluster).await.unwrap());
+}
+
+async fn configure_retention(cluster: &Cluster, retained_rounds: u64) {
+    let change = ConfigurationChange {
+        retained_rounds: Some(retained_rounds),
+        ..Default::default()
+    };
+    cluster
+        .verify_ledger()
+        .await
+        .configure(change)
+        .await
+        .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retention_that_was_lowered_and_then_raised_outlasts_a_snapshot_from_in_between() {
-    let mut cluster = Cluster::new(1);
-    run_with_retention(&mut cluster, "first", 480, 0).await;
-    run_with_retention(&mut cluster, "first", 2, 3).await;
+    let cluster = Cluster::new(1);
+    run_rounds(&cluster, 0).await;
+    configure_retention(&cluster, 2).await;
+    run_rounds(&cluster, 3).await;
     let snapshot = cluster.ledger.create_snapshot();
     // The second value is set on a ledger that is behind the mark.
     for (retained_rounds, round_count) in [(100, 3), (200, 0)] {
         cluster.ledger.restore_snapshot(&snapshot);
-        run_with_retention(&mut cluster, "second", retained_rounds, round_count).await;
+        configure_retention(&cluster, retained_rounds).await;
+        run_rounds(&cluster, round_count).await;
         cluster.ledger.restore_snapshot(&snapshot);
-        run_with_retention(&mut cluster, "first", 2, 0).await;
-        assert!((cluster.read_head().await.retention).has_setting("second", retained_rounds));
+        run_rounds(&cluster, 0).await;
+        let head = cluster.read_head().await;
+        assert_eq!(head.map.value.task.retained_rounds, retained_rounds);
+        assert_eq!(head.retention.first_retained_round, Some(RoundNumber(2)));
     }
-}
-
-/// Begins the next epoch after the replicas' last outcome. They keep their marks.
-async fn recover_task(cluster: &mut Cluster) {
-    let enclave = &mut cluster.enclave;
-    let last = enclave.connect().fetch_last_outcome().await.unwrap();
-    let last = last.as_ref().map(|last| &last.statement);
-    enclave.fixture = enclave.fixture.recover(last, RoundNumber(1_000_001));
-    enclave.connect().generate_ratchet().await.unwrap();
-    cluster.settings.trust.task = enclave.fixture.trust.task.clone();
-    let (chain, duration) = (
-        cluster.trust().task.to_chain(),
-        cluster.settings.round_duration,
-    );
-    (cluster.connect_admin().begin_epoch(&chain, duration).await).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_on_a_snapshot_keeps_a_later_retention() {
     let mut cluster = Cluster::new(1);
-    run_with_retention(&mut cluster, "first", 1, 0).await;
+    run_rounds(&cluster, 0).await;
+    configure_retention(&cluster, 1).await;
     let snapshot = cluster.ledger.create_snapshot();
-    run_with_retention(&mut cluster, "second", 100, 3).await;
+    configure_retention(&cluster, 100).await;
+    run_rounds(&cluster, 3).await;
     cluster.ledger.restore_snapshot(&snapshot);
-    recover_task(&mut cluster).await;
-    run_with_retention(&mut cluster, "first", 1, 1).await;
-    assert!(!(cluster.read_head().await.retention).is_expired(RoundNumber::FIRST));
+    cluster.recover_task().await;
+    wait_for_reason(
+        &cluster.spawn_node().await,
+        "lost version 3 of the cluster map",
+    )
+    .await;
+    cluster.restore_and_activate(None).await.unwrap();
+    run_rounds(&cluster, 1).await;
+    let head = cluster.read_head().await;
+    assert_eq!(head.map.value.task.retained_rounds, 100);
+    assert!(!head.retention.is_expired(RoundNumber::FIRST));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -284,73 +268,95 @@ async fn a_recovery_on_a_snapshot_hides_no_lost_change_of_the_stores() {
     let mut cluster = Cluster::new(1);
     crash(cluster.start_node().await).await;
     let snapshot = cluster.ledger.create_snapshot();
-    let url = "https://store-3.invalid".parse().unwrap();
-    (cluster.connect_admin().add_store(StoreId(3), &url).await).unwrap();
-    assert!(!adopt_ledger(&cluster).await.unwrap());
+    let id = cluster.add_store("blobs/3", "d").await;
     cluster.ledger.restore_snapshot(&snapshot);
-    recover_task(&mut cluster).await;
-    wait_for_reason(&cluster.spawn_node().await, "lost an `add-store`").await;
-    assert!(adopt_ledger(&cluster).await.unwrap());
+    cluster.recover_task().await;
+    wait_for_reason(
+        &cluster.spawn_node().await,
+        "lost version 2 of the cluster map",
+    )
+    .await;
+    cluster.restore_and_activate(None).await.unwrap();
     cluster.start_node().await;
+    assert!(cluster.read_head().await.map.value.stores.contains_key(&id));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_stores_of_a_drill_halt_no_task_whose_ledger_has_not_recorded_them() {
-    let mut cluster = Cluster::new(1);
+async fn the_stores_of_a_recovered_copy_do_not_halt_the_original() {
+    let cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
     let backup = tempfile::tempdir().unwrap();
-    (connect_storage_admin(&cluster)
+    (cluster
+        .verify_ledger()
+        .await
         .write_backup(backup.path(), ResultRetention::All)
         .await)
         .unwrap();
-    let live_stores = cluster.stores.clone();
-    // A copy of etcd's files has the id of the original.
-    for ledger in [MemoryLedger::new().create_snapshot(), MemoryLedger::new()] {
-        let round = RoundNumber(1_000_001);
-        let drill = cluster.enclave.fixture.recover(None, round);
-        cluster.stores = ["d", "e", "f"].map(MemoryBackend::new);
-        for (copy, original) in cluster.stores.iter().zip(&live_stores) {
-            copy.restore_snapshot(original);
-        }
-        let blobs = cluster.open_dependencies(&FaultInjector::new()).blobs;
-        let binder = StoreBinder {
-            task: drill.trust.task.clone(),
-            ledger: Arc::new(ledger),
-            stores: blobs.stores().clone(),
-        };
-        binder.bind_stores(ForeignStores::TakeOver).await.unwrap();
-        let statement = witness_outcome(&drill, round.0).outcome.unwrap().statement;
-        let content = cluster.enclave.fixture.certify(statement).to_bytes();
-        (blobs
-            .put(&build_outcome_directory(round), content.into())
-            .await)
-            .unwrap();
 
-        let other = cluster.spawn_node().await;
-        wait_for_reason(&other, "bound to another ledger").await;
-        let blobs = other.state.upgrade().unwrap().blobs.clone();
-        let history = cluster.connect_ledger_admin().build_history(&blobs);
-        history.record_stored_certificate().await.unwrap_err();
-        crash(other).await;
-        let admin = connect_storage_admin(&cluster);
-        let restore = admin.restore_storage(
-            Some(backup.path()),
-            LostRevocations::Refuse,
-            ForeignStores::Refuse,
-        );
-        let error = restore.await.unwrap_err();
-        assert!(
-            error.to_string().contains("bound to another ledger"),
-            "{error}"
-        );
-    }
+    let mut copy = Cluster::new(1);
+    copy.ledger.restore_snapshot(&cluster.ledger);
+    (copy.stores.iter().zip(&cluster.stores))
+        .for_each(|(copy, original)| copy.restore_snapshot(original));
+    copy.begin_epoch(None).await;
+    let round = RoundNumber(1_000_001);
+    let content = witness_outcome(&copy.enclave.fixture, round.0)
+        .outcome
+        .unwrap()
+        .to_bytes();
+    let blobs = copy.open_dependencies(&FaultInjector::new()).blobs;
+    (blobs
+        .put(&build_outcome_directory(round), content.into())
+        .await)
+        .unwrap();
+
+    let swap_disks = || {
+        (copy.stores.iter().zip(&cluster.stores))
+            .for_each(|(copy, original)| copy.swap_contents(original))
+    };
+    swap_disks();
+    let node = cluster.spawn_node().await;
+    wait_for_reason(&node, "onesum set-store store-0").await;
+    let error = cluster
+        .restore_and_activate(Some(backup.path()))
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("another cluster"), "{error}");
+    swap_disks();
     cluster.close_round().await;
     cluster.assert_published(&node, &phones).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_adoption_by_a_drill_is_undone_without_loss_if_no_aggregator_has_run_on_it() {
+async fn a_restore_test_on_the_live_replicas_changes_no_mark_while_every_aggregator_is_down() {
+    let mut cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.fill_round(&node, 1_000).await;
+    crash(node).await;
+    let live_ledger = cluster.ledger.clone();
+    let live_id = live_ledger.read_id().await.unwrap();
+    for ledger in [
+        live_ledger.create_snapshot(),
+        MemoryLedger::new().create_snapshot(),
+    ] {
+        cluster.ledger = ledger;
+        let report = cluster
+            .connect_admin()
+            .restore(cluster.build_restore_options(None))
+            .await;
+        assert_eq!(report.unwrap().replaced_ledger_id, Some(live_id.clone()));
+        wait_for_reason(&cluster.spawn_node().await, "onesum activate").await;
+    }
+    cluster.ledger = live_ledger;
+    cluster.close_round().await;
+    cluster
+        .assert_published(&cluster.start_node().await, &phones)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_activation_of_a_restore_test_is_undone_without_loss_if_no_aggregator_has_run_on_it() {
     let mut cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let phones = cluster.fill_round(&node, 1_000).await;
@@ -358,27 +364,34 @@ async fn the_adoption_by_a_drill_is_undone_without_loss_if_no_aggregator_has_run
     let live_ledger = std::mem::replace(&mut cluster.ledger, MemoryLedger::new().create_snapshot());
     for ledger in [cluster.ledger.clone(), live_ledger] {
         cluster.ledger = ledger;
-        let admin = connect_storage_admin(&cluster);
-        let restore = admin.restore_storage(None, LostRevocations::Refuse, ForeignStores::Refuse);
-        assert!(restore.await.unwrap().is_ledger_adopted);
+        assert!(cluster.restore_and_activate(None).await.unwrap());
     }
     cluster.close_round().await;
     (cluster.assert_published(&cluster.start_node().await, &phones)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_store_of_an_earlier_epoch_is_used_at_an_unrecorded_location() {
+async fn a_store_of_an_earlier_epoch_is_used_once_the_operator_adopts_it() {
     let mut cluster = Cluster::new(1);
     crash(cluster.start_node().await).await;
-    recover_task(&mut cluster).await;
-    let originals = std::mem::replace(&mut cluster.stores, ["d", "e", "f"].map(MemoryBackend::new));
-    for (store, original) in cluster.stores.iter().zip(&originals) {
-        store.restore_snapshot(original);
+    let originals = Vec::from_iter(cluster.stores.iter().map(MemoryBackend::create_snapshot));
+    cluster.recover_task().await;
+    (cluster.stores.iter().zip(&originals))
+        .for_each(|(store, original)| store.restore_snapshot(original));
+    let node = cluster.spawn_node().await;
+    wait_for_reason(&node, "onesum set-store store-0").await;
+    for index in 0..3 {
+        let change = onesum_admin::StoreChange {
+            address: None,
+            zone: None,
+            is_formatted: false,
+        };
+        (cluster
+            .verify_ledger()
+            .await
+            .set_store(onesum_storage::StoreId(index), change)
+            .await)
+            .unwrap();
     }
-    let admin = connect_storage_admin(&cluster);
-    (admin
-        .restore_storage(None, LostRevocations::Refuse, ForeignStores::Refuse)
-        .await)
-        .unwrap();
-    cluster.start_node().await;
+    cluster.assert_next_round_publishes(&node).await;
 }

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{Cluster, crash, get_code};
-use crate::AggregatorError;
+use crate::StateError;
 use crate::parts::Parts;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -24,7 +24,7 @@ const ROUND: RoundNumber = RoundNumber::FIRST;
 struct TestView {
     view: Arc<LedgerView>,
     faults: FaultInjector,
-    follower: AbortOnDropHandle<Result<(), AggregatorError>>,
+    follower: AbortOnDropHandle<Result<(), StateError>>,
 }
 
 impl TestView {
@@ -52,7 +52,7 @@ impl TestView {
 
     async fn assert_rewound(self) {
         tokio::select! {
-            result = self.follower => assert!(matches!(result, Ok(Err(AggregatorError::LedgerRewound)))),
+            result = self.follower => assert!(matches!(result, Ok(Err(StateError::LedgerRewound)))),
             Ok(_) = self.view.refresh() => panic!("the view was confirmed after the restore"),
         }
     }

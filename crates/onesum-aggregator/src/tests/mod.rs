@@ -3,6 +3,7 @@
 
 mod admission;
 mod announcements;
+mod cluster_map;
 mod collusion;
 mod commits;
 mod crash_points;
@@ -20,6 +21,7 @@ mod ledger_view;
 mod lost_receipts;
 mod model_files;
 mod models;
+mod operator;
 mod outages;
 mod overload;
 mod partial_upload;
@@ -38,5 +40,7 @@ mod stale_view;
 mod store_commands;
 mod store_faults;
 mod validation;
+mod volume_labels;
 mod watermark_quorums;
 mod witnesses;
+mod zones;

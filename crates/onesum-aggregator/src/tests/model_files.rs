@@ -103,7 +103,7 @@ async fn a_closed_round_serves_its_model_only_under_the_whole_digest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_on_an_empty_ledger_reports_no_model_and_no_refusal_as_absent() {
+async fn a_node_on_an_inactive_ledger_reports_no_model_and_no_refusal_as_absent() {
     let mut cluster = Cluster::with_models(2);
     let node = cluster.start_node().await;
     let (round, digest) = (RoundNumber::FIRST, ModelDigest::hash_model(FILE));
@@ -112,6 +112,8 @@ async fn a_node_on_an_empty_ledger_reports_no_model_and_no_refusal_as_absent() {
 
     // A snapshot has another id.
     cluster.ledger = MemoryLedger::new().create_snapshot();
+    let options = cluster.build_restore_options(None);
+    cluster.connect_admin().restore(options).await.unwrap();
     let other = cluster.spawn_node().await;
     let view = other.state.upgrade().unwrap().view.clone();
     view.wait_for(|_| true).await;

@@ -41,7 +41,7 @@ async fn an_upload_that_a_restart_lost_gets_time_to_be_repeated() {
     let duration_ms = get_deadline_ms(&cluster.read_head().await);
     assert_eq!(
         u128::from(duration_ms),
-        cluster.settings.round_duration.as_millis() + 200_000
+        super::harness::ROUND_DURATION.as_millis() + 200_000
     );
 
     cluster.upload_all(&node, &last_phone).await;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use futures::stream;
 use onesum_protocol::testing::Fault as UploadFault;
@@ -30,7 +31,7 @@ impl TestCommitter {
         let faults = FaultInjector::new();
         let dependencies = cluster.open_dependencies(&faults);
         let node = Parts::new(cluster.settings.clone(), dependencies).unwrap();
-        let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run()));
+        let follower = AbortOnDropHandle::new(tokio::spawn(node.build_follower().run().err_into()));
         let head = node.view.refresh().await.unwrap();
         let announced = node
             .announcements

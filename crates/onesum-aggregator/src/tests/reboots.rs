@@ -14,7 +14,6 @@ use onesum_storage::testing::{CallKind, Fault};
 use onesum_testing::wait_for_value;
 
 use super::harness::{Cluster, TestNode, crash, get_code, send};
-use crate::testing::RoundControl;
 
 /// Reboots the first `replica_count` replicas together with `node`, and returns the new node.
 async fn reboot_hosts(cluster: &Cluster, node: TestNode, replica_count: usize) -> TestNode {
@@ -32,8 +31,8 @@ async fn read_earlier_member_count(cluster: &Cluster) -> Option<u32> {
 
 /// Passes deadlines until a round gets a longer duration instead of its close, and returns that round.
 async fn pass_deadlines_until_held(cluster: &Cluster) -> RoundNumber {
-    let (admin, duration_ms) = (
-        cluster.connect_admin(),
+    let (control, duration_ms) = (
+        cluster.control_rounds(),
         cluster.read_head().await.clock.value.duration_ms,
     );
     wait_for_value(async || {
@@ -41,7 +40,7 @@ async fn pass_deadlines_until_held(cluster: &Cluster) -> RoundNumber {
         if head.clock.value.duration_ms > duration_ms {
             return Some(head.open_round());
         }
-        admin
+        control
             .set_remaining_time(head.open_round(), Duration::ZERO)
             .await
             .unwrap();
@@ -61,8 +60,8 @@ async fn every_announced_round_opens_during_the_wait_and_the_last_keeps_its_cloc
     );
     // A recovery must not give its first round the extended duration.
     assert_eq!(
-        cluster.connect_admin().read_round_duration().await.unwrap(),
-        None
+        cluster.read_head().await.get_round_duration(),
+        super::harness::ROUND_DURATION
     );
     let read_elapsed_ms = async || cluster.read_head().await.clock.value.elapsed_ms;
     let elapsed_ms = read_elapsed_ms().await;
@@ -96,7 +95,7 @@ async fn a_round_that_was_sealed_before_the_reboot_waits_too() {
     list_write.wait_until_triggered().await;
     let node = reboot_hosts(&cluster, node, 4).await;
     assert!(!cluster.read_head().await.can_finalize());
-    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.verify_ledger().await.confirm_replicas().await).unwrap();
     (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
 }
 
@@ -158,7 +157,8 @@ async fn distinct_devices_confirm_the_latest_reboot_at_any_node() {
     assert_eq!(fetch_nonce(&node).await, None);
     let revoked_id = fixture.derive_device(1_000).id();
     (cluster
-        .connect_ledger_admin()
+        .verify_ledger()
+        .await
         .revoke_devices(&[revoked_id])
         .await)
         .unwrap();
@@ -256,7 +256,7 @@ async fn only_an_operator_ends_the_wait_of_a_ledger_that_has_lost_receipts() {
     let node = cluster.start_node().await;
     confirm_current_round(&cluster, &node, 1_000).await;
     assert!(!has_prompt_outcome(&node).await);
-    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.verify_ledger().await.confirm_replicas().await).unwrap();
     (cluster.assert_aborted(&node, 1, AbortReason::StorageLost)).await;
 }
 
@@ -310,6 +310,6 @@ async fn a_finalizer_that_retries_during_the_reboot_waits_too() {
     wait_for_value(async || read_earlier_member_count(&cluster).await).await;
     let path = api::build_outcome_path(RoundNumber::FIRST) + "?wait_ms=3000";
     node.get(&path).await.unwrap_err();
-    (cluster.connect_ledger_admin().confirm_replicas().await).unwrap();
+    (cluster.verify_ledger().await.confirm_replicas().await).unwrap();
     (cluster.assert_aborted(&node, 1, AbortReason::TooFewMembers)).await;
 }

@@ -204,7 +204,7 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
     let cluster = Cluster::new(1);
     let node = cluster.start_node().await;
     let member = cluster.fill_round(&node, 1).await.remove(0);
-    let admin = cluster.connect_ledger_admin();
+    let admin = cluster.verify_ledger().await;
     admin
         .revoke_devices(&[member.device.id(); 2])
         .await

@@ -3,12 +3,13 @@
 use onesum_protocol::api::{self, ErrorCode};
 use onesum_protocol::{AbortReason, MemberSet, RoundNumber, Signed};
 use onesum_quorum::Watermark;
-use onesum_storage::testing::{CallKind, Fault, MemoryBackend, MemoryLedger};
+use onesum_storage::testing::{CallKind, Fault};
 use onesum_storage::{CommitStatus, Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code, is_append, is_outcome_write};
-use crate::AggregatorError;
+use super::store_faults::assert_round_stays_pending;
+use crate::{AggregatorError, StateError};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_ledger_that_lost_a_receipt_aborts_that_round() {
@@ -56,7 +57,7 @@ async fn an_empty_ledger_adopts_certified_outcomes_and_aborts_the_open_round() {
     cluster.fill_round(&node, 1).await;
     crash(node).await;
 
-    cluster.ledger.restore_snapshot(&MemoryLedger::new());
+    cluster.replace_ledger().await;
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 13, AbortReason::StorageLost)
@@ -86,7 +87,7 @@ async fn lose_ledger_and_stores() -> Cluster {
     crash(node).await;
 
     cluster.ledger.restore_snapshot(&backup);
-    cluster.stores.iter().for_each(MemoryBackend::clear);
+    cluster.delete_round_blobs().await;
     cluster
 }
 
@@ -141,7 +142,7 @@ async fn a_decided_outcome_is_completed_after_the_ledger_is_lost() {
         .iter()
         .for_each(|replica| replica.restart());
 
-    cluster.ledger.restore_snapshot(&MemoryLedger::new());
+    cluster.replace_ledger().await;
     let node = cluster.start_node().await;
     cluster.assert_published(&node, &phones).await;
     cluster.assert_next_round_publishes(&node).await;
@@ -180,7 +181,7 @@ async fn a_round_with_two_published_votes_ends_after_the_ledger_is_lost() {
         replica.set_disk_full(false);
     }
 
-    cluster.ledger.restore_snapshot(&MemoryLedger::new());
+    cluster.replace_ledger().await;
     let node = cluster.start_node().await;
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
@@ -196,7 +197,7 @@ async fn a_running_node_stops_when_its_ledger_is_emptied() {
     let _ = cluster.ledger.commit(wipe).await.unwrap();
     assert!(matches!(
         node.task.await.unwrap(),
-        Err(AggregatorError::LedgerRewound)
+        Err(AggregatorError::State(StateError::LedgerRewound))
     ));
 }
 
@@ -207,7 +208,7 @@ async fn a_ledger_of_another_task_is_refused() {
     other.ledger = cluster.ledger.clone();
     assert!(matches!(
         other.spawn_node().await.task.await.unwrap(),
-        Err(AggregatorError::WrongTask { .. })
+        Err(AggregatorError::State(StateError::WrongTask { .. }))
     ));
 }
 
@@ -283,7 +284,7 @@ async fn a_running_node_stops_when_old_records_return_with_higher_versions() {
     wait_for_value(async || node.task.is_finished().then_some(())).await;
     assert!(matches!(
         node.task.await.unwrap(),
-        Err(AggregatorError::LedgerRewound)
+        Err(AggregatorError::State(StateError::LedgerRewound))
     ));
 }
 
@@ -294,8 +295,8 @@ async fn a_ledger_and_stores_that_are_emptied_in_the_first_round_abort_it() {
     cluster.fill_round(&node, 5).await;
     crash(node).await;
 
-    cluster.ledger.restore_snapshot(&MemoryLedger::new());
-    cluster.stores.iter().for_each(MemoryBackend::clear);
+    cluster.replace_ledger().await;
+    cluster.delete_round_blobs().await;
     cluster
         .enclave
         .replicas
@@ -409,7 +410,7 @@ async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again(
     let append = node.faults.inject_once(Fault::BlockBefore, is_append);
     tokio::join!(cluster.upload_all(&node, &last_phone), async {
         append.wait_until_triggered().await;
-        cluster.stores.iter().for_each(MemoryBackend::clear);
+        cluster.delete_round_blobs().await;
         append.release().await;
     });
     phones.extend(last_phone);
@@ -417,9 +418,10 @@ async fn a_checkpoint_that_a_restore_removes_before_its_append_is_written_again(
     cluster.assert_published(&node, &phones).await;
 }
 
-/// The watermarks miss such a loss if a duplicate upload has brought the same entry back.
+/// The watermarks miss such a loss if a duplicate upload has brought the same entry back. It looks like
+/// stores that run on copies of their disks, so only the operator can tell that it is final.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_round_whose_checkpoint_a_lost_batch_superseded_is_aborted_without_an_operator() {
+async fn a_round_whose_checkpoint_a_lost_batch_superseded_waits_for_the_operator() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     cluster.fill_round(&node, 1_000).await;
@@ -439,6 +441,8 @@ async fn a_round_whose_checkpoint_a_lost_batch_superseded_is_aborted_without_an_
     }
     let node = cluster.start_node().await;
     cluster.close_round().await;
+    assert_round_stays_pending(&cluster, &node, RoundNumber(1)).await;
+    cluster.abort_round(1).await.unwrap();
     cluster
         .assert_aborted(&node, 1, AbortReason::StorageLost)
         .await;

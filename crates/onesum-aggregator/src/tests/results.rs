@@ -192,8 +192,8 @@ async fn a_wrong_method_gets_a_problem_document() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_expired_round_keeps_only_its_certificate() {
-    let mut cluster = Cluster::new(1);
-    cluster.settings.retained_rounds = 2;
+    let cluster = Cluster::new(1);
+    cluster.set_retained_rounds(2).await;
     let node = cluster.start_node().await;
     let phone = cluster.fill_round(&node, 1).await.remove(0);
     for _ in 0..3 {

@@ -5,24 +5,28 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_admin::{ForeignStores, LostRevocations, ResultRetention, StorageAdmin};
-use onesum_protocol::{DeviceId, REPLICA_COUNT, RoundNumber, SigningKey};
-use onesum_quorum::Quorum;
-use onesum_quorum::testing::TestReplicas;
-use onesum_state::ledger::{Clock, build_epoch_start, keys, merge_decisions, read_decisions};
+use onesum_admin::{ActivationOptions, Admin, AdminError, ResultRetention};
+use onesum_migrate::LedgerSnapshot;
+use onesum_protocol::{DeviceId, SigningKey};
+use onesum_state::ledger::{keys, merge_decisions, read_decisions, read_map};
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Ledger, Transaction};
-use onesum_testing::wait_for_value;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::harness::Cluster;
-use crate::AggregatorError;
 
 const SEED_COUNT: u64 = 16;
 const STEP_COUNT: usize = 30;
 const DEVICE_COUNT: u8 = 3;
+
+/// Whether the operator activates a ledger that lacks acknowledged commands.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LostRevocations {
+    Refuse,
+    Accept,
+}
 
 /// Indexes of [`Model::commands`].
 type CommandSet = BTreeSet<usize>;
@@ -41,7 +45,7 @@ struct Model {
     waived: CommandSet,
     snapshots: Vec<(MemoryLedger, CommandSet)>,
     backups: [(TempDir, Option<CommandSet>); 2],
-    is_adopted: bool,
+    is_active: bool,
     has_lost_ledger: bool,
     /// Whether each command draws its time, instead of following the previous one.
     is_clock_random: bool,
@@ -51,8 +55,6 @@ struct Model {
 impl Model {
     async fn new(seed: u64) -> Self {
         let cluster = Cluster::new(1);
-        let start = build_epoch_start(None, &cluster.trust().task, Clock::default());
-        let _applied = cluster.ledger.commit(start).await.unwrap();
         Self {
             cluster,
             random: StdRng::seed_from_u64(seed),
@@ -63,28 +65,21 @@ impl Model {
             waived: CommandSet::new(),
             snapshots: vec![(MemoryLedger::new(), CommandSet::new())],
             backups: [(); 2].map(|()| (TempDir::new().unwrap(), None)),
-            is_adopted: false,
+            is_active: false,
             has_lost_ledger: false,
             is_clock_random: seed % 2 == 1,
             steps: vec![format!("seed {seed}")],
         }
     }
 
-    fn connect_admin(&mut self) -> StorageAdmin {
-        self.connect_admin_to(self.cluster.enclave.connect())
-    }
-
-    fn connect_admin_to(&mut self, quorum: Quorum) -> StorageAdmin {
+    fn connect_admin(&mut self) -> Admin {
         let mut dependencies = self.cluster.open_dependencies(&FaultInjector::new());
-        dependencies.quorum = quorum;
         let unix_time = Duration::from_secs(match self.is_clock_random {
             true => self.random.random_range(0..3),
             false => self.steps.len() as u64,
         });
         dependencies.wall_clock = Arc::new(move || unix_time);
-        let settings = self.cluster.settings.clone();
-        let (trust, key) = (settings.trust, settings.receipt_key);
-        StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100)
+        self.cluster.connect_admin_on(dependencies)
     }
 
     fn choose_command(&mut self) -> (u8, bool) {
@@ -139,25 +134,31 @@ impl Model {
         self.old_count = self.commands.len();
     }
 
-    /// Does what `onesum migrate` does, and what `onesum restore` does first.
+    /// Runs `onesum migrate`, and `onesum restore` without a backup.
     async fn update_ledger(&self) {
-        let (admin, settings) = (self.cluster.connect_admin(), &self.cluster.settings);
-        let (trust, duration) = (&settings.trust, settings.round_duration);
-        if let Some(snapshot) = onesum_migrate::read_snapshot(&admin, trust).await.unwrap()
-            && !snapshot.is_migrated
+        let (cluster, ledger) = (&self.cluster, &self.cluster.ledger);
+        if let Some(snapshot) = LedgerSnapshot::read(ledger, cluster.trust()).await.unwrap()
+            && !snapshot.is_migrated()
         {
-            let migration = onesum_migrate::migrate_ledger(&admin, &snapshot, trust, duration);
-            assert!(migration.await.unwrap().is_some());
+            let (map, waiting_ids) = (read_map(ledger).await.unwrap().unwrap(), BTreeSet::new());
+            (snapshot
+                .migrate_ledger(ledger, cluster.trust(), &map, &waiting_ids)
+                .await)
+                .unwrap();
         }
-        let chain = trust.task.to_chain();
-        admin.begin_epoch(&chain, duration).await.unwrap();
+        let restore = cluster
+            .connect_admin()
+            .restore(cluster.build_restore_options(None))
+            .await;
+        restore.unwrap_or_else(|error| panic!("{error}: {:?}", self.steps));
     }
 
     async fn run_command(&mut self, command: (u8, bool)) {
         let ((device_id, is_revoked), admin) = (self.record_command(command), self.connect_admin());
+        let ledger = admin.verify_ledger().await.unwrap();
         match is_revoked {
-            true => admin.ledger_admin.revoke_devices(&[device_id]).await,
-            false => admin.ledger_admin.reinstate_devices(&[device_id]).await,
+            true => ledger.revoke_devices(&[device_id]).await,
+            false => ledger.reinstate_devices(&[device_id]).await,
         }
         .unwrap_or_else(|error| panic!("{error}: {:?}", self.steps));
         self.required = self.in_ledger.clone();
@@ -165,22 +166,24 @@ impl Model {
 
     async fn write_backup(&mut self, index: usize) {
         self.steps.push(format!("backup {index}"));
-        if self.try_backup(index, self.cluster.enclave.connect()).await {
+        if self.try_backup(index).await {
             let lost = &self.required - &self.in_ledger;
             assert!(lost.is_subset(&self.waived), "{:?}", self.steps);
-            return;
         }
-        // If no replica answers, only the backup itself can show that the ledger has lost a command.
-        let stopped = TestReplicas::without_ratchet(|_| {});
-        stopped.replicas.iter().for_each(|replica| replica.stop());
-        self.try_backup(index, stopped.connect()).await;
     }
 
     /// Returns whether backup `index` was written.
-    async fn try_backup(&mut self, index: usize, quorum: Quorum) -> bool {
-        let admin = self.connect_admin_to(quorum);
+    async fn try_backup(&mut self, index: usize) -> bool {
+        let admin = self.connect_admin();
         let (directory, saved) = &mut self.backups[index];
-        let result = (admin.write_backup(directory.path(), ResultRetention::All)).await;
+        let write = async {
+            admin
+                .verify_ledger()
+                .await?
+                .write_backup(directory.path(), ResultRetention::All)
+                .await
+        };
+        let result = write.await;
         let lost = saved.iter().flatten();
         let lost = CommandSet::from_iter(lost.filter(|one| !self.in_ledger.contains(one)).copied());
         let context = (&result, &self.steps);
@@ -191,7 +194,7 @@ impl Model {
             assert!(self.has_lost_ledger, "{context:?}");
             let is_exact = self.waived.is_empty() && self.old_count == 0;
             assert!(
-                !lost.is_empty() || !is_exact || !self.is_adopted,
+                !lost.is_empty() || !is_exact || !self.is_active,
                 "{context:?}"
             );
         }
@@ -205,14 +208,24 @@ impl Model {
         let backup = (self.backups.get(index))
             .and_then(|(directory, saved)| Some((directory.path(), saved.as_ref()?)));
         let directory = backup.map(|(directory, _)| directory);
-        let result = admin.restore_storage(directory, lost_revocations, ForeignStores::Refuse);
-        let result = result.await;
+        let restore = admin
+            .restore(self.cluster.build_restore_options(directory))
+            .await;
+        let report = restore.unwrap_or_else(|error| panic!("{error}: {:?}", self.steps));
+        let options = ActivationOptions {
+            accepts_lost_revocations: lost_revocations == LostRevocations::Accept,
+            ..ActivationOptions::default()
+        };
+        let result = match &report.replaced_ledger_id {
+            Some(id) => admin.activate(id, options).await,
+            None => Ok(false),
+        };
         (self.in_ledger).extend(backup.into_iter().flat_map(|(_, saved)| saved));
         let (lost, context) = (&self.required - &self.in_ledger, (&result, &self.steps));
-        self.is_adopted = result.is_ok();
+        self.is_active = result.is_ok();
         if let Err(error) = &result {
             assert!(
-                matches!(error, AggregatorError::RevocationsLost(_)),
+                matches!(error, AdminError::RevocationsLost(_)),
                 "{context:?}"
             );
             let is_exact = self.waived.is_empty() && self.old_count == 0;
@@ -230,7 +243,7 @@ impl Model {
         self.steps.push(format!("rollback {index}"));
         let (snapshot, saved) = &self.snapshots[index];
         self.cluster.ledger.restore_snapshot(snapshot);
-        (self.in_ledger, self.is_adopted, self.has_lost_ledger) = (saved.clone(), false, true);
+        (self.in_ledger, self.is_active, self.has_lost_ledger) = (saved.clone(), false, true);
         self.update_ledger().await;
     }
 
@@ -241,18 +254,12 @@ impl Model {
 
     async fn begin_epoch(&mut self, is_state_lost: bool) {
         self.steps.push(format!("recover {is_state_lost}"));
-        let enclave = &mut self.cluster.enclave;
+        let enclave = &self.cluster.enclave;
         if is_state_lost {
             enclave.replicas.iter().for_each(|replica| replica.wipe());
             self.required.clear();
         }
-        let epoch = enclave.fixture.trust.task.recovery_count() + 1;
-        enclave.fixture = (enclave.fixture).recover(None, RoundNumber(epoch * 1_000_000 + 1));
-        let quorum = enclave.connect();
-        quorum.generate_ratchet().await.unwrap();
-        wait_for_value(async || quorum.fetch_replica_states(REPLICA_COUNT).await.ok()).await;
-        self.cluster.settings.trust.task = enclave.fixture.trust.task.clone();
-        self.update_ledger().await;
+        self.cluster.begin_epoch(None).await;
     }
 
     async fn assert_devices(&self) {
@@ -278,7 +285,7 @@ impl Model {
         let snapshot_index = self.random.random_range(0..self.snapshots.len());
         let command = self.choose_command();
         match self.random.random_range(0..20) {
-            0..6 if self.is_adopted => self.run_command(command).await,
+            0..6 if self.is_active => self.run_command(command).await,
             6..9 => self.write_backup(index).await,
             9..11 => self.save_snapshot(),
             11..14 => self.roll_back_ledger(snapshot_index).await,
@@ -319,7 +326,7 @@ async fn a_backup_from_before_a_recovery_hides_no_later_loss() {
     model.run_command((0, true)).await;
     model.roll_back_ledger(0).await;
     model.restore_backup(0, LostRevocations::Refuse).await;
-    assert!(!model.is_adopted);
+    assert!(!model.is_active);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -405,14 +412,16 @@ async fn a_repeated_restore_counts_the_devices_that_its_first_run_has_changed() 
     let replicas = model.cluster.enclave.replicas.clone();
     replicas[..2].iter().for_each(|replica| replica.stop());
     let (admin, path) = (model.connect_admin(), model.backups[0].0.path());
-    let restore = admin.restore_storage(Some(path), LostRevocations::Refuse, ForeignStores::Refuse);
-    restore.await.unwrap_err();
+    let report = admin
+        .restore(model.cluster.build_restore_options(Some(path)))
+        .await;
+    assert!(report.unwrap().replica_error.is_some());
     replicas[..2].iter().for_each(|replica| replica.restart());
     model.restore_backup(0, LostRevocations::Refuse).await;
 
     model.roll_back_ledger(0).await;
     model.restore_backup(1, LostRevocations::Refuse).await;
-    assert!(!model.is_adopted);
+    assert!(!model.is_active);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -424,9 +433,12 @@ async fn a_retired_receipt_key_and_a_recovery_hide_no_lost_revocation() {
     settings.receipt_key = SigningKey::generate();
     settings.trust.receipt_keys = vec![settings.receipt_key.public_key()];
     model.begin_epoch(false).await;
-    let (admin, duration) = (model.connect_admin(), model.cluster.settings.round_duration);
-    let adoption = (admin.ledger_admin).adopt_ledger(duration, LostRevocations::Refuse);
-    let error = adoption.await.unwrap_err().to_string();
+    let error = model
+        .cluster
+        .restore_and_activate(None)
+        .await
+        .unwrap_err()
+        .to_string();
     assert!(error.contains("under the receipt key"), "{error}");
 }
 
@@ -455,18 +467,24 @@ async fn a_command_that_another_interrupts_writes_later_versions() {
     let fault = faults.inject_once(Fault::BlockBefore, move |call| {
         call.matches(CallKind::Commit, &key)
     });
-    let settings = model.cluster.settings.clone();
-    let (trust, key) = (settings.trust, settings.receipt_key);
-    let dependencies = model.cluster.open_dependencies(&faults);
-    let admin = StorageAdmin::new(dependencies, trust, key, settings.round_duration, 100);
+    let ledger = model
+        .cluster
+        .verify_ledger_on(model.cluster.open_dependencies(&faults))
+        .await;
     let interrupt = async {
         fault.wait_until_triggered().await;
         let other = model.connect_admin();
-        other.ledger_admin.revoke_devices(&[last_id]).await.unwrap();
+        other
+            .verify_ledger()
+            .await
+            .unwrap()
+            .revoke_devices(&[last_id])
+            .await
+            .unwrap();
         model.write_backup(0).await;
         fault.release().await;
     };
-    let (result, ()) = tokio::join!(admin.ledger_admin.reinstate_devices(&device_ids), interrupt);
+    let (result, ()) = tokio::join!(ledger.reinstate_devices(&device_ids), interrupt);
     result.unwrap();
 
     model.restore_backup(0, LostRevocations::Refuse).await;
@@ -481,9 +499,15 @@ async fn a_new_backup_is_refused_if_the_replicas_show_a_lost_revocation() {
     let snapshot = model.cluster.ledger.create_snapshot();
     model.run_command((0, true)).await;
     model.cluster.ledger.restore_snapshot(&snapshot);
-    let (admin, directory) = (model.connect_admin(), model.backups[0].0.path());
-    let result = admin.write_backup(directory, ResultRetention::All).await;
-    let error = result.unwrap_err().to_string();
+    model.has_lost_ledger = true;
+    let error = model
+        .connect_admin()
+        .verify_ledger()
+        .await
+        .err()
+        .unwrap()
+        .to_string();
     assert!(error.contains("has lost 1 revoke command"), "{error}");
-    assert!(!directory.join("backup.bin").exists());
+    assert!(!model.try_backup(0).await);
+    assert!(!model.backups[0].0.path().join("backup.bin").exists());
 }

@@ -1,7 +1,5 @@
 //! When staging memory becomes resident, and when it is released.
 
-use std::time::Duration;
-
 use onesum_testing::wait_until_async;
 
 use super::harness::{Cluster, TestNode, crash};
@@ -55,7 +53,7 @@ async fn memory_is_prefaulted_before_the_bytes_of_open_uploads_arrive() {
 async fn a_restarted_node_prefaults_for_the_load_of_the_last_round() {
     let mut cluster = Cluster::new(130_001);
     cluster.settings.staging.memory_bytes = Some(256 << 20);
-    cluster.settings.round_duration = Duration::from_secs(180);
+    cluster.set_round_seconds(180).await;
     let node = cluster.start_node().await;
     // A twelfth of them fill a slab, even if the head still lists the crashed node.
     cluster.fill_round(&node, 400).await;

@@ -31,8 +31,8 @@ pub async fn assert_refused(node: &TestNode, phone: &Phone) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn faulty_uploads_are_refused_and_recorded_while_one_replica_lies() {
-    let mut cluster = Cluster::new(11);
-    cluster.settings.retained_rounds = 1;
+    let cluster = Cluster::new(11);
+    cluster.set_retained_rounds(1).await;
     cluster.enclave.replicas[1].set_validation_corrupted(true);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
@@ -119,8 +119,8 @@ async fn refusals_outlive_the_log_and_the_loss_of_either_copy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_refusals_of_release_0_2_stand_and_are_listed_until_they_expire() {
-    let mut cluster = Cluster::new(11);
-    cluster.settings.retained_rounds = 2;
+    let cluster = Cluster::new(11);
+    cluster.set_retained_rounds(2).await;
     let node = cluster.start_node().await;
     cluster.close_round().await;
     cluster.fetch_outcome(&node, RoundNumber(1)).await;
@@ -151,7 +151,7 @@ async fn the_refusals_of_release_0_2_stand_and_are_listed_until_they_expire() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refusals_expire_after_retained_rounds_is_lowered() {
-    let mut cluster = Cluster::new(11);
+    let cluster = Cluster::new(11);
     let node = cluster.start_node().await;
     let round = cluster.fetch_open_round(&node).await;
     assert_refused(&node, &prepare_faulty_phones(&cluster, &round)[0]).await;
@@ -161,7 +161,7 @@ async fn refusals_expire_after_retained_rounds_is_lowered() {
         cluster.fetch_outcome(&node, RoundNumber(number)).await;
     }
     crash(node).await;
-    cluster.settings.retained_rounds = 1;
+    cluster.set_retained_rounds(1).await;
     wait_until_refusals_expire(&cluster, &cluster.start_node().await, round.number()).await;
 }
 

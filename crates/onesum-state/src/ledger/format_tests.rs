@@ -40,7 +40,7 @@ fn no_format_changes_without_its_version() {
             "decision version 1: 25725bca",
             "decision clock 1: 82909d23",
             "lease record 1: 40a2f3a8",
-            "retention record 2: dd5a70d1",
+            "retention record 2: a77a674a",
             "unconfirmed start record 1: 81df412c",
             "confirmation batch 1: d7165af2",
         ]

@@ -38,6 +38,13 @@ impl Head {
         self.put_retention(transaction, self.retention)
     }
 
+    /// Builds the transaction that writes back a lost `map`, unless the map has changed. It records no
+    /// boundary, since that of this head follows from a superseded `retained_rounds`.
+    pub fn build_map_repair(&self, map: &ClusterMap) -> Transaction {
+        (Transaction::new().require_version(keys::MAP, self.map.version))
+            .put(keys::MAP, map.encode())
+    }
+
     /// Builds the transaction that expires the results before `first_retained_round`, unless the
     /// retention record has changed.
     pub fn build_retention_raise(&self, first_retained_round: RoundNumber) -> Transaction {

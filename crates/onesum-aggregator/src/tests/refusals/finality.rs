@@ -39,7 +39,7 @@ async fn a_delayed_batch_does_not_add_a_device_that_was_told_revoked() {
         let delay = (first.faults).inject_always(Fault::BlockBefore, is_delayed);
         let upload = first.spawn_upload(&revoked);
         delay.wait_until_triggered().await;
-        let admin = cluster.connect_ledger_admin();
+        let admin = cluster.verify_ledger().await;
         admin.revoke_devices(&[revoked.device.id()]).await.unwrap();
         wait_until_revoked(&second, &revoked).await;
         delay.release().await;
@@ -59,7 +59,7 @@ async fn a_batch_is_appended_although_another_device_was_revoked_meanwhile() {
     let append = (node.faults).inject_once(Fault::BlockBefore, is_append);
     let upload = node.spawn_upload(&phones[0]);
     append.wait_until_triggered().await;
-    let admin = cluster.connect_ledger_admin();
+    let admin = cluster.verify_ledger().await;
     (admin.revoke_devices(&[phones[1].device.id()]).await).unwrap();
     append.release().await;
     cluster.assert_receipt(&phones[0], &upload.await.unwrap().unwrap());
@@ -117,7 +117,7 @@ async fn a_node_that_has_not_loaded_a_reinstatement_does_not_answer_revoked() {
     let cluster = Cluster::new(2);
     let node = cluster.start_node().await;
     let (phone, _) = prepare_upload_pair(&cluster, &node).await;
-    let admin = cluster.connect_ledger_admin();
+    let admin = cluster.verify_ledger().await;
     admin.revoke_devices(&[phone.device.id()]).await.unwrap();
     wait_until_revoked(&node, &phone).await;
     let is_shard_read = |call: &Call| call.matches(CallKind::Scan, keys::REVOKED_PREFIX);

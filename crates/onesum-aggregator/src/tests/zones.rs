@@ -1,0 +1,115 @@
+//! Receipts and repairs keep a copy of each checkpoint outside any one zone.
+
+use std::collections::BTreeSet;
+
+use onesum_protocol::RoundNumber;
+use onesum_state::blobs::locate_checkpoint;
+use onesum_state::ledger::RoundLog;
+use onesum_storage::Backend;
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
+use onesum_testing::wait_until_async;
+
+use super::harness::{Cluster, crash};
+use super::store_faults::count_step_failures;
+use super::volume_labels::{fetch_status, wait_for_unready_reason};
+
+const ZONES: [&str; 6] = ["a", "a", "b", "b", "c", "c"];
+
+/// Returns the fewest zones that hold a checkpoint of the first round. `zones` has that of each store.
+async fn count_checkpoint_zones(cluster: &Cluster, zones: &[&str]) -> usize {
+    let log = RoundLog::read(&cluster.ledger, RoundNumber::FIRST, u32::MAX)
+        .await
+        .unwrap();
+    let mut counts = Vec::new();
+    for checkpoint in log.list_checkpoints() {
+        let (name, mut holders) = (
+            locate_checkpoint(log.round(), checkpoint).name,
+            BTreeSet::new(),
+        );
+        for (store, zone) in cluster.stores.iter().zip(zones) {
+            if store.get(&name).await.is_ok() {
+                holders.insert(zone);
+            }
+        }
+        counts.push(holders.len());
+    }
+    counts.into_iter().min().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_receipt_survives_the_loss_of_a_zone() {
+    let cluster = Cluster::with_zones(&ZONES, 3);
+    let node = cluster.start_node().await;
+    let mut phones = cluster.fill_round(&node, 1_000).await;
+    // One placement in five would have both copies in one zone if it ignored them.
+    for _ in 0..30 {
+        phones.extend(cluster.fill_round(&node, 1).await);
+        assert!(count_checkpoint_zones(&cluster, &ZONES).await >= 2);
+    }
+    let zones = fetch_status(&node)
+        .await
+        .stores
+        .into_iter()
+        .map(|store| store.zone.unwrap());
+    assert_eq!(Vec::from_iter(zones), ZONES);
+    crash(node).await;
+
+    cluster.stores[..2].iter().for_each(|store| store.clear());
+    let node = cluster.start_node().await;
+    cluster.close_round().await;
+    cluster.assert_published(&node, &phones).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_receipt_is_given_while_only_one_zone_takes_checkpoints() {
+    let (cluster, faults) = (
+        Cluster::with_zones(&["a", "a", "b"], 3),
+        FaultInjector::new(),
+    );
+    let node =
+        (cluster.start_node_on(cluster.open_with_faulty_store(2, &faults, &FaultInjector::new())))
+            .await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    let outage = faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::PutBlob, "checkpoints/")
+    });
+    let _upload = node.spawn_upload(&phones[0]);
+    wait_until_async("the write has failed repeatedly", async || {
+        count_step_failures(&node, "checkpoint").await >= 3
+    })
+    .await;
+    assert_eq!(
+        fetch_status(&node).await.open_round.unwrap().member_count,
+        0
+    );
+    outage.release().await;
+    cluster.upload_all(&node, &phones).await;
+
+    // A majority of the stores is not enough for readiness either.
+    faults.inject_always(Fault::FailBefore, |_| true);
+    wait_for_unready_reason(&node, "cannot write to its storage").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn maintenance_restores_the_second_zone_of_a_checkpoint() {
+    let mut zones = ["a", "a", "b", "b", "c", "c"];
+    let cluster = Cluster::with_zones(&zones, 3);
+    let node = cluster.start_node().await;
+    cluster.fill_round(&node, 1).await;
+    // The operator corrects the zone of one holder to that of the other.
+    let log = RoundLog::read(&cluster.ledger, RoundNumber::FIRST, u32::MAX)
+        .await
+        .unwrap();
+    let [first, second] = log.list_checkpoints()[0].holder_ids.map(Option::unwrap);
+    zones[usize::from(second)] = zones[usize::from(first)];
+    let edit = cluster.edit_map(|map| {
+        for (store, zone) in map.stores.values_mut().zip(zones) {
+            store.zone = zone.parse().unwrap();
+        }
+    });
+    edit.await;
+    wait_until_async("two zones hold the checkpoint", async || {
+        count_checkpoint_zones(&cluster, &zones).await >= 2
+    })
+    .await;
+}
