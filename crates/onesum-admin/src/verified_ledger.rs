@@ -7,7 +7,7 @@ use onesum_quorum::{QuorumError, ReplicaError};
 use onesum_state::ledger::Head;
 use onesum_state::recovery::{HeldMarks, LedgerMarks};
 use onesum_state::{LedgerMismatch, StateError};
-use onesum_storage::{ClusterMap, CommitStatus, Transaction};
+use onesum_storage::{ClusterMap, CommitStatus};
 
 use crate::Admin;
 use crate::error::{AdminError, Result};
@@ -57,7 +57,7 @@ impl VerifiedLedger<'_> {
                 map.version = map.version.saturating_add(1);
                 map.validate()?;
                 self.marks.stores.write_map(&map).await?;
-                let change = head.put_map(Transaction::new(), &map);
+                let change = head.build_map_change(&map);
                 if self.marks.ledger.commit(change).await? == CommitStatus::Conflict {
                     continue;
                 }

@@ -29,20 +29,19 @@ impl Head {
         get_round_duration(&self.map.value)
     }
 
-    /// Extends `transaction` to replace the map, and to fail if the map or the pending round has changed.
-    /// It also records the retention boundary, which a larger `retained_rounds` would otherwise lower.
+    /// Extends `transaction` to replace the map, and to fail if that has changed. It is for a ledger that
+    /// may be outdated, and so records no boundary: this head's may follow from a superseded `retained_rounds`.
     pub fn put_map(&self, transaction: Transaction, map: &ClusterMap) -> Transaction {
-        let transaction = (self.require_same_outcome(transaction))
-            .require_version(keys::MAP, self.map.version)
-            .put(keys::MAP, map.encode());
-        self.put_retention(transaction, self.retention)
+        (transaction.require_version(keys::MAP, self.map.version)).put(keys::MAP, map.encode())
     }
 
-    /// Builds the transaction that writes back a lost `map`, unless the map has changed. It records no
-    /// boundary, since that of this head follows from a superseded `retained_rounds`.
-    pub fn build_map_repair(&self, map: &ClusterMap) -> Transaction {
-        (Transaction::new().require_version(keys::MAP, self.map.version))
-            .put(keys::MAP, map.encode())
+    /// Builds the transaction that replaces the task's current map, unless that or the pending round has
+    /// changed. It records the retention boundary, which a larger `retained_rounds` would otherwise lower.
+    pub fn build_map_change(&self, map: &ClusterMap) -> Transaction {
+        self.put_retention(
+            self.put_map(self.require_pending_round(), map),
+            self.retention,
+        )
     }
 
     /// Builds the transaction that expires the results before `first_retained_round`, unless the

@@ -100,7 +100,7 @@ impl LedgerMarks {
                     version,
                     "restoring the cluster map that the ledger has lost"
                 );
-                Some(head.build_map_repair(&map))
+                Some(head.put_map(Transaction::new(), &map))
             } else if let Some(witness) = &lost.halt {
                 tracing::error!("restoring the halt that the ledger has lost");
                 Some(build_halt(head, witness))
