@@ -237,6 +237,11 @@ impl Model {
         }
         assert!(lost.is_subset(&self.waived), "{context:?}");
         self.required = self.in_ledger.clone();
+        // If the replicas have marked no map since a recovery, the activated one can be from before it.
+        let blobs = self.cluster.open_dependencies(&FaultInjector::new()).blobs;
+        for failure in blobs.stores().check_labels().await {
+            admin.adopt_store(failure.id, None).await.unwrap();
+        }
     }
 
     async fn roll_back_ledger(&mut self, index: usize) {
