@@ -59,8 +59,8 @@ def test(workspace):
         del certificates["etcd-0/peer"]
     endpoints = {
         "replica": (3, "POST", "/v1/call"),
-        "store": (7, "GET", "/v1/list?directory=results"),
-        "store DELETE": (7, "DELETE", "/v1/blobs/absent/" + "0" * 64),
+        "store": (7, "GET", "/v2/label"),
+        "store DELETE": (7, "DELETE", "/v2/blobs/absent/" + "0" * 64),
         "etcd client": (10, "GET", "/version"),
         "etcd peer": (11, "GET", "/version"),
     }

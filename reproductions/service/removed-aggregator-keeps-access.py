@@ -29,7 +29,9 @@ def test(workspace):
     connection = http.client.HTTPSConnection("127.0.0.1", STORE_PORT, context=context, timeout=30)
     connection.connect()
     try:
-        connection.request("GET", "/v1/list?directory=results")
+        connection.request("GET", "/v2/label")
+        headers = {"onesum-volume": connection.getresponse().read().strip()}
+        connection.request("GET", "/v2/list?directory=results", headers=headers)
         status = connection.getresponse().status
     except (ssl.SSLError, ConnectionError):
         return None
