@@ -10,6 +10,8 @@ mod access;
 pub mod blobs;
 pub mod certificates;
 pub mod error;
+#[cfg(test)]
+mod import_tests;
 pub mod ledger;
 pub mod metered;
 pub mod recovery;

@@ -1,12 +1,14 @@
 //! Helpers that the test suites share. Each panics where a test should fail.
 
 mod fixtures;
+mod imports;
 mod mounts;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use fixtures::extract_fixture;
+pub use imports::check_imports;
 pub use mounts::MountNamespace;
 
 /// Generous, because it only turns a hang into a failure.

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use onesum_admin::ConfigurationChange;
-use onesum_protocol::RoundNumber;
-use onesum_state::ledger::{Head, keys};
+use onesum_protocol::{Document, ModelDigest, QUORUM_SIZE, REPLICA_COUNT, RoundNumber, Signed};
+use onesum_quorum::LedgerMark;
+use onesum_state::ledger::{CommandHistory, Head, Lineage, keys};
+use onesum_state::recovery::LedgerSummary;
 use onesum_storage::testing::{CallKind, Fault, FaultInjector, MemoryLedger};
 use onesum_storage::{Backend, Ledger, Transaction};
 use onesum_testing::{wait_for_value, wait_until_async};
@@ -216,4 +218,71 @@ async fn a_node_uses_only_ledger_endpoints_that_the_map_lists() {
         ),
         "{error}"
     );
+}
+
+/// Gives every replica `content` as its mark, as an earlier release left it.
+async fn store_earlier_mark(cluster: &Cluster, content: Vec<u8>) {
+    let mark = LedgerMark {
+        task_digest: cluster.trust().task.digest(),
+        sequence: 1,
+        content,
+    };
+    let (signed, quorum) = (
+        Signed::sign(mark, &cluster.settings.receipt_key),
+        cluster.enclave.connect(),
+    );
+    for index in 0..REPLICA_COUNT as u8 {
+        let held = quorum.swap_ledger_mark(index, None, signed.clone()).await;
+        assert_eq!(held.unwrap().as_ref(), Some(&signed));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_start_after_a_migration_compares_and_replaces_a_mark_of_release_0_4() {
+    let model = ModelDigest([1; 32]);
+    for (revocation_count, change_count, expected_reason) in [
+        (0, 0_u64, None),
+        (1, 0, Some("has lost 1 revoke command")),
+        (0, 1, Some("has lost version 2 of the cluster map")),
+    ] {
+        let cluster = Cluster::with_models(2);
+        let lineage = Lineage {
+            generation: 0,
+            commands: CommandHistory::from_count(revocation_count, None),
+        };
+        let models = vec![(RoundNumber::FIRST, model)];
+        let progress = (
+            cluster.ledger.read_id().await.unwrap(),
+            lineage,
+            RoundNumber::FIRST,
+            models,
+        );
+        let (evidence, setting) = ((0_u8, false, 0_u32), ("test", 100_u64, 1_u64, true));
+        let fields = (
+            *b"1SLU\x03",
+            progress,
+            evidence,
+            setting,
+            change_count,
+            0_u32,
+        );
+        store_earlier_mark(&cluster, borsh::to_vec(&fields).unwrap()).await;
+
+        match expected_reason {
+            Some(reason) => wait_for_reason(&cluster.spawn_node().await, reason).await,
+            None => crash(cluster.start_node().await).await,
+        }
+        let states = cluster.enclave.connect().probe_replicas().await;
+        let marks = states
+            .into_iter()
+            .filter_map(|state| state.unwrap().ledger_mark);
+        let current_count = (marks
+            .filter(|mark| LedgerSummary::from_bytes(&mark.statement.content).is_ok()))
+        .count();
+        let restored_model = cluster.read_head().await.find_model(RoundNumber::FIRST);
+        match expected_reason {
+            Some(_) => assert_eq!((current_count, restored_model), (0, None)),
+            None => assert!(current_count >= QUORUM_SIZE && restored_model == Some(model)),
+        }
+    }
 }

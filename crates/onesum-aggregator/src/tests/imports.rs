@@ -1,57 +1,11 @@
 //! The files of this crate import each other without a cycle.
 
-use std::path::{Path, PathBuf};
-
-/// Lists the files that `file` declares with `mod`, or names by a `crate::` or `super::` path.
-fn list_imports(root: &Path, file: &Path) -> Vec<PathBuf> {
-    let text = std::fs::read_to_string(file).unwrap();
-    let code = text.split("\nmod tests {").next().unwrap().lines();
-    let code: String = code.filter(|line| !line.trim().starts_with("//")).collect();
-    let directory = file.parent().unwrap();
-    let parent = if file.ends_with("mod.rs") {
-        directory.parent().unwrap()
-    } else {
-        directory
-    };
-    let mut imports = Vec::new();
-    for (prefix, base) in [("mod ", directory), ("crate::", root), ("super::", parent)] {
-        for rest in code.split(prefix).skip(1) {
-            let name = rest
-                .split(|letter: char| !letter.is_alphanumeric() && letter != '_')
-                .next()
-                .unwrap();
-            // A name that is not a module is an item of `base` itself.
-            let candidates = [
-                format!("{name}.rs"),
-                format!("./{name}/mod.rs"),
-                "mod.rs".into(),
-                "lib.rs".into(),
-            ];
-            let import = candidates
-                .iter()
-                .map(|path| base.join(path))
-                .find(|path| path.exists());
-            imports.extend(import.filter(|_| name != "tests"));
-        }
-    }
-    imports
-}
-
-fn visit_file(root: &Path, file: PathBuf, stack: &mut Vec<PathBuf>, visited: &mut Vec<PathBuf>) {
-    assert!(!stack.contains(&file), "{stack:#?} imports {file:?}");
-    if !visited.contains(&file) {
-        stack.push(file.clone());
-        for import in list_imports(root, &file) {
-            visit_file(root, import, stack, visited);
-        }
-        visited.extend(stack.pop());
-    }
-}
-
 #[test]
 fn no_file_imports_another_in_a_cycle() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
-    let mut visited = Vec::new();
-    visit_file(&root, root.join("lib.rs"), &mut Vec::new(), &mut visited);
-    assert!(visited.contains(&root.join("ingest/staging/spill.rs")));
+    let files = onesum_testing::check_imports(env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        files
+            .iter()
+            .any(|file| file.ends_with("ingest/staging/spill.rs"))
+    );
 }

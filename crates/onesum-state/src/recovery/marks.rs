@@ -310,9 +310,7 @@ impl LedgerMarks {
         for held in marks.values() {
             if let Some(marked) = self.open_mark(held)? {
                 all_lost.merge(summary.find_lost_records(&marked, head.open_round())?);
-                if marked.lineage.generation == summary.lineage.generation
-                    && marked.map.has_change_missing_from(&head.map.value)
-                {
+                if summary.lacks_migrated_change(&marked, head) {
                     return Err(LedgerMismatch::LostMap(marked.map.get_version()));
                 }
             }
@@ -391,7 +389,10 @@ impl LedgerMarks {
         let is_missing = |held: &&Signed<LedgerMark>| {
             let is_of_this_epoch = held.statement.task_digest == self.trust.task.digest();
             let is_included = |marked: LedgerSummary| match is_of_this_epoch {
-                true => summary.has_records_of(&marked, head.open_round()),
+                true => {
+                    summary.has_records_of(&marked, head.open_round())
+                        && !summary.lacks_migrated_change(&marked, head)
+                }
                 false => {
                     (summary.lineage.commands).count_lost_commands(&marked.lineage.commands) == 0
                 }

@@ -97,8 +97,9 @@ impl LedgerSummary {
         (self.find_lost_records(marked, first_round)).is_ok_and(|lost| lost.is_empty())
     }
 
-    /// Compares this summary of a ledger with an earlier one, `marked`. Returns the halt, the map, the retention boundary and the models
-    /// from `first_round` on that the ledger lacks, or else the difference that only an operator can resolve.
+    /// Compares this summary of a ledger with an earlier one, `marked`. Returns what the ledger lacks: the halt,
+    /// the map, the retention boundary, and the models from `first_round` on. The error is a difference that
+    /// only an operator can resolve.
     pub fn find_lost_records(
         &self,
         marked: &Self,
@@ -126,7 +127,7 @@ impl LedgerSummary {
         }
         let marked_version = marked.map.get_version();
         match (&self.map, &marked.map) {
-            // A summary does not list the stores, so the caller compares this one with the ledger's map.
+            // A summary does not list the stores, so `lacks_migrated_change` makes this comparison.
             (_, MarkedMap::Unmigrated { .. }) => {}
             (MarkedMap::Stored { version, .. }, _) if *version > marked_version => {}
             (MarkedMap::Stored { version, .. }, _) if *version == marked_version => {
@@ -144,6 +145,13 @@ impl LedgerSummary {
             }
         }
         Ok(lost)
+    }
+
+    /// Whether the ledger of `head`, which this summarizes, was migrated without a change of the stores
+    /// that `marked` counts.
+    pub fn lacks_migrated_change(&self, marked: &Self, head: &Head) -> bool {
+        marked.lineage.generation == self.lineage.generation
+            && marked.map.has_change_missing_from(&head.map.value)
     }
 
     /// Returns the retention boundary of `marked`, if it is later than this one.
