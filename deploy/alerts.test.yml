@@ -86,6 +86,19 @@ tests:
           - { labels: '{alertname="OnesumReplicaRepliesFaulty", severity="ticket"}', value: 1 }
           - { labels: '{alertname="OnesumUploadsInvalid", severity="ticket"}', value: 1 }
 
+  - name: a store on a wrong disk is named before it counts as down
+    interval: 15s
+    input_series:
+      - { series: 'onesum_ready{job="onesum", instance="a"}', values: 1x100 }
+      - { series: 'onesum_store_up{job="onesum", instance="a", store="1"}', values: 0x20 }
+      - { series: 'onesum_store_label_mismatch{job="onesum", instance="a", store="0"}', values: 0x20 }
+      - { series: 'onesum_store_label_mismatch{job="onesum", instance="a", store="1"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="OnesumStoreLabelMismatch", severity="ticket", store="1"}', value: 1 }
+
   - name: a slow replica, a slow store and a lost etcd member are named, and page nobody
     interval: 15s
     input_series:

@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "Store {{ $labels.store }} takes no writes from some aggregator. A second failure stops intake."
 
+      - alert: OnesumStoreLabelMismatch
+        expr: max by (store) (onesum_store_label_mismatch{job="onesum"}) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Store {{ $labels.store }} runs on an empty or wrong disk. Mount its own, or run `onesum set-store`."
+
       - alert: OnesumLedgerMemberDown
         expr: max by (member) (onesum_ledger_member_up{job="onesum"}) == 0
         for: 2m

@@ -71,7 +71,12 @@ function renderStatus(status) {
     replica.next_round ?? "–",
     replica.peak_memory_bytes ? `${(replica.peak_memory_bytes / 1e6).toFixed(1)} MB` : "–",
   ]));
-  renderTable("stores", [...status.stores, ...status.ledger_members].map((store) => [store.name, describeState(store.error, "up")]));
+  setContent(getElement("map"), `cluster map version ${status.map_version ?? "unknown"}`);
+  renderTable("stores", [...status.stores, ...status.ledger_members].map((store) => [
+    store.name,
+    describeState(store.error, store.is_draining ? "draining" : "up"),
+    store.zone ?? "–",
+  ]));
   renderTable("outcomes", status.outcomes.map((outcome) => [
     outcome.round,
     describeState(outcome.abort_reason && `aborted: ${outcome.abort_reason.replaceAll("_", " ")}`, "published"),
