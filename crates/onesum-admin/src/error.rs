@@ -144,17 +144,7 @@ impl AdminError {
     }
 }
 
-macro_rules! convert_through_state_error {
-    ($($source:ty),*) => {$(
-        impl From<$source> for AdminError {
-            fn from(error: $source) -> Self {
-                Self::State(error.into())
-            }
-        }
-    )*};
-}
-
-convert_through_state_error!(
+onesum_state::convert_through_state_error!(AdminError:
     BlobError,
     DecodeError,
     EpochError,

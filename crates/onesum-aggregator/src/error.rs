@@ -82,18 +82,7 @@ pub enum AggregatorError {
     Shared(#[from] Arc<AggregatorError>),
 }
 
-/// Converts through [`StateError`], so that each failure has one representation.
-macro_rules! convert_through_state_error {
-    ($($source:ty),*) => {$(
-        impl From<$source> for AggregatorError {
-            fn from(error: $source) -> Self {
-                Self::State(error.into())
-            }
-        }
-    )*};
-}
-
-convert_through_state_error!(
+onesum_state::convert_through_state_error!(AggregatorError:
     BlobError,
     DecodeError,
     LedgerError,

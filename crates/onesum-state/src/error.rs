@@ -142,3 +142,15 @@ impl StepError for LedgerError {
         matches!(self, Self::Replaced(_))
     }
 }
+
+/// Converts each source to the `State` variant of `$target`, so that a failure has one representation.
+#[macro_export]
+macro_rules! convert_through_state_error {
+    ($target:ty: $($source:ty),*) => {$(
+        impl From<$source> for $target {
+            fn from(error: $source) -> Self {
+                Self::State(error.into())
+            }
+        }
+    )*};
+}

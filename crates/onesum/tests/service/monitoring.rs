@@ -140,6 +140,7 @@ async fn status_page_follows_a_live_cluster() {
     browser.wait_for_text("#model", "none");
     browser.wait_for_text("#quorum.good", "3 of 4");
     browser.wait_for_text("#replicas", " MB");
+    browser.wait_for_text("#map", "cluster map version 1");
     browser.wait_for_text("#stores tr:nth-child(2) .bad", "unavailable");
     let plot_height =
         browser.evaluate_script("document.querySelector('#history').getBBox().height");
