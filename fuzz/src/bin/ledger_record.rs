@@ -2,25 +2,12 @@
 
 #![no_main]
 
-// The records are private to the aggregator, so the target compiles their modules.
-#[path = "../../../crates/onesum-state/src/ledger/decisions.rs"]
-#[allow(dead_code)]
-mod decisions;
-#[path = "../../../crates/onesum-state/src/ledger/migration.rs"]
-mod migration;
-#[path = "../../../crates/onesum-state/src/ledger/records.rs"]
-#[allow(dead_code)]
-mod records;
-
-use migration::{
-    BatchV1, ClockV1, ClockV2, EarlierSchedule, LineageV1, LineageV2, NodeRecordV1, Refusals,
-    ScheduleV1,
-};
 use onesum_fuzz::decode_canonical;
+use onesum_migrate::formats::{ClockV1, ClockV2, EarlierSchedule, RetentionV1, ScheduleV1};
 use onesum_protocol::Document;
-use records::{
-    Batch, Clock, CoveredPrefix, LeaseRecord, Lineage, NodeRecord, RangeRecord, RoundModel,
-    Schedule,
+use onesum_state::ledger::{
+    Batch, BatchV1, Clock, CoveredPrefix, LeaseRecord, Lineage, LineageV1, LineageV2, NodeRecord,
+    RangeRecord, Refusals, Retention, RoundModel, Schedule,
 };
 
 struct Format {
@@ -28,7 +15,7 @@ struct Format {
     check_input: fn(&[u8]),
 }
 
-const FORMATS: [Format; 20] = [
+const FORMATS: [Format; 22] = [
     describe_format::<Batch, Batch>(),
     describe_format::<BatchV1, Batch>(),
     describe_format::<Clock, Clock>(),
@@ -40,15 +27,17 @@ const FORMATS: [Format; 20] = [
     describe_format::<LineageV1, Lineage>(),
     describe_format::<LineageV2, Lineage>(),
     describe_format::<NodeRecord, NodeRecord>(),
-    describe_format::<NodeRecordV1, NodeRecord>(),
     describe_format::<RangeRecord, RangeRecord>(),
     describe_format::<Refusals, Batch>(),
+    describe_format::<Retention, Retention>(),
+    describe_format::<RetentionV1, Retention>(),
     describe_format::<RoundModel, RoundModel>(),
     describe_format::<Schedule, Schedule>(),
     describe_format::<ScheduleV1, Schedule>(),
     describe_format::<EarlierSchedule<2>, Schedule>(),
     describe_format::<EarlierSchedule<3>, Schedule>(),
     describe_format::<EarlierSchedule<4>, Schedule>(),
+    describe_format::<EarlierSchedule<5>, Schedule>(),
 ];
 
 onesum_fuzz::define_target!(FORMATS.map(|format| (format.build_seed)()), check_input);

@@ -34,7 +34,7 @@ pub use epochs::{build_epoch_start, build_halt, build_ledger_start, load_epochs}
 pub use follower::LedgerFollower;
 pub use head::Head;
 pub use map::read_map;
-pub use migration::{LineageV1, LineageV2};
+pub use migration::{BatchV1, LineageV1, LineageV2, Refusals};
 pub use records::{
     Batch, Checkpoint, Clock, CoveredPrefix, Duty, Lineage, NewMembers, NodeRecord, ProcessId,
     RangeRecord,
