@@ -1,5 +1,6 @@
 //! The `config.toml` of an aggregator before 0.5, which listed the stores and the task's settings.
 
+use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
 
 use onesum_storage::{BucketConfig, LedgerConfig, StoreAddress, Zone};
@@ -82,8 +83,6 @@ struct AddedSettings<'a> {
     storage_root: Option<&'a str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     store_directories: Vec<&'a String>,
-    #[serde(skip_serializing_if = "<[_]>::is_empty")]
-    buckets: &'a [BucketConfig],
 }
 
 impl EarlierConfig {
@@ -163,14 +162,18 @@ pub fn convert_config(config: &EarlierConfig, settings: &NodeSettings) -> Result
         zone: settings.zone.as_ref(),
         storage_root: (!relative_paths.is_empty()).then_some(STORAGE_ROOT),
         store_directories: absolute_paths,
-        buckets: &config.buckets,
     };
     let added = toml::to_string(&added).map_err(describe_error(path))?;
     let added: DocumentMut = added.parse().map_err(describe_error(path))?;
     for (key, item) in added.iter() {
         document.insert(key, item.clone());
     }
-    Ok(document.to_string())
+    let mut text = document.to_string();
+    if !config.buckets.is_empty() {
+        let tables = toml::to_string(&BTreeMap::from([("buckets", &config.buckets)]));
+        text = format!("{text}\n{}", tables.map_err(describe_error(path))?);
+    }
+    Ok(text)
 }
 
 /// Returns the address of the directory `path` of the aggregator in the canonical `node_directory`. It

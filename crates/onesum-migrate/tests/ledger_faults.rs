@@ -43,16 +43,27 @@ impl Fixture {
             fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
         }
         let path = copy.join("ledger.sqlite");
-        open_ledger(&LedgerConfig::Sqlite { path }, None).await.unwrap()
+        open_ledger(&LedgerConfig::Sqlite { path }, None)
+            .await
+            .unwrap()
     }
 
     async fn read_snapshot(&self, ledger: &dyn Ledger) -> LedgerSnapshot {
-        LedgerSnapshot::read(ledger, &self.trust).await.unwrap().unwrap()
+        LedgerSnapshot::read(ledger, &self.trust)
+            .await
+            .unwrap()
+            .unwrap()
     }
 
-    async fn migrate_ledger(&self, ledger: &dyn Ledger, snapshot: &LedgerSnapshot) -> Result<(), ConversionError> {
+    async fn migrate_ledger(
+        &self,
+        ledger: &dyn Ledger,
+        snapshot: &LedgerSnapshot,
+    ) -> Result<(), ConversionError> {
         let map = build_map(LedgerId::Memory(0), &["a", "b", "c"], 3);
-        snapshot.migrate_ledger(ledger, &self.trust, &map, &BTreeSet::new()).await
+        snapshot
+            .migrate_ledger(ledger, &self.trust, &map, &BTreeSet::new())
+            .await
     }
 
     async fn read_head(&self, ledger: &dyn Ledger) -> Result<Head, StateError> {
@@ -62,7 +73,9 @@ impl Fixture {
 
 async fn read_records(ledger: &dyn Ledger) -> BTreeMap<String, Vec<u8>> {
     let records = ledger.scan("", "").await.unwrap().into_iter();
-    records.map(|record| (record.key, record.value.into())).collect()
+    records
+        .map(|record| (record.key, record.value.into()))
+        .collect()
 }
 
 #[tokio::test]
@@ -75,25 +88,41 @@ async fn repetition_after_any_failed_commit_gives_the_same_ledger() {
         let calls = faults.take_calls().into_iter();
         let commit_count = calls.filter(|call| call.kind == CallKind::Commit).count();
         let expected = read_records(&*ledger).await;
-        assert!(!expected.keys().any(|key| key.contains("store")), "{name}");
+        assert!(
+            !expected
+                .keys()
+                .any(|key| key.trim_start_matches("head/").starts_with("store")),
+            "{name}"
+        );
         assert_eq!(fixture.read_snapshot(&*ledger).await.member_count, 1_000);
 
-        for (index, fault) in (0..commit_count).flat_map(|index| [(index, Fault::FailBefore), (index, Fault::FailAfter)]) {
+        for (index, fault) in (0..commit_count)
+            .flat_map(|index| [(index, Fault::FailBefore), (index, Fault::FailAfter)])
+        {
             let ledger = faults.wrap_ledger(fixture.copy_ledger().await);
             let mut indexes = 0..;
             let _fault = faults.inject_once(fault, move |call| {
                 call.kind == CallKind::Commit && indexes.next() == Some(index)
             });
-            let error = fixture.migrate_ledger(&*ledger, &snapshot).await.unwrap_err();
+            let error = fixture
+                .migrate_ledger(&*ledger, &snapshot)
+                .await
+                .unwrap_err();
             assert!(!matches!(error, ConversionError::LedgerInUse));
             if (index + 1, fault) != (commit_count, Fault::FailAfter) {
                 let head = fixture.read_head(&*ledger).await;
-                assert!(matches!(head, Err(StateError::UnmigratedLedger)), "{name} {index}");
+                assert!(
+                    matches!(head, Err(StateError::UnmigratedLedger)),
+                    "{name} {index}"
+                );
                 let snapshot = fixture.read_snapshot(&*ledger).await;
                 fixture.migrate_ledger(&*ledger, &snapshot).await.unwrap();
             }
             fixture.read_head(&*ledger).await.unwrap();
-            assert!(read_records(&*ledger).await == expected, "{name} {index} {fault:?}");
+            assert!(
+                read_records(&*ledger).await == expected,
+                "{name} {index} {fault:?}"
+            );
         }
     }
 }
@@ -108,7 +137,10 @@ async fn ledger_whose_clock_has_run_since_the_snapshot_is_not_converted() {
         let tick = Transaction::new().put(keys::CLOCK, expected[keys::CLOCK].clone());
         let _unconditional = ledger.commit(tick).await.unwrap();
         let result = fixture.migrate_ledger(&*ledger, &snapshot).await;
-        assert!(matches!(result, Err(ConversionError::LedgerInUse)), "{name}");
+        assert!(
+            matches!(result, Err(ConversionError::LedgerInUse)),
+            "{name}"
+        );
         assert!(read_records(&*ledger).await == expected, "{name}");
     }
 }

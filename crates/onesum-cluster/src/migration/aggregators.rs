@@ -76,7 +76,7 @@ impl Deployment {
     }
 
     /// Gives each aggregator of an earlier release `plan`, a challenge key, and last its new config.
-    /// `stores` are those of the cluster map. If there is none, the next start formats the storage.
+    /// With `needs_format`, the first aggregator also gets the file that permits a format.
     pub(super) fn convert_aggregators(
         &self,
         aggregators: &AggregatorFiles,

@@ -25,6 +25,7 @@ use onesum_protocol::{Task, TaskParameters, Trust, Version};
 use onesum_storage::{StoreAddress, StoreId};
 
 use crate::files::Mode;
+use crate::storage_plan::apply_pending_format;
 use crate::{ClusterError, Deployment, Role, layout};
 pub use error::MigrationError;
 use storage::StorageStep;
@@ -183,6 +184,10 @@ impl Deployment {
                 .migrate_ledger(&*connection.ledger, &self.trust, map, &waiting_ids)
                 .await?;
             writes.report_write(MigrationWrite::Ledger)?;
+        }
+        if matches!(step, StorageStep::Format(_)) {
+            // After a crash, `onesum up` does this.
+            apply_pending_format(&aggregators.paths[0]).await?;
         }
         if has_gap {
             // The connection was configured before the aggregators' files were converted.

@@ -38,7 +38,7 @@ const STORE_START_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) enum StorageStep {
     /// It labels the stores of this map, and writes the map to the ledger.
     Migrate(ClusterMap),
-    /// The deployment has never run, so its first start formats the storage by this plan.
+    /// The deployment has never run, so its storage is formatted by this plan.
     Format(StoragePlan),
     /// The ledger has this map already.
     Keep(ClusterMap),
@@ -122,7 +122,10 @@ impl Deployment {
         let step = match (snapshot, &saved_map) {
             (None, _) if !has_sources => StorageStep::Skip,
             (None, _) => {
-                self.require_empty_replicas()?;
+                // The `init` of releases before 0.3 wrote the replicas' first states.
+                if self.trust.has_models.is_some() {
+                    self.require_empty_replicas()?;
+                }
                 let (stores, settings) = sources.plan_first_start(&self.trust.task).await?;
                 StorageStep::Format(build_plan(&stores, settings))
             }

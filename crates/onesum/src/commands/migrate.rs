@@ -90,7 +90,7 @@ fn print_storage(report: &MigrationReport) -> anyhow::Result<()> {
     }
     for (id, reason) in &report.waiting_stores {
         print_line(format_args!(
-            "{id} is not in use yet, and keeps its data ({reason}).\n\
+            "{id} is not in use yet, and nothing is deleted from it ({reason}).\n\
              After the start, run `onesum set-store {id} --address ADDRESS --config CONFIG`, with --format if its disk is lost."
         ))?;
     }
@@ -104,6 +104,14 @@ fn print_storage(report: &MigrationReport) -> anyhow::Result<()> {
 }
 
 fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()> {
+    let hosts_directory = directory.join(layout::HOSTS_DIRECTORY);
+    // An interrupted run may have written files that this one has not named.
+    if hosts_directory.exists() {
+        print_line(format_args!(
+            "Move every file under {} to its host.",
+            hosts_directory.display()
+        ))?;
+    }
     let task = &report.trust.task;
     if let Some(epoch) = task.epoch() {
         print_line(format_args!(
@@ -157,13 +165,11 @@ fn print_report(directory: &Path, report: &MigrationReport) -> anyhow::Result<()
             "Start every node; the open round goes on. Devices need {trust_path}, unless they have the trust file from `onesum upgrade-enclave`."
         ),
         Release::Current if report.is_up_to_date => format!(
-            "{0} is up to date. For separate hosts, copy any file under hosts/ to its host.\n\
-             This command does not see those hosts. If one has the enclave binary of an earlier release, run\n\
+            "{0} is up to date.\n\
+             This command does not see separate hosts. If one has the enclave binary of an earlier release, run\n\
              `onesum upgrade-enclave {0}` and `onesum upgrade-enclave {0} --activate`, which write its files again.",
             directory.display()
         ),
-        Release::Current => format!(
-            "For separate hosts, copy every file under hosts/ to its host. Start every node, and give {trust_path} to every device."
-        ),
+        Release::Current => format!("Start every node, and give {trust_path} to every device."),
     })
 }

@@ -5,18 +5,23 @@ use std::time::Duration;
 use std::{io, thread};
 
 use onesum_cluster::{ClusterError, Deployment, MigrationError, MigrationOptions, MigrationWrite};
+use onesum_storage::{StoreAddress, StoreId};
 
 use super::*;
 
-/// Migrates `directory`, and ends each run at the first write that no earlier run has made. The migration has
+/// Migrates `directory` with the declared `stores`, and ends each run at the first write that no earlier run has made. The migration has
 /// no cleanup after an error, so each run starts from what a crash leaves. All must use the same map.
-pub fn migrate_with_crashes(workspace: &Workspace, directory: &str) {
+pub fn migrate_with_crashes(
+    workspace: &Workspace,
+    directory: &str,
+    stores: &[(StoreId, StoreAddress)],
+) {
     let directory = workspace.resolve(directory);
     let (mut writes, mut saved_maps) = (BTreeSet::new(), BTreeSet::new());
     let mut run_migration = || {
         let mut is_finished = false;
         wait_until("the migration has the deployment's locks", || {
-            match run_until_new_write(&directory, &mut writes) {
+            match run_until_new_write(&directory, stores, &mut writes) {
                 // The child of another test holds a lock's descriptor until its `exec`.
                 Err(ClusterError::ConcurrentChange(_) | ClusterError::AlreadyRunning(_)) => {
                     return false;
@@ -40,9 +45,11 @@ pub fn migrate_with_crashes(workspace: &Workspace, directory: &str) {
 
 fn run_until_new_write(
     directory: &Path,
+    stores: &[(StoreId, StoreAddress)],
     writes: &mut BTreeSet<MigrationWrite>,
 ) -> Result<(), ClusterError> {
     let options = MigrationOptions {
+        declared_stores: stores.iter().cloned().collect(),
         clock_observation_time: Duration::ZERO,
         ..MigrationOptions::default()
     };

@@ -172,7 +172,7 @@ fn start_storage_nodes(workspace: &Workspace, host: &str) -> Vec<ChildGuard> {
 /// Migrates `ceremony` with a crash after each write, and copies its files to the host `task`.
 fn migrate_separate_host(workspace: &Workspace) {
     let _nodes = start_storage_nodes(workspace, "task");
-    migrate_with_crashes(workspace, "ceremony");
+    migrate_with_crashes(workspace, "ceremony", &[]);
     let output = workspace.expect_success("migrate ceremony");
     assert!(output.contains("up to date"), "{output}");
     copy_directory(workspace, "ceremony/hosts/a", "task");
@@ -182,7 +182,7 @@ fn migrate_separate_host(workspace: &Workspace) {
 fn migrate_one_host(workspace: &Workspace) {
     // Each run would otherwise wait for an election.
     let _nodes = start_storage_nodes(workspace, "task");
-    migrate_with_crashes(workspace, "task");
+    migrate_with_crashes(workspace, "task", &[]);
 }
 
 /// Leaves out the locks, and the files of the ledger, which opening it changes.

@@ -8,7 +8,7 @@ use onesum_client::read_key_file;
 use onesum_protocol::{AbortReason, Digest, RoundNumber, Trust};
 
 use super::*;
-use crate::harness::{FLOOR, empty_directory, run_etcdctl};
+use crate::harness::{CONFIG_ARGUMENT, FLOOR, empty_directory, run_etcdctl};
 use crate::support::get_mode;
 
 /// Rounds 1 and 2 are published, and round 3 is open without receipts.
@@ -90,6 +90,40 @@ async fn abandoned_round_is_a_gap_and_is_never_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn abandoned_round_on_a_separate_host_ends_with_a_recovery() {
+    let workspace = extract_deployment(&["v1/cluster"], "task");
+    separate_ceremony(&workspace);
+    let _nodes = start_storage_nodes(&workspace, "task");
+    let output = workspace.expect_success("migrate ceremony --abandon-unfinished-rounds");
+    assert!(output.contains("only after `onesum recover`"), "{output}");
+    copy_directory(&workspace, "ceremony/hosts/a", "task");
+    let mut service = start_replicas(workspace).await;
+    let workspace = &service.workspace;
+    let epochs_path = "ceremony/authority/epochs.bin";
+    let read_epochs = || fs::read(workspace.resolve(epochs_path)).unwrap();
+    let first_epochs = read_epochs();
+    let mut recovery = spawn_command(workspace, "recover ceremony");
+    wait_until("the epoch is signed", || read_epochs() != first_epochs);
+    for name in ENCLAVES {
+        workspace.expect_success(&format!(
+            "permit {epochs_path} --config task/{name}/config.toml"
+        ));
+    }
+    assert!(recovery.0.wait().unwrap().success());
+    for index in 0..3 {
+        let port = workspace.get_base_port() + 7 + index;
+        service.run_operator_command(&format!(
+            "set-store {index} --address https://127.0.0.1:{port}"
+        ));
+    }
+    service.start_node(AGGREGATORS[0]).await;
+    assert_result(&service, 1, CLUSTER_ROUND_1_SUM).await;
+    service.run_client_command(
+        "submit updates/3-0.npy --round 2000001 --device devices/0.json --receipt new.receipt",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unused_deployment_begins_version_2_with_round_1() {
     let workspace = extract_deployment(&["v1/first-round"], "task-unused");
     workspace.expect_success("migrate task");
@@ -123,9 +157,9 @@ async fn version_1_backup_restores_results_and_revocations() {
     let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     workspace.expect_success("migrate task");
     empty_directory(&workspace.resolve("task/storage"));
-    let mut service = start_replicas(workspace).await;
-    service.replace_storage("restore backup");
-    service.start_nodes().await;
+    workspace.expect_success(&format!("format {CONFIG_ARGUMENT}"));
+    let service = start_service(workspace).await;
+    service.run_operator_command("restore backup");
     assert_result(&service, 1, LOCAL_ROUND_1_SUM).await;
     assert_revocation(&service, "");
 }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::symlink;
 
 use onesum_cluster::PortReservation;
-use onesum_storage::{ClusterMap, VolumeOpener};
+use onesum_storage::{ClusterMap, StoreId, VolumeOpener};
 use onesum_testing::wait_until_async;
 
 use super::release_0_3::{
@@ -248,7 +248,7 @@ async fn open_round_goes_on_in_a_bucket() {
     }
     // The extracted ledger is a copy, and its original could be in service on the same bucket.
     expect_refusal(workspace, "", 1, "bound to another ledger");
-    workspace.expect_success(&format!("migrate task --store store-0={address}"));
+    migrate_with_crashes(workspace, "task", &[(StoreId(0), address)]);
     fixture.start_on_copied_ledger();
     fixture.check_service(3);
 }
@@ -275,7 +275,7 @@ fn open_round_goes_on_on_separate_hosts() {
     // The ledger shows the retention of aggregator-1, whose file is converted by a later run.
     copy_config("aggregator-0");
     copy_config("aggregator-2");
-    migrate_with_crashes(workspace, "task");
+    migrate_with_crashes(workspace, "task", &[]);
     copy_config("aggregator-1");
     let output = workspace.expect_success("migrate task");
     assert!(
@@ -360,8 +360,8 @@ fn backup_restores_the_results_after_the_loss_of_all_storage() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn deployment_that_never_ran_is_formatted_at_its_first_start() {
+#[test]
+fn deployment_that_never_ran_is_formatted() {
     let mut fixture = Fixture::extract("local");
     let workspace = &fixture.workspace;
     fs::remove_dir_all(workspace.resolve("task")).unwrap();
