@@ -113,6 +113,10 @@ async fn forced_recovery_keeps_the_epoch_and_the_certificate_that_only_the_repli
         output.contains("Epoch 2 begins with round 2000001"),
         "{output}"
     );
+    // The first recovery changed the cluster map, and this ledger never had that version.
+    service.cluster.start_all().unwrap();
+    wait_until_unready(&service, 0, "onesum restore").await;
+    restore_and_activate(&service, "restore");
     wait_for_epoch(&mut service, 2).await;
     (service.expect_abort(FIRST_RECOVERED_ROUND, AbortReason::TooFewMembers)).await;
 }
@@ -123,7 +127,7 @@ async fn forced_recoveries_of_an_empty_ledger_keep_the_certificate_of_the_replic
     finish_empty_round(&service, 1).await;
     erase_ledger_and_certificates(&mut service);
     (service.workspace).expect_failure("recover task --force", 1, "onesum restore");
-    format_empty_storage(&service);
+    service.run_operator_command("restore");
     for _ in 0..2 {
         let output = service.workspace.expect_success("recover task --force");
         assert!(output.contains("The rounds from 2 up"), "{output}");
@@ -137,7 +141,8 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     finish_empty_round(&service, 1).await;
     stop_nodes(&mut service);
-    format_empty_storage(&service);
+    erase_ledger_and_certificates(&mut service);
+    service.run_operator_command("restore");
     for name in ENCLAVES {
         let path =
             (service.cluster.get_config_path(name)).with_file_name(layout::PLATFORM_SECRET_FILE);
@@ -172,12 +177,6 @@ async fn recovery_keeps_the_certificate_of_stopped_replicas() {
     service.expect_abort(1, AbortReason::TooFewMembers).await;
 }
 
-/// Replaces the ledger and every store by new ones.
-fn format_empty_storage(service: &Service) {
-    empty_directory(&service.workspace.resolve("task/storage"));
-    service.run_operator_command("format");
-}
-
 /// Leaves the latest certificate only at the replicas.
 fn erase_ledger_and_certificates(service: &mut Service) {
     service.kill_nodes(&AGGREGATORS);
@@ -194,7 +193,8 @@ fn erase_ledger_and_certificates(service: &mut Service) {
 async fn recovery_refuses_while_running_replicas_do_not_answer() {
     let mut service = Service::start(build_options(Backend::Local)).await;
     service.kill_nodes(&AGGREGATORS);
-    format_empty_storage(&service);
+    erase_ledger(&service);
+    service.run_operator_command("restore");
     for name in &ENCLAVES[2..] {
         service.cluster.pause(name).unwrap();
     }
@@ -226,7 +226,7 @@ async fn aggregator_on_the_recovered_ledger_of_a_drill_moves_no_replica() {
     let text = service.workspace.read_text(path);
     (service.workspace).write_file(path, text.replace("storage/ledger", "storage/drill"));
     service.cluster.start(name).unwrap();
-    let reason = wait_until_unready(&service, 0, "").await;
+    wait_until_unready(&service, 0, "drill").await;
     service.expect_operator_failure("close 1000001", "replica");
     service.kill_nodes(&AGGREGATORS);
     (service.workspace).expect_failure("recover task", 1, "has another ledger");

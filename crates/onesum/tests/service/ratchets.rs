@@ -58,7 +58,9 @@ async fn ledger_of_another_ratchet_halts() {
     .await;
 
     wait_for_halt(&mut service).await;
-    service.expect_operator_failure("restore", "another ratchet");
+    let output = service.run_operator_command("restore");
+    assert!(output.contains("another ratchet"), "{output}");
+    service.expect_operator_failure("close 1", "another ratchet");
     recover_and_publish(&mut service, 1).await;
 }
 
