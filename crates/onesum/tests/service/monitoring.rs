@@ -80,12 +80,16 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
 #[tokio::test(flavor = "multi_thread")]
 async fn status_lists_closed_rounds_without_an_outcome() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    service.kill_nodes(&ENCLAVES[2..]);
+    service.kill_nodes(&AGGREGATORS);
     service.run_operator_command("close 1");
     service.run_operator_command("close 2");
+    service.kill_nodes(&ENCLAVES[2..]);
+    service.cluster.start(AGGREGATORS[0]).unwrap();
     let expected = "round 2     closed, no outcome yet\nround 1     closed, no outcome yet\n";
     wait_until("the status lists both rounds", || {
-        service.run_client_command("status").contains(expected)
+        service
+            .run_client_command("status --retry-seconds 120")
+            .contains(expected)
     });
 }
 
