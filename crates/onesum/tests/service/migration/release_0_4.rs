@@ -375,3 +375,41 @@ fn deployment_that_never_ran_is_formatted() {
         "submit updates/4-0.npy --device devices/unused.json --receipt new.receipt",
     );
 }
+
+/// The aggregators' files no longer list the stores, so only the saved map can serve.
+#[test]
+fn ledger_from_before_the_upgrade_is_migrated_again() {
+    let mut fixture = Fixture::extract("local");
+    for (old, new) in [("task", "earlier"), ("finished/task", "task")] {
+        fs::rename(
+            fixture.workspace.resolve(old),
+            fixture.workspace.resolve(new),
+        )
+        .unwrap();
+    }
+    fixture.workspace.expect_success("migrate task");
+    fixture.start_on_copied_ledger();
+    fixture.wait_for_hosts();
+    fixture.run_operator_command("configure --retained-rounds 700");
+    fixture.supervisors.clear();
+
+    let workspace = &fixture.workspace;
+    wait_until("the nodes have exited", || {
+        let output = workspace.build_command("migrate task").output();
+        output.unwrap().status.success()
+    });
+    fs::remove_file(workspace.resolve("task/processes.json")).unwrap();
+    empty_directory(&workspace.resolve("task/storage/ledger"));
+    copy_directory(workspace, "earlier/storage/ledger", "task/storage/ledger");
+    let output = workspace.expect_success("migrate task");
+    assert!(output.contains("migrated the ledger"), "{output}");
+    fixture.start_on_copied_ledger();
+    fixture.wait_for_hosts();
+    let output = fixture.run_operator_command("configure");
+    assert!(output.contains("retained_rounds: 700"), "{output}");
+    fixture.run_client_command("result 3 --wait --output result --receipt receipts/3-0.receipt");
+    assert_eq!(
+        read_sum(&fixture.workspace, "result"),
+        compute_sum(3, [0; 4], 0)
+    );
+}
