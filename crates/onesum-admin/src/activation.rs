@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use onesum_protocol::{ModelDigest, RoundNumber};
+use onesum_protocol::{DeviceId, ModelDigest, RoundNumber};
 use onesum_state::ledger::{
     CommandHistory, Head, Lineage, hash_revoked_devices, read_revoked_devices, set_uncounted_merge,
 };
@@ -19,11 +19,13 @@ use crate::error::{AdminError, Result};
 use crate::verified_ledger::{MAX_ATTEMPT_COUNT, fetch_marks};
 use crate::{Admin, VerifiedLedger};
 
-/// The losses with which [`Admin::activate`] goes on. By default there are none.
-#[derive(Clone, Copy, Debug, Default)]
+/// How [`Admin::activate`] deals with what the ledger has lost. By default it accepts no loss.
+#[derive(Clone, Debug, Default)]
 pub struct ActivationOptions {
     /// The ledger may lack acknowledged revoke commands.
     pub accepts_lost_revocations: bool,
+    /// Devices that are revoked before any aggregator can use the ledger, in place of lost commands.
+    pub revoked_devices: Vec<DeviceId>,
     /// The ledger's map may be older than the one that the replicas name.
     pub accepts_lost_map: bool,
 }
@@ -39,6 +41,8 @@ impl Admin {
         let (mut is_activated, mut is_other_ledger_idle) = (false, false);
         for _ in 0..MAX_ATTEMPT_COUNT {
             if self.finish_activation().await? {
+                let ledger = self.verify_ledger().await?;
+                ledger.revoke_devices(&options.revoked_devices).await?;
                 return Ok(is_activated);
             }
             let marks = self.open_marks().await?;
@@ -60,7 +64,7 @@ impl Admin {
             if lost_count > 0 && !options.accepts_lost_revocations {
                 return Err(AdminError::RevocationsLost(lost_count));
             }
-            let map = self.plan_map(&register, &head, options).await?;
+            let map = self.plan_map(&register, &head, &options).await?;
             if !std::mem::replace(&mut is_other_ledger_idle, true) {
                 marks.require_idle_other_ledger(&head).await?;
                 continue;
@@ -74,8 +78,10 @@ impl Admin {
                     .await?;
                 continue;
             }
-            if lost_count > 0 {
+            if lost_count > 0 || !options.revoked_devices.is_empty() {
                 set_uncounted_merge(self.get_ledger(), true).await?;
+                (self.write_revocations(&marks, &options.revoked_devices, true, &lineage.commands))
+                    .await?;
             }
             // If every store is lost, only an active ledger can replace them. That change writes a body.
             if let Err(error) = self.get_stores().write_map(&map).await {
@@ -121,7 +127,7 @@ impl Admin {
         &self,
         register: &Register,
         head: &Head,
-        options: ActivationOptions,
+        options: &ActivationOptions,
     ) -> Result<ClusterMap> {
         let (own, ledger_id) = (&*head.map.value, self.read_ledger_id().await?);
         self.get_stores().apply_map(own)?;

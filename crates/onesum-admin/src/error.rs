@@ -124,7 +124,7 @@ pub enum AdminError {
     )]
     MapLost(u64),
     #[error(
-        "the ledger lacks the last {0} acknowledged revoke command(s); restore a later backup, or pass --accept-lost-revocations and then repeat those commands"
+        "the ledger lacks the last {0} acknowledged revoke command(s); restore a later backup, or pass --accept-lost-revocations, with their devices in --revoke FILE"
     )]
     RevocationsLost(u64),
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::DeviceId;
+use onesum_protocol::{DeviceId, Task};
 use onesum_state::StateError;
 use onesum_state::ledger::{
     CommandHistory, DecisionVersion, Decisions, Head, has_uncounted_merge, merge_decisions,
@@ -13,9 +13,9 @@ use onesum_state::ledger::{
 use onesum_state::recovery::{LedgerMarks, LedgerSummary};
 use onesum_storage::CommitStatus;
 
-use crate::VerifiedLedger;
 use crate::error::{AdminError, Result};
 use crate::verified_ledger::MAX_ATTEMPT_COUNT;
+use crate::{Admin, VerifiedLedger};
 
 impl VerifiedLedger<'_> {
     /// Refuses the devices' uploads from now on. Updates that are already receipted stay.
@@ -49,9 +49,9 @@ impl VerifiedLedger<'_> {
         }
         for _ in 0..MAX_ATTEMPT_COUNT {
             let commands = self.read_head().await?.get_lineage().commands;
-            write_command(&*self.marks.ledger, device_ids, is_revoked, |latest| {
-                self.choose_version(latest, &commands)
-            })
+            (self
+                .admin
+                .write_revocations(&self.marks, device_ids, is_revoked, &commands))
             .await?;
             let confirmation = self.confirm_revocations(device_ids, is_revoked).await;
             if confirmation.map_err(|error| AdminError::RevocationUnconfirmed(error.into()))? {
@@ -59,18 +59,6 @@ impl VerifiedLedger<'_> {
             }
         }
         Err(StateError::LedgerContended.into())
-    }
-
-    /// Returns a version that is later than `latest` and than all `commands`, which include any that
-    /// the ledger has lost for good.
-    fn choose_version(
-        &self,
-        latest: DecisionVersion,
-        commands: &CommandHistory,
-    ) -> DecisionVersion {
-        let time = (self.admin.dependencies.wall_clock)();
-        (latest.join(commands.find_last_version()))
-            .advance_to(self.get_task().recovery_count(), time)
     }
 
     /// Counts one more command, in the ledger and then at the replicas. Returns `false` if another
@@ -84,7 +72,11 @@ impl VerifiedLedger<'_> {
             return Ok(false);
         }
         let mut lineage = head.get_lineage();
-        let version = self.choose_version(read_latest_version(ledger).await?, &lineage.commands);
+        let version = self.admin.choose_version(
+            self.get_task(),
+            read_latest_version(ledger).await?,
+            &lineage.commands,
+        );
         lineage.commands.add_command(version);
         let change = head.build_lineage_change(lineage.clone());
         if ledger.commit(change).await? == CommitStatus::Conflict {
@@ -96,6 +88,35 @@ impl VerifiedLedger<'_> {
         }
         self.marks.persist_head(&head).await?;
         Ok(true)
+    }
+}
+
+impl Admin {
+    /// Writes a command that is later than all `commands`, without counting it.
+    pub(crate) async fn write_revocations(
+        &self,
+        marks: &LedgerMarks,
+        device_ids: &[DeviceId],
+        is_revoked: bool,
+        commands: &CommandHistory,
+    ) -> Result<()> {
+        if device_ids.is_empty() {
+            return Ok(());
+        }
+        let choose_version = |latest| self.choose_version(&marks.trust.task, latest, commands);
+        Ok(write_command(self.get_ledger(), device_ids, is_revoked, choose_version).await?)
+    }
+
+    /// Returns a version that is later than `latest` and than all `commands`, which include any that
+    /// the ledger has lost for good.
+    fn choose_version(
+        &self,
+        task: &Task,
+        latest: DecisionVersion,
+        commands: &CommandHistory,
+    ) -> DecisionVersion {
+        let time = (self.dependencies.wall_clock)();
+        (latest.join(commands.find_last_version())).advance_to(task.recovery_count(), time)
     }
 }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use onesum_admin::{
     ActivationOptions, AdminError, ConfigurationChange, RestoreOptions, ResultRetention,
 };
+use onesum_protocol::DeviceId;
+use onesum_state::ledger::keys;
 use onesum_state::{LedgerMismatch, StateError};
+use onesum_storage::testing::{CallKind, Fault, FaultInjector};
 use onesum_storage::{ClusterId, LedgerId, StoreId};
 
 use crate::harness::*;
@@ -267,4 +270,38 @@ async fn an_empty_ledger_takes_no_map_from_another_cluster() {
         .await
         .unwrap_err();
     assert!(matches!(error, AdminError::MapLost(1)), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_revocation_is_repeated_before_the_ledger_is_active() {
+    let (deployment, device_id) = (Deployment::start().await, DeviceId([7; 16]));
+    let (snapshot, admin) = (deployment.ledger.create_snapshot(), deployment.connect());
+    let ledger = admin.verify_ledger().await.unwrap();
+    ledger.revoke_devices(&[device_id]).await.unwrap();
+    deployment.ledger.restore_snapshot(&snapshot);
+    let error = admin
+        .activate(&LedgerId::Memory(0), Default::default())
+        .await;
+    assert!(
+        matches!(error, Err(AdminError::RevocationsLost(1))),
+        "{error:?}"
+    );
+
+    // The command crashes directly after the commit that activates the ledger.
+    let faults = FaultInjector::new();
+    let crash = faults.inject_once(Fault::BlockAfter, |call| {
+        call.matches(CallKind::Commit, keys::MAP)
+    });
+    let crashing = deployment.connect_through(&faults, deployment.enclave.to_links());
+    let options = ActivationOptions {
+        accepts_lost_revocations: true,
+        revoked_devices: vec![device_id],
+        ..ActivationOptions::default()
+    };
+    tokio::select! {
+        () = crash.wait_until_triggered() => {}
+        result = crashing.activate(&LedgerId::Memory(0), options) => panic!("{result:?}"),
+    }
+    assert_eq!(find_mismatch(&deployment).await, None);
+    assert_eq!(admin.list_revoked_devices().await.unwrap(), [device_id]);
 }

@@ -68,7 +68,7 @@ fn print_revoked_devices(access: &ClusterAccess) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn read_device_ids(path: &Path) -> anyhow::Result<Vec<DeviceId>> {
+pub(super) fn read_device_ids(path: &Path) -> anyhow::Result<Vec<DeviceId>> {
     let (path, text) = if path == "-" {
         (
             Path::new("standard input"),

@@ -127,8 +127,10 @@ async fn restored_etcd_that_lost_a_revocation_takes_no_upload() {
     let activate = find_activate_command(&service.run_operator_command("restore"));
     service.expect_operator_failure(&activate, "--accept-lost-revocations");
     service.expect_operator_failure(&format!("revoke {DEVICE_ID}"), "lost 1 revoke command");
-    service.run_operator_command(&format!("{activate} --accept-lost-revocations"));
-    service.run_operator_command(&format!("revoke {DEVICE_ID}"));
+    service.workspace.write_file("revoked.txt", DEVICE_ID);
+    service.run_operator_command(&format!(
+        "{activate} --accept-lost-revocations --revoke revoked.txt"
+    ));
     service.start_nodes().await;
     assert_eq!(
         service.run_operator_command("revoke --list").trim(),
