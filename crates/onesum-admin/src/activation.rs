@@ -266,6 +266,10 @@ impl Register {
         models
     }
 
+    pub fn has_current_mark(&self) -> bool {
+        self.list_current_summaries().next().is_some()
+    }
+
     /// Returns a round before which each has an outcome.
     pub fn find_pending_round(&self) -> RoundNumber {
         let rounds = self

@@ -13,10 +13,7 @@ use onesum_state::ledger::{Head, build_epoch_start, read_ratchet_id};
 use onesum_state::recovery::{KnownState, LedgerSummary, build_witness, plan_epoch};
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_state::{LedgerMismatch, StateError};
-use onesum_storage::{
-    BlobError, ClusterId, ClusterMap, LabelCondition, StoreId, StoreOptions, StoreSet, Volume,
-    VolumeOpener,
-};
+use onesum_storage::{ClusterId, ClusterMap, LabelCondition, StoreId, Volume};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{AdminError, Result};
@@ -147,10 +144,7 @@ impl Admin {
     ) -> Result<ClusterMap> {
         let ledger_id = self.read_ledger_id().await?;
         let build_map = |head: &Head| ClusterMap {
-            cluster_id: ClusterId(derive_id(&(
-                "recovered cluster",
-                chain.0.last().map(|link| &link.epoch),
-            ))),
+            cluster_id: derive_cluster_id(chain),
             version: head.map.value.version.saturating_add(1),
             ..self.bind_map(&head.map.value, &ledger_id)
         };
@@ -179,15 +173,8 @@ impl Admin {
         target
             .write_label(label, LabelCondition::Labelled(found))
             .await?;
-        // A restore needs the body. No other store is contacted.
-        let opener = VolumeOpener::from_fn(move |requested| match *requested == address {
-            true => Ok(target.get_volume()),
-            false => Err(BlobError::NoMap),
-        });
-        StoreSet::new(opener, StoreOptions::default())
-            .write_map(&map)
-            .await?;
-        Ok(())
+        // A restore needs the body, and the other stores may not be running.
+        target.write_map(label, &map).await
     }
 
     /// Relays the generation of the ratchet of the ledger's epoch. Each participant's host must have permitted it.
@@ -229,4 +216,10 @@ impl Admin {
         }
         Err(StateError::LedgerContended.into())
     }
+}
+
+/// Returns the cluster id that the recovery to the last epoch of `chain` gives the storage.
+pub(crate) fn derive_cluster_id(chain: &EpochChain) -> ClusterId {
+    let epoch = chain.0.last().map(|link| &link.epoch);
+    ClusterId(derive_id(&("recovered cluster", epoch)))
 }

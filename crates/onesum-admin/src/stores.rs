@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use onesum_protocol::Digest;
 use onesum_storage::{
     BackendError, BlobStore, ClusterMap, LabelCondition, StoreAddress, StoreId, StoreRecord,
-    StoreState, Volume, VolumeId, VolumeLabel, Zone,
+    StoreState, Volume, VolumeId, VolumeLabel, Zone, write_volume_map,
 };
 use tokio::time::timeout;
 
@@ -197,16 +197,17 @@ impl Admin {
 }
 
 impl LabelTarget {
-    pub fn get_volume(&self) -> Arc<dyn Volume> {
-        self.volume.clone()
-    }
-
     pub async fn read_label(&self) -> Result<Option<VolumeLabel>> {
         self.run_call(self.volume.read_label()).await
     }
 
     pub async fn write_label(&self, label: VolumeLabel, condition: LabelCondition) -> Result<()> {
         self.run_call(self.volume.write_label(label, condition))
+            .await
+    }
+
+    pub async fn write_map(&self, label: VolumeLabel, map: &ClusterMap) -> Result<()> {
+        self.run_call(write_volume_map(&*self.volume, label, map))
             .await
     }
 

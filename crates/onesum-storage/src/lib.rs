@@ -18,7 +18,7 @@ pub use blob::{
     Backend, BackendError, BackendFailure, BackendHealth, BlobBuffer, BlobError, BlobName,
     BlobStore, BucketConfig, CheckpointLocation, CheckpointStore, CopyCheck, Holders, Listing,
     MAX_BLOB_SIZE, RepairReport, StoreConfig, StoreOptions, StoreServer, StoreSet, VolumeOpener,
-    WrapBackend, WrittenCheckpoint, read_maps, run_store,
+    WrapBackend, WrittenCheckpoint, read_maps, run_store, write_volume_map,
 };
 pub use cluster_map::{ClusterMap, MapError, StoreRecord, StoreState, TaskSettings};
 pub use ledger::{

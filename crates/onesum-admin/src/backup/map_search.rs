@@ -15,6 +15,7 @@ use onesum_storage::{
 use crate::Admin;
 use crate::activation::Register;
 use crate::error::{AdminError, Result};
+use crate::recovery::derive_cluster_id;
 use crate::stores::run_volume_call;
 
 /// What the volumes at some addresses hold.
@@ -80,15 +81,27 @@ impl Admin {
         saved_map: Option<&ClusterMap>,
         addresses: &[StoreAddress],
     ) -> Result<()> {
+        let recovered_id = derive_cluster_id(&marks.trust.task.to_chain());
         let plan_update = |head: Arc<Head>| async move {
             let own = &*head.map.value;
             self.get_stores().apply_map(own)?;
             // The stores of another cluster's backup may exist, but this ledger was formatted to replace them.
             let own_saved_map = saved_map.filter(|saved| saved.cluster_id == own.cluster_id);
             let mut marked = None;
-            if register.find_lost_map(own).is_some() {
-                let survey = self.survey_stores(own_saved_map, addresses).await;
-                marked = self.find_marked_map(register, own, &survey.maps).await;
+            let lacks_recovery = !register.has_current_mark()
+                && marks.trust.task.epoch().is_some()
+                && own.cluster_id != recovered_id;
+            if lacks_recovery || register.find_lost_map(own).is_some() {
+                let addresses = [addresses, &list_addresses(own)].concat();
+                let maps = self.survey_stores(own_saved_map, &addresses).await.maps;
+                // No mark names the map of a recovery until a process has run in its epoch.
+                let recovered = (maps.iter().filter(|_| lacks_recovery))
+                    .filter(|map| map.cluster_id == recovered_id && share_volume(map, own))
+                    .max_by_key(|map| map.version);
+                marked = match recovered {
+                    Some(map) => Some(map.clone()),
+                    None => self.find_marked_map(register, own, &maps).await,
+                };
             }
             let later = own_saved_map
                 .filter(|saved| saved.version > own.version)
@@ -118,9 +131,6 @@ impl Admin {
         saved_map: Option<&ClusterMap>,
         addresses: &[StoreAddress],
     ) -> Survey {
-        let list_addresses = |map: &ClusterMap| {
-            Vec::from_iter(map.stores.values().map(|store| store.address.clone()))
-        };
         let mut survey = Survey {
             maps: Vec::from_iter(saved_map.cloned()),
             ..Survey::default()
@@ -195,6 +205,10 @@ impl Survey {
             .find(|store| self.labels.get(&store.address) == Some(&Ok(map.get_label(store))))
             .map(|store| &store.address)
     }
+}
+
+fn list_addresses(map: &ClusterMap) -> Vec<StoreAddress> {
+    Vec::from_iter(map.stores.values().map(|store| store.address.clone()))
 }
 
 fn share_volume(left: &ClusterMap, right: &ClusterMap) -> bool {

@@ -10,18 +10,17 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use super::fan_out::FanOut;
-use super::name::{MAP_DIRECTORY, name_content};
+use super::name::MAP_DIRECTORY;
 use super::store_client::{BASE_TIMEOUT, apply_timeout};
 use super::{BackendError, BackendFailure, BlobError, BlobName, StoreSet};
-use crate::{ClusterMap, StoreId, StoreRecord, Volume};
+use crate::{ClusterMap, StoreId, StoreRecord, Volume, VolumeLabel};
 
 impl StoreSet {
     /// Writes the body of `map` to every store of `map`, which need not be applied. Returns the
     /// failures, and fails only if no store took it: a command must work while most stores are lost.
     pub async fn write_map(&self, map: &ClusterMap) -> Result<Vec<BackendFailure>, BlobError> {
         let stores = self.build_list(map, self.get_list().ok().as_deref())?;
-        let content = Bytes::from(map.encode());
-        let name = name_content(&format!("{MAP_DIRECTORY}/{}", map.version), &content).await?;
+        let (name, content) = encode_body(map);
         let mut writes = FanOut::start_all(stores.clients, |client| {
             client.put(name.clone(), content.clone())
         });
@@ -86,6 +85,24 @@ impl StoreSet {
         };
         result.map_err(|error| BackendFailure::new(id, &store.address, error))
     }
+}
+
+/// Writes the body of `map` to `volume`, which must have `label`.
+pub async fn write_volume_map(
+    volume: &dyn Volume,
+    label: VolumeLabel,
+    map: &ClusterMap,
+) -> Result<(), BackendError> {
+    let ((name, content), backend) = (encode_body(map), volume.open_backend(Some(label)));
+    apply_timeout(BASE_TIMEOUT, backend.put(&name, content)).await
+}
+
+fn encode_body(map: &ClusterMap) -> (BlobName, Bytes) {
+    let name = BlobName {
+        directory: format!("{MAP_DIRECTORY}/{}", map.version),
+        digest: map.compute_digest(),
+    };
+    (name, map.encode().into())
 }
 
 /// Returns the intact maps on `volume`, from the highest version to the lowest. Any label will do, but

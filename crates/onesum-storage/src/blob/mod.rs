@@ -23,7 +23,7 @@ pub use buffer::BlobBuffer;
 pub use checkpoints::{CheckpointLocation, CheckpointStore, CopyCheck, Holders, WrittenCheckpoint};
 pub use error::{BackendError, BackendFailure, BlobError};
 pub use health::BackendHealth;
-pub use map_blobs::read_maps;
+pub use map_blobs::{read_maps, write_volume_map};
 pub use name::BlobName;
 pub use repair::RepairReport;
 pub use server::{StoreConfig, StoreServer, run_store};

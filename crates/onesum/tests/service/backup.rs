@@ -286,6 +286,7 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     }
     service.workspace.expect_success("recover task --force");
     for directory in &directories {
+        fs::remove_dir_all(directory).unwrap();
         fs::rename(directory.with_extension("unmounted"), directory).unwrap();
     }
     wait_for_halt(&mut service).await;

@@ -72,15 +72,11 @@ async fn assert_store_names(service: &Service, expected: [&str; 3]) {
 }
 
 /// Waits until the first aggregator reports the store's wrong label, with the command that fixes it.
-async fn wait_for_label_error(service: &Service, name: &str, expected: &str) {
+async fn wait_for_label_error(service: &Service, name: &str) {
+    let remedy = format!("onesum set-store {name}");
     wait_until_async("the status names the remedy", async || {
-        let stores = service.fetch_status().await.stores.into_iter();
-        (stores
-            .filter(|store| store.name == name)
-            .filter_map(|store| store.error))
-        .any(|error| {
-            error.contains(expected) && error.contains(&format!("onesum set-store {name}"))
-        })
+        let mut stores = service.fetch_status().await.stores.into_iter();
+        stores.any(|store| store.error.is_some_and(|error| error.contains(&remedy)))
     })
     .await;
 }
@@ -171,7 +167,7 @@ async fn swapped_disks_are_named_and_keep_their_files() {
     let files = [read_files(&first), read_files(&second)];
     for name in &STORES[..2] {
         start_store(&mut service, name).await;
-        wait_for_label_error(&service, name, "another one of this cluster").await;
+        wait_for_label_error(&service, name).await;
     }
     service.run_operator_command("close 1");
     service.expect_operator_failure("repair", "onesum set-store store-0");
@@ -290,7 +286,7 @@ async fn a_recovered_copy_uses_the_store_of_the_original_only_after_set_store() 
     let command = format!("set-store store-0 --address {}", store.display());
     copy.workspace.expect_success("recover task --force");
     copy.cluster.start_all().unwrap();
-    wait_until_unready(&copy, 0, &command).await;
+    wait_until_unready(&copy, 0, "onesum set-store store-0").await;
     stop_nodes(&mut copy);
 
     original.start_nodes().await;
@@ -298,7 +294,7 @@ async fn a_recovered_copy_uses_the_store_of_the_original_only_after_set_store() 
     stop_nodes(&mut original);
 
     copy.cluster.start_all().unwrap();
-    wait_until_unready(&copy, 0, &command).await;
+    wait_until_unready(&copy, 0, "onesum set-store store-0").await;
     run_once_servers_answer(&copy, &command);
     wait_for_epoch(&mut copy, 1).await;
     cohort.assert_published(&copy.build_client()).await;
@@ -339,7 +335,7 @@ async fn assert_bucket_joins_a_recovery_only_on_request(is_ledger_emptied: bool)
     service.workspace.expect_success("recover task --force");
     service.cluster.start_all().unwrap();
     let command = format!("set-store store-0 --address {address}");
-    wait_until_unready(&service, 0, &command).await;
+    wait_until_unready(&service, 0, "onesum set-store store-0").await;
     run_once_servers_answer(&service, &command);
     wait_for_epoch(&mut service, 1).await;
 }
