@@ -6,7 +6,7 @@ use onesum_protocol::{DecodeError, EpochError, RoundNumber};
 use onesum_quorum::{QuorumError, Refusal, ReplicaError};
 use onesum_state::{LedgerMismatch, StateError};
 use onesum_storage::{
-    BackendError, BlobError, LedgerError, LedgerId, MapError, StoreAddress, StoreId, VolumeLabel,
+    BackendError, BlobError, LedgerError, LedgerId, MapError, StoreId, VolumeLabel,
 };
 
 pub(crate) type Result<T, E = AdminError> = std::result::Result<T, E>;
@@ -32,7 +32,7 @@ pub enum AdminError {
     #[error("cannot label {id} at {address}: {error}")]
     Label {
         id: StoreId,
-        address: StoreAddress,
+        address: String,
         error: BackendError,
     },
     #[error(
@@ -40,19 +40,19 @@ pub enum AdminError {
     )]
     VolumeInUse {
         id: StoreId,
-        address: StoreAddress,
+        address: String,
         found: VolumeLabel,
     },
     #[error(
         "{address} has no label, so it does not hold {id}; mount that store's disk there or, to replace the store with an empty volume, add --format"
     )]
-    VolumeUnlabelled { id: StoreId, address: StoreAddress },
+    VolumeUnlabelled { id: StoreId, address: String },
     #[error(
         "{address} has the label {found}, so it is another store, or a copy from before {id} moved; name the current disk of {id}, or an empty volume with --format"
     )]
     OtherVolume {
         id: StoreId,
-        address: StoreAddress,
+        address: String,
         found: VolumeLabel,
     },
     #[error("another command changed {0} meanwhile; check `onesum configure`, and repeat this one")]
@@ -98,11 +98,11 @@ pub enum AdminError {
     #[error(
         "{0} and {1} belong to different clusters; mount the task's disks, or name one of its stores with --store"
     )]
-    MixedClusters(StoreAddress, StoreAddress),
+    MixedClusters(String, String),
     #[error(
         "the store at {0} holds the certificates of another task; mount this task's disk there"
     )]
-    OtherTask(StoreAddress),
+    OtherTask(String),
     #[error("the ledger is restored, but the stores are not ({error}); {}repeat this command once the stores work", describe_activation(.replaced_ledger_id))]
     StoresNotRestored {
         error: BlobError,

@@ -83,7 +83,7 @@ impl Admin {
         for (&id, store) in &map.stores {
             let target = self.open_target(id, &store.address)?;
             if let Some(found) = target.read_label().await? {
-                let address = store.address.clone();
+                let address = store.address.to_string();
                 return Err(AdminError::VolumeInUse { id, address, found });
             }
         }

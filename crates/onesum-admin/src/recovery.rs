@@ -163,8 +163,8 @@ impl Admin {
     ) -> Result<()> {
         let map = self.read_map().await?;
         let store = map.get_store(id)?;
-        let (label, address) = (map.get_label(store), store.address.clone());
-        let target = self.select_target(id, &address, local_volume)?;
+        let (label, address) = (map.get_label(store), store.address.to_string());
+        let target = self.select_target(id, &store.address, local_volume)?;
         let found = match target.read_label().await? {
             None => return Err(AdminError::VolumeUnlabelled { id, address }),
             Some(found) if found.volume_id == store.volume_id => found,

@@ -137,7 +137,7 @@ impl VerifiedLedger<'_> {
         };
         apply_change(&mut map.clone())?;
         if !is_repetition {
-            let address = address.clone();
+            let address = address.to_string();
             let condition = match found {
                 None if change.is_formatted => LabelCondition::Empty,
                 None => return Err(AdminError::VolumeUnlabelled { id, address }),
@@ -218,7 +218,7 @@ impl LabelTarget {
 
     async fn run_call<T>(&self, call: impl Future<Output = Result<T, BackendError>>) -> Result<T> {
         run_volume_call(call).await.map_err(|error| {
-            let (id, address) = (self.id, self.address.clone());
+            let (id, address) = (self.id, self.address.to_string());
             AdminError::Label { id, address, error }
         })
     }

@@ -62,8 +62,8 @@ impl Admin {
         };
         if let Some((_, other_address)) = candidates.iter().find(|(other, _)| is_unrelated(other)) {
             return Err(AdminError::MixedClusters(
-                address.clone(),
-                (*other_address).clone(),
+                address.to_string(),
+                other_address.to_string(),
             ));
         }
         self.require_own_certificates(map).await?;
@@ -190,7 +190,7 @@ impl Admin {
             {
                 return match certificate.has_votes_of(self.get_root_task()) {
                     true => Ok(()),
-                    false => Err(AdminError::OtherTask(store.address.clone())),
+                    false => Err(AdminError::OtherTask(store.address.to_string())),
                 };
             }
         }

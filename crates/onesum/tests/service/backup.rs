@@ -296,7 +296,10 @@ async fn second_recovery_supersedes_an_epoch_that_only_the_replicas_know() {
     lose_storage(&mut service);
     service.run_operator_command("format");
     fs::remove_file(authority.join("epochs.bin")).unwrap();
-    recover_task(&mut service, 3).await;
+    service.workspace.expect_success("recover task --force");
+    // The replicas' marks name the lost map.
+    restore_ledger(&service, "restore");
+    wait_for_epoch(&mut service, 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
