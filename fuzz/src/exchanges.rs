@@ -81,7 +81,7 @@ impl RecordingLink {
             voting_key: voting_key.public_key(),
             transfer_key: Replica::derive_transfer_key(&boot_secret),
         };
-        let replica = Replica::new(
+        let mut replica = Replica::new(
             fixture.trust.clone(),
             Signed::sign(identity, &fixture.platform_keys[index]),
             voting_key,
@@ -89,6 +89,7 @@ impl RecordingLink {
             Digest::default(),
             DurableState::default(),
         );
+        replica.set_permit(Some(fixture.trust.task.digest()));
         Self {
             replica: replica.into(),
             exchanges: Mutex::default(),

@@ -63,11 +63,7 @@ async fn a_restore_leaves_the_task_on_its_ledger_until_the_activation_names_that
     let mut deployment = Deployment::start().await;
     let original = deployment.ledger.clone();
     deployment.lose_ledger();
-    let report = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap();
+    let report = deployment.restore().await.unwrap();
     assert_eq!(report.replaced_ledger_id, Some(LedgerId::Memory(0)));
     let error = deployment
         .connect()
@@ -104,11 +100,7 @@ async fn a_restore_follows_a_move_instead_of_returning_to_the_original() {
         if has_snapshot {
             deployment.ledger.restore_snapshot(&snapshot);
         }
-        let report = deployment
-            .connect()
-            .restore(build_restore_options())
-            .await
-            .unwrap();
+        let report = deployment.restore().await.unwrap();
         deployment
             .activate(&report, Default::default())
             .await
@@ -141,11 +133,7 @@ async fn an_older_map_is_activated_only_on_request() {
     let moved = deployment.read_agreed_map().await;
 
     deployment.ledger = Arc::new(snapshot.create_snapshot());
-    let report = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap();
+    let report = deployment.restore().await.unwrap();
     let error = deployment
         .activate(&report, Default::default())
         .await
@@ -163,11 +151,7 @@ async fn an_older_map_is_activated_only_on_request() {
     assert_eq!(deployment.read_agreed_map().await.stores, moved.stores);
 
     deployment.ledger = snapshot;
-    let report = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap();
+    let report = deployment.restore().await.unwrap();
     let options = ActivationOptions {
         accepts_lost_map: true,
         ..ActivationOptions::default()
@@ -239,19 +223,11 @@ async fn an_empty_ledger_takes_no_map_from_another_cluster() {
         .unwrap();
     deployment.lose_ledger();
     deployment.get_disk(0).restore_snapshot(&other.get_disk(0));
-    let error = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap_err();
+    let error = deployment.restore().await.unwrap_err();
     assert!(matches!(error, AdminError::MixedClusters(..)), "{error}");
 
     (0..4).for_each(|index| deployment.get_disk(index).clear());
-    let error = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap_err();
+    let error = deployment.restore().await.unwrap_err();
     assert!(matches!(error, AdminError::MapMissing(_)), "{error}");
 
     // These disks have no certificate, so only the replicas show that they are not the task's.
@@ -260,11 +236,7 @@ async fn an_empty_ledger_takes_no_map_from_another_cluster() {
             .get_disk(index)
             .restore_snapshot(&other.get_disk(index))
     });
-    let report = deployment
-        .connect()
-        .restore(build_restore_options())
-        .await
-        .unwrap();
+    let report = deployment.restore().await.unwrap();
     let error = deployment
         .activate(&report, Default::default())
         .await

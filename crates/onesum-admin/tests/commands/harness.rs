@@ -167,6 +167,11 @@ impl Deployment {
             .await
     }
 
+    /// Restores without a backup.
+    pub async fn restore(&self) -> Result<RestoreReport, AdminError> {
+        self.connect().restore(build_restore_options()).await
+    }
+
     /// Activates the ledger with the id that `report` names.
     pub async fn activate(
         &self,
