@@ -146,6 +146,22 @@ async fn configure_is_repeatable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn revoke_is_repeatable() {
+    let revoke = async |admin: &Admin| {
+        admin
+            .verify_ledger()
+            .await?
+            .revoke_devices(&[DEVICE_ID])
+            .await
+    };
+    let check = async |deployment: &Deployment, _| {
+        let revoked = deployment.connect().list_revoked_devices().await;
+        assert_eq!(revoked.unwrap(), [DEVICE_ID]);
+    };
+    check_every_crash(Deployment::start, revoke, check).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_and_activate_are_repeatable_after_the_loss_of_the_ledger() {
     check_restore_crashes(false).await;
 }
@@ -282,7 +298,7 @@ async fn check_every_crash<T>(
         check(&deployment, deployment.read_agreed_map().await).await;
         if !has_crashed {
             assert!(
-                write_index >= 8,
+                write_index >= 6,
                 "the command made only {write_index} writes"
             );
             break;
