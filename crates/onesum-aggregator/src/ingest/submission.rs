@@ -339,7 +339,7 @@ impl Submissions {
         self.losses.record_loss();
         // The client's jitter may double the delay, and the other half is for the upload.
         let remaining_ms =
-            (self.view.head()).map_or(0, |head| self.timer.estimate_remaining_ms(&head));
+            (self.view.head()).map_or(0, |head| self.timer.estimate_min_remaining_ms(&head));
         let max_delay = Duration::from_millis(remaining_ms / 4);
         let delay = match self.staging.is_next_for_slot(round, device_id) {
             true => Duration::ZERO,

@@ -20,6 +20,9 @@ const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 /// older one, since its lease has expired.
 const MAX_FIRST_RECORD_AGE: Duration = Duration::from_secs(2);
 
+/// Two bounds that are further apart than this can be improved, since a poll takes half as long.
+const MAX_UNCERTAINTY: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct IntakeTime {
     round: Option<RoundNumber>,
@@ -37,24 +40,33 @@ pub(super) struct IntakeTime {
 #[derive(Clone, Copy)]
 struct UpperBound {
     elapsed: Duration,
-    observed_at: Instant,
+    observation: ObservationTime,
     /// That of the latest record.
     tick_count: u64,
-    /// The last observation that lacked that record. The next record is computed later.
-    committed_after: Instant,
+    /// The last observation that lacked that record. `None` for the first record after a start.
+    last_without_record: Option<ObservationTime>,
+}
+
+/// When a node looked at its view of the ledger.
+#[derive(Clone, Copy)]
+pub(super) struct ObservationTime {
+    pub now: Instant,
+    /// The view held every write that had finished by then. It usually holds those until `now`.
+    pub read_at: Instant,
 }
 
 impl IntakeTime {
-    /// Takes the open round and its clock as the node read them at `now`. Returns whether the node
+    /// Takes the open round and its clock as the node read them at `time`. Returns whether the node
     /// could take uploads ever since the previous observation.
     pub fn observe_clock(
         &mut self,
-        now: Instant,
+        time: ObservationTime,
         round: RoundNumber,
         clock: &Clock,
         is_taking_uploads: bool,
         is_paused: bool,
     ) -> bool {
+        let now = time.now;
         self.is_paused |= is_paused;
         let gap = self.measure_gap(now).filter(|_| is_taking_uploads);
         self.is_paused = is_paused;
@@ -68,37 +80,52 @@ impl IntakeTime {
         } else {
             self.recorded
         };
-        self.update_upper_bound(now, clock.tick_count, is_same_round);
+        self.update_upper_bound(time, clock.tick_count, is_same_round);
         gap.is_some()
     }
 
     /// Lets the bound run with the monotonic clock. Only the ledger can show that less time has counted.
-    fn update_upper_bound(&mut self, now: Instant, tick_count: u64, is_same_round: bool) {
-        let bound = self.upper_bound.get_or_insert_with(|| {
+    fn update_upper_bound(&mut self, time: ObservationTime, tick_count: u64, is_same_round: bool) {
+        let Some(bound) = &mut self.upper_bound else {
             // A node that counted time would have replaced a new clock at once.
             let max_age = MAX_FIRST_RECORD_AGE * u32::from(tick_count > 0);
-            let written_after = now.checked_sub(max_age).unwrap_or(now);
-            UpperBound {
-                elapsed: self.recorded,
-                observed_at: written_after,
+            self.upper_bound = Some(UpperBound {
+                elapsed: self.recorded + max_age * u32::from(!self.is_paused),
+                observation: time,
                 tick_count,
-                committed_after: written_after,
-            }
-        });
-        let previous_time = std::mem::replace(&mut bound.observed_at, now);
+                last_without_record: None,
+            });
+            return;
+        };
+        let previous = std::mem::replace(&mut bound.observation, time);
         if !is_same_round {
             bound.elapsed = self.recorded;
         }
-        bound.elapsed += now - previous_time;
-        if std::mem::replace(&mut bound.tick_count, tick_count) != tick_count {
-            let max_age = now - std::mem::replace(&mut bound.committed_after, previous_time);
-            bound.elapsed = bound.elapsed.min(self.recorded + max_age);
-            // Other nodes announce that bound, so this one gives up time that the writer has not counted.
-            self.elapsed = self.elapsed.min(self.recorded + max_age);
+        bound.elapsed += time.now - previous.now;
+        let previous_tick_count = std::mem::replace(&mut bound.tick_count, tick_count);
+        if previous_tick_count != tick_count
+            && let Some(earlier) = bound.last_without_record.replace(previous)
+        {
+            // This record was computed at least that long after the previous one was committed.
+            let interval = Duration::from_millis(tick_count.saturating_sub(previous_tick_count));
+            let compute_max_elapsed = |committed_after: Instant| {
+                self.recorded + (time.now - committed_after).saturating_sub(interval)
+            };
+            bound.elapsed = bound.elapsed.min(compute_max_elapsed(earlier.read_at));
+            // Another node may announce a bound that low, so this one gives up time that the writer
+            // has not counted.
+            self.elapsed = self.elapsed.min(compute_max_elapsed(earlier.now));
         }
         if self.is_paused || bound.elapsed < self.elapsed {
             bound.elapsed = self.elapsed;
         }
+    }
+
+    /// Whether this node counts time, and would announce a later deadline if its view were current at
+    /// every observation.
+    pub fn is_uncertain(&self) -> bool {
+        self.running_since.is_some()
+            && (self.upper_bound).is_some_and(|bound| bound.elapsed > self.elapsed + MAX_UNCERTAINTY)
     }
 
     /// Notes that the ledger failed. It took no batch since its last record, so that time is void.
@@ -125,7 +152,7 @@ impl IntakeTime {
             true => bound.elapsed,
             false => Duration::from_millis(clock.elapsed_ms),
         };
-        (clock.elapsed_ms).max((elapsed + (now - bound.observed_at)).as_millis() as u64)
+        (clock.elapsed_ms).max((elapsed + (now - bound.observation.now)).as_millis() as u64)
     }
 
     /// Returns the intake time since the last observation, or `None` after an interruption.

@@ -39,9 +39,24 @@ pub(super) struct LeaseObserver {
     /// The latest record, and when this process first read it.
     last_change: Option<(Clock, Instant)>,
     change_count: u64,
+    /// The record in the view after this process's last write, and the end of that write.
+    last_write: Option<(Clock, Instant)>,
 }
 
 impl LeaseObserver {
+    /// Takes the clock record as it was at the end of a write, which is a poll before its observation.
+    pub fn observe_write(&mut self, now: Instant, clock: &Clock) {
+        self.last_write = Some((*clock, now));
+    }
+
+    /// Returns the ticks between `clock`, which was the last observation, and a record computed at `now`.
+    pub fn count_ticks(&self, now: Instant, clock: &Clock) -> u64 {
+        ([self.last_change, self.last_write].into_iter().flatten())
+            .filter(|(seen, _)| seen == clock)
+            .map(|(_, seen_at)| (now - seen_at).as_millis() as u64)
+            .fold(1, u64::max)
+    }
+
     /// Takes the clock record as `process` read it at `now`.
     pub fn observe_clock(&mut self, now: Instant, process: ProcessId, clock: &Clock) -> LeaseState {
         let has_changed = self

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::deadline::{compute_deadline_ms, find_last_loss_ms};
 use super::grid::{compute_head_start_ms, compute_phase_ms};
-use super::intake_time::IntakeTime;
+use super::intake_time::{IntakeTime, ObservationTime};
 use super::lease::{LeaseObserver, LeaseState};
 
 /// The longest time from the deadline to the close, if some node does not report its flush.
@@ -25,6 +25,8 @@ const FOLLOWER_CLOSE_DELAY_MS: u64 = FLUSH_TIMEOUT_MS + 500;
 /// The ledger and this node at one time.
 pub(super) struct Observation<'a> {
     pub now: Instant,
+    /// When the view was last known to be current.
+    pub read_at: Instant,
     /// This node's wall clock, which may be wrong.
     pub unix_time_ms: u64,
     pub round: RoundNumber,
@@ -107,9 +109,15 @@ impl RoundMachine {
         self.intake_time.discard_unrecorded_time();
     }
 
+    /// Takes the clock that the view held when a write of this node had ended.
+    pub fn handle_commit(&mut self, now: Instant, clock: &Clock) {
+        self.lease.observe_write(now, clock);
+    }
+
     pub fn handle_observation(&mut self, observation: &Observation) -> Writes {
         let &Observation {
             now,
+            read_at,
             round,
             clock,
             is_awaiting_model,
@@ -118,7 +126,7 @@ impl RoundMachine {
         } = observation;
         let is_taking_uploads = availability == Availability::TakingUploads;
         let was_interrupted = !(self.intake_time).observe_clock(
-            now,
+            ObservationTime { now, read_at },
             round,
             &clock,
             is_taking_uploads,
@@ -195,10 +203,11 @@ impl RoundMachine {
             LeaseState::Foreign | LeaseState::Unknown => return None,
         };
 
+        let tick_count = self.lease.count_ticks(observation.now, &observation.clock);
         let mut clock = Clock {
             elapsed_ms,
             leader: Some(self.process),
-            tick_count: observation.clock.tick_count.wrapping_add(1),
+            tick_count: observation.clock.tick_count.wrapping_add(tick_count),
             ..observation.clock
         };
         // A wait for the model is no outage, so the grid begins anew where the intake does.

@@ -29,6 +29,8 @@ struct Simulation {
     /// The backlog of the last node.
     backlog: Duration,
     lost_reply_count: u32,
+    /// How long before each observation the view was known to be current.
+    view_age: Duration,
     /// Each node's wall clock at the start.
     start_unix_times_ms: [u64; 3],
     machines: BTreeMap<usize, RoundMachine>,
@@ -50,6 +52,7 @@ impl Simulation {
             last_model_round: RoundNumber(u64::MAX),
             backlog: Duration::ZERO,
             lost_reply_count: 0,
+            view_age: Duration::ZERO,
             start_unix_times_ms: [1_800_000_012_345; 3],
             machines: BTreeMap::new(),
             close_seconds: vec![],
@@ -77,6 +80,7 @@ impl Simulation {
         let machine = self.machines.get_mut(&index).unwrap();
         let writes = machine.handle_observation(&Observation {
             now: self.start + self.now,
+            read_at: self.start + self.now.saturating_sub(self.view_age),
             unix_time_ms: self.start_unix_times_ms[index] + self.now.as_millis() as u64,
             round,
             clock: self.clock,
@@ -111,8 +115,18 @@ impl Simulation {
         if self.lost_reply_count > 0 {
             self.lost_reply_count -= 1;
             machine.handle_ledger_failure();
+        } else {
+            machine.handle_commit(self.start + self.now, &self.clock);
         }
         writes
+    }
+
+    /// Returns by how many milliseconds the deadline that node `index` announces precedes its own.
+    fn measure_uncertainty_ms(&self, index: usize) -> u64 {
+        let (time, now) = (self.machines[&index].intake_time(), self.start + self.now);
+        let round = RoundNumber::FIRST.advance_by(self.close_seconds.len() as u64);
+        time.estimate_max_elapsed_ms(now, round, &self.clock)
+            - time.estimate_elapsed_ms(now, round, &self.clock)
     }
 
     /// Returns how long each round but the first was open, in milliseconds.
@@ -209,6 +223,39 @@ fn no_round_closes_before_a_deadline_that_any_node_announced() {
             "seed {seed}: closed at {close_ms} ms, announced {latest_deadline_ms} ms"
         );
     }
+}
+
+#[test]
+fn the_announced_deadline_is_within_a_poll_soon_after_a_start_or_a_pause() {
+    for (pause_start_seconds, is_restart) in [(3.0, true), (3.0, false), (9.9, false)] {
+        let mut simulation = Simulation::new(10);
+        simulation.run(pause_start_seconds, 0..3, 1_000);
+        simulation.run(1.0, 0..2, 1_000);
+        simulation.restart(2..2 + usize::from(is_restart));
+        simulation.run(1.5, 0..3, 1_000);
+        for index in 0..3 {
+            let uncertainty_ms = simulation.measure_uncertainty_ms(index);
+            assert!(
+                u128::from(uncertainty_ms) <= POLL.as_millis(),
+                "node {index} is {uncertainty_ms} ms early after {pause_start_seconds} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_node_with_a_loose_bound_asks_for_a_current_view_until_it_is_tight() {
+    let mut simulation = Simulation::new(60);
+    simulation.run(3.0, 0..3, 1_000);
+    simulation.view_age = Duration::from_millis(400);
+    simulation.restart(2..3);
+    simulation.run(3.0, 0..3, 1_000);
+    // A watch may have delayed each record by that much.
+    assert!(simulation.measure_uncertainty_ms(2) >= 400);
+    assert!(simulation.machines[&2].intake_time().is_uncertain());
+    simulation.view_age = Duration::ZERO;
+    simulation.run(1.5, 0..3, 1_000);
+    assert!(!simulation.machines[&2].intake_time().is_uncertain());
 }
 
 #[test]

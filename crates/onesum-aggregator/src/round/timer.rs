@@ -25,18 +25,23 @@ impl RoundTimer {
 
     /// Returns the time for which the presented round stays open at least. Devices are told this.
     pub fn estimate_min_remaining_ms(&self, head: &Head) -> u64 {
-        let (round, clock) = (head.open_round(), &head.clock.value);
-        if head.find_presented_round() < round {
-            return 0;
+        match head.find_presented_round() < head.open_round() {
+            true => 0,
+            false => self.estimate_min_intake_ms(head),
         }
-        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
-        get_deadline_ms(head).saturating_sub(elapsed_ms)
     }
 
-    /// Returns a head whose open round has time left, or `None` after [`CLOSE_TIMEOUT`].
+    /// Returns a head whose open round has time left by the announced deadline, or `None` after
+    /// [`CLOSE_TIMEOUT`].
     pub async fn wait_for_intake(&self, view: &LedgerView) -> Option<Arc<Head>> {
-        let intake = view.wait_for(|head| self.estimate_remaining_ms(head) > 0);
+        let intake = view.wait_for(|head| self.estimate_min_intake_ms(head) > 0);
         timeout(CLOSE_TIMEOUT, intake).await.ok()
+    }
+
+    fn estimate_min_intake_ms(&self, head: &Head) -> u64 {
+        let (round, clock) = (head.open_round(), &head.clock.value);
+        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
+        get_deadline_ms(head).saturating_sub(elapsed_ms)
     }
 
     pub(super) fn estimate_elapsed_ms(&self, head: &Head) -> u64 {

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use onesum_protocol::RoundNumber;
-use onesum_protocol::api::{self, CurrentRound, ErrorCode, Status};
+use onesum_protocol::api::{self, CheckInReply, CurrentRound, ErrorCode, Status};
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::{wait_for_value, wait_until_async};
 
 use super::harness::{Cluster, TestNode, crash, get_code};
+use crate::round::get_deadline_ms;
 
 async fn wait_until_no_time_remains(node: &TestNode) {
     wait_for_value(async || {
@@ -78,4 +79,26 @@ async fn the_announced_time_runs_on_while_a_node_cannot_read_the_ledger() {
         remaining_time.is_none()
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_upload_starts_once_the_announced_time_has_run_out() {
+    let cluster = Cluster::new(2);
+    let node = cluster.start_node().await;
+    let phones = cluster.prepare_phones(&cluster.fetch_open_round(&node).await, 1);
+    // Without a new clock record, only the announced time runs: the node itself counts none.
+    let _writes = node.faults.inject_always(Fault::FailBefore, |call| {
+        call.matches(CallKind::Commit, "head/clock")
+    });
+    (cluster.set_elapsed_ms(|head| get_deadline_ms(head) - 500)).await;
+    wait_until_async("remaining_ms is 0", async || {
+        let reply = node.get(api::CHECK_IN_PATH).await.unwrap();
+        let reply: CheckInReply = serde_json::from_slice(&reply).unwrap();
+        reply.rounds[0].deadline_in_ms == 0
+    })
+    .await;
+    assert_eq!(
+        get_code(node.upload(&phones[0]).await),
+        Some(ErrorCode::Unavailable)
+    );
 }

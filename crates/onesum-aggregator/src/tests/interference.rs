@@ -16,11 +16,13 @@ use super::harness::{Cluster, get_code, is_outcome_write};
 use crate::lease::record_progress;
 use crate::parts::Parts;
 
-/// Waits until the leader has written the clock `tick_count` more times, at least 0.5 s apart.
-async fn wait_for_ticks(cluster: &Cluster, tick_count: u64) {
+/// Waits until the leader has written the clock `write_count` more times, at least 0.5 s apart.
+async fn wait_for_ticks(cluster: &Cluster, write_count: u64) {
     let read_count = async || cluster.read_head().await.clock.value.tick_count;
-    let target = read_count().await + tick_count;
-    wait_for_value(async || (read_count().await >= target).then_some(())).await;
+    for _ in 0..write_count {
+        let earlier_count = read_count().await;
+        wait_for_value(async || (read_count().await > earlier_count).then_some(())).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

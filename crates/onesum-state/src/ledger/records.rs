@@ -52,7 +52,8 @@ pub struct Clock {
     pub loss_ms: Option<u64>,
     /// The process that writes this record, feeds the enclave and finalizes first.
     pub leader: Option<ProcessId>,
-    /// Changes with every write, so that a paused round's leader still shows that it is alive.
+    /// Grows with every write, so that a paused round's leader still shows that it is alive: by 1, or by
+    /// the milliseconds since the writer first saw the previous record, which bounds this record's age.
     pub tick_count: u64,
     /// The Unix time, modulo the duration, at which rounds should open. The first round of a grid has
     /// none until its intake begins.
