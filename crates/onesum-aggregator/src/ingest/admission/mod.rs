@@ -4,6 +4,7 @@
 //! An admitted upload is never slowed here. `journal/admission-window.md` has the measurements.
 
 mod congestion;
+mod outage;
 mod target;
 mod window;
 

@@ -75,8 +75,12 @@ impl Node {
     }
 
     async fn run(&mut self, seconds: u32) -> Totals {
+        self.run_steps(seconds * 100).await
+    }
+
+    async fn run_steps(&mut self, step_count: u32) -> Totals {
         let (mut totals, mut latencies) = (Totals::default(), Vec::new());
-        for step_index in 0..seconds * 100 {
+        for step_index in 0..step_count {
             for _ in 0..count_events(self.offered_rate, step_index) {
                 totals.refused_count += u32::from(self.offer_upload().is_err());
             }
@@ -97,7 +101,7 @@ impl Node {
             }
         }
         latencies.sort();
-        totals.verdict_rate = latencies.len() as f64 / f64::from(seconds);
+        totals.verdict_rate = latencies.len() as f64 / (STEP * step_count).as_secs_f64();
         totals.p99_seconds =
             (latencies.get(latencies.len() * 99 / 100)).map_or(0.0, Duration::as_secs_f64);
         totals
@@ -384,6 +388,7 @@ async fn a_queue_that_the_close_discards_limits_the_window_to_the_rate_of_verdic
 async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
+    (uploads.iter()).for_each(|upload| upload.record_validation(STEP));
     advance(Duration::from_secs(3)).await;
     drop(uploads);
     assert_eq!(admission.compute_window_size(), 40);
@@ -393,7 +398,11 @@ async fn late_verdicts_that_come_at_once_count_over_their_whole_wait() {
 async fn a_late_verdict_after_the_close_is_explained_by_the_discarded_queue() {
     let admission = Arc::new(Admission::new(SMALL_UPLOAD_SIZE));
     let mut uploads: Vec<_> = (0..80).map(|_| admission.track_verdict(STEP)).collect();
-    advance(Duration::from_secs(3)).await;
+    for uploads in uploads[..20].chunks(5) {
+        advance(Duration::from_millis(750)).await;
+        // The round trips explain the wait, so only the count of uploads rules out a base latency.
+        (uploads.iter()).for_each(|upload| upload.record_validation(Duration::MAX));
+    }
     uploads[20..].iter().for_each(WindowGuard::abandon_upload);
     uploads.clear();
     assert_eq!(admission.compute_window_size(), MIN_WINDOW_SIZE);
@@ -437,6 +446,32 @@ async fn an_outage_of_the_replicas_under_light_load_does_not_hold_back_a_later_r
     }
     node.offered_rate = 350.0;
     assert_eq!(node.run(10).await.refused_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_the_replicas_causes_no_refusal_once_its_backlog_is_gone() {
+    for pause_ms in [300, 900, 1_500, 3_000, 9_000] {
+        for close_ms in [None, Some(250), Some(pause_ms / 2), Some(pause_ms - 50)] {
+            let mut node = Node::new(0.3);
+            node.run(10).await;
+            // A receipt needs the replicas too.
+            (node.validation_rate, node.commit_seconds) = (0.0, f64::MAX);
+            node.run_steps(close_ms.unwrap_or(0) / 10).await;
+            if close_ms.is_some() {
+                (node.validating.drain(..)).for_each(|(_, guard)| guard.abandon_upload());
+            }
+            node.run_steps((pause_ms - close_ms.unwrap_or(0)) / 10)
+                .await;
+            (node.validation_rate, node.commit_seconds) = (400.0, 0.1);
+            node.run(1).await;
+            let (window_size, totals) = (node.admission.compute_window_size(), node.run(10).await);
+            assert_eq!(
+                (window_size >= 300, totals.refused_count),
+                (true, 0),
+                "a window of {window_size} after {pause_ms} ms, with a close at {close_ms:?}"
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

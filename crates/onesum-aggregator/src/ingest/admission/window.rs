@@ -7,6 +7,7 @@ use std::time::Duration;
 use onesum_protocol::REPLICA_COUNT;
 use tokio::time::Instant;
 
+use super::outage::{MAX_VALIDATION_GAP, OutageTimer};
 use super::target::Target;
 
 /// A node with fewer uploads refuses none, unless even those queue at the replicas.
@@ -29,9 +30,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// A validation takes one round trip, so one that has lasted this long has waited behind others.
 const MIN_QUEUED_VALIDATION_TIME: Duration = Duration::from_millis(250);
 
-/// A longer time without the end of any validation is an outage of the replicas, not a queue.
-const MAX_VALIDATION_GAP: Duration = Duration::from_secs(1);
-
 /// Ids ascend with time.
 pub(super) type UploadId = u64;
 
@@ -53,6 +51,8 @@ pub(super) struct Window {
     last_validation_at: Instant,
     /// The sum of the gaps between two validations that were at most [`MAX_VALIDATION_GAP`].
     busy_time: Duration,
+    validation_count: usize,
+    outages: OutageTimer,
     next_id: UploadId,
     /// When the last refused device was told to return.
     last_retry_at: Instant,
@@ -64,6 +64,8 @@ struct PendingUpload {
     earlier_verdict_count: usize,
     earlier_abandoned_count: usize,
     earlier_busy_time: Duration,
+    earlier_validation_count: usize,
+    earlier_outage_time: Duration,
     /// The wait behind other uploads' validations, once its own has ended.
     queue_time: Option<Duration>,
 }
@@ -84,6 +86,8 @@ impl Window {
             abandoned_count: 0,
             last_validation_at: Instant::now(),
             busy_time: Duration::ZERO,
+            validation_count: 0,
+            outages: OutageTimer::default(),
             next_id: 0,
             last_retry_at: Instant::now(),
         }
@@ -119,11 +123,14 @@ impl Window {
     pub fn add_complete_upload(&mut self, commit_interval: Duration) -> UploadId {
         self.target.commit_interval = commit_interval;
         self.next_id += 1;
+        self.outages.start_validation();
         let upload = PendingUpload {
             completed_at: Instant::now(),
             earlier_verdict_count: self.verdict_count,
             earlier_abandoned_count: self.abandoned_count,
             earlier_busy_time: self.busy_time,
+            earlier_validation_count: self.validation_count,
+            earlier_outage_time: self.outages.measure_total_time(),
             queue_time: None,
         };
         self.pending.insert(self.next_id, upload);
@@ -136,6 +143,8 @@ impl Window {
         else {
             return;
         };
+        self.validation_count += 1;
+        self.outages.finish_validation(min_duration);
         let gap = std::mem::replace(&mut self.last_validation_at, Instant::now()).elapsed();
         if gap <= MAX_VALIDATION_GAP {
             self.busy_time += gap;
@@ -151,7 +160,7 @@ impl Window {
         let Some(upload) = self.pending.remove(&id) else {
             return;
         };
-        let latency = upload.completed_at.elapsed();
+        let latency = self.measure_wait(upload);
         self.verdict_count += 1;
         let upload_count = self.pending.len()
             + (self.verdict_count - upload.earlier_verdict_count)
@@ -169,7 +178,7 @@ impl Window {
         // Verdicts come in batches, and the work on the oldest began after the batch before it.
         let work_time =
             (self.expired_verdict_at).map_or(target, |time| time.elapsed().min(target + latency));
-        let mut capacity = (recent_count as f64 * target.div_duration_f64(work_time)) as usize;
+        let mut capacity = self.scale_to_target(recent_count, work_time);
         let is_late = self.target.is_late(latency);
         if is_late {
             self.last_late_verdict = Some((upload, Instant::now()));
@@ -191,15 +200,21 @@ impl Window {
     }
 
     /// Removes a complete upload whose round closed during its validation. The close has emptied the
-    /// queue before any verdict could be late, so the rate until then limits the capacity instead.
+    /// queue before any verdict could be late, so the rate of validations limits the capacity instead.
     pub fn abandon_upload(&mut self, id: UploadId) {
         let Some(upload) = self.pending.remove(&id) else {
             return;
         };
         self.abandoned_count += 1;
-        let wait = upload.completed_at.elapsed();
-        let capacity = self.measure_capacity_since(upload).max(MIN_WINDOW_SIZE);
-        if wait >= MIN_QUEUED_VALIDATION_TIME && self.pending.len() > capacity {
+        self.outages.cancel_validation();
+        // Replicas that have stopped answering show no rate, however many uploads wait for them.
+        let busy_time = self.busy_time - upload.earlier_busy_time;
+        if busy_time.min(upload.completed_at.elapsed()) < MIN_QUEUED_VALIDATION_TIME {
+            return;
+        }
+        let validation_count = self.validation_count - upload.earlier_validation_count;
+        let capacity = (self.scale_to_target(validation_count, busy_time)).max(MIN_WINDOW_SIZE);
+        if self.pending.len() > capacity {
             self.capacity = self.capacity.min(capacity);
         }
     }
@@ -217,9 +232,19 @@ impl Window {
 
     /// Returns the verdicts per target time since `upload` became complete.
     fn measure_capacity_since(&self, upload: PendingUpload) -> usize {
-        let verdict_count = (self.verdict_count - upload.earlier_verdict_count) as f64;
-        let target = self.target.get_duration();
-        (verdict_count * target.div_duration_f64(upload.completed_at.elapsed())) as usize
+        let verdict_count = self.verdict_count - upload.earlier_verdict_count;
+        self.scale_to_target(verdict_count, self.measure_wait(upload))
+    }
+
+    /// Returns the time since `upload` became complete, without the outages of the replicas.
+    fn measure_wait(&self, upload: PendingUpload) -> Duration {
+        let outage_time = self.outages.measure_total_time() - upload.earlier_outage_time;
+        upload.completed_at.elapsed().saturating_sub(outage_time)
+    }
+
+    /// Returns the events per target time, if there were `event_count` in `duration`.
+    fn scale_to_target(&self, event_count: usize, duration: Duration) -> usize {
+        (event_count as f64 * self.target.get_duration().div_duration_f64(duration)) as usize
     }
 
     fn count_recent_verdicts(&mut self) -> usize {
