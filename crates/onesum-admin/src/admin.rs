@@ -15,8 +15,8 @@ use onesum_state::ClusterAccess;
 use onesum_state::error::{AggregatorError, LedgerMismatch};
 use onesum_state::ledger::{
     Clock, Head, RecoveryScope, RoundLog, StoredEndpoints, StoredIdentity,
-    build_witnessed_epoch_start, read_ratchet_id, read_revoked_devices, read_store_locations,
-    write_permit,
+    build_witnessed_epoch_start, compute_duration_after_close, read_ratchet_id,
+    read_revoked_devices, read_store_locations, write_permit,
 };
 use onesum_state::recovery::{KnownState, LedgerMarks, build_witness, plan_epoch};
 use onesum_state::retry::RETRY_INTERVAL;
@@ -68,16 +68,18 @@ impl Admin {
         }
     }
 
-    /// Closes `round` before its deadline if it is open, and opens the next for `next_duration`.
+    /// Closes `round` before its deadline if it is open. The next round gets the remaining time besides
+    /// `round_duration`, so that no later deadline moves earlier.
     pub async fn close_round(
         &self,
         round: RoundNumber,
-        next_duration: Duration,
+        round_duration: Duration,
     ) -> Result<(), AggregatorError> {
         while let Some(head) = self.read_head().await?
             && head.open_round() == round
         {
-            let close = head.build_close(round.next(), Clock::start(next_duration));
+            let duration = compute_duration_after_close(&head, round_duration);
+            let close = head.build_close(round.next(), Clock::start(duration));
             let _read_back = self.ledger.commit(close).await?;
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use onesum_protocol::api::{CheckInReply, UpcomingRound};
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest};
 use onesum_state::WallClock;
-use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::ledger::{Head, LedgerView, compute_horizon_ms};
 
 use crate::announcements::Announcements;
 use crate::lifecycle::Unready;
@@ -54,6 +54,7 @@ impl CheckIns {
             self.round_duration.as_millis() as u64,
             (self.wall_clock)().as_millis() as u64 + remaining_ms,
         );
+        let horizon_ms = compute_horizon_ms(remaining_ms, self.round_duration);
         let mut deadline_in_ms = 0;
         let describe_round = |(offset, intake_ms): (u64, u64)| {
             let (round, opens_in_ms) = (
@@ -61,7 +62,7 @@ impl CheckIns {
                 deadline_in_ms,
             );
             let announced = self.announcements.get(round)?;
-            deadline_in_ms += intake_ms;
+            deadline_in_ms = horizon_ms.min(deadline_in_ms + intake_ms);
             Some(UpcomingRound {
                 round,
                 selection_seed: Digest(announced.round.descriptor().selection_seed),

@@ -125,7 +125,8 @@ impl IntakeTime {
     /// every observation.
     pub fn is_uncertain(&self) -> bool {
         self.running_since.is_some()
-            && (self.upper_bound).is_some_and(|bound| bound.elapsed > self.elapsed + MAX_UNCERTAINTY)
+            && (self.upper_bound)
+                .is_some_and(|bound| bound.elapsed > self.elapsed + MAX_UNCERTAINTY)
     }
 
     /// Notes that the ledger failed. It took no batch since its last record, so that time is void.

@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, MIN_MEMBER_COUNT, RoundNumber};
-use onesum_state::ledger::{Clock, NodeRecord, ProcessId};
+use onesum_state::ledger::{Clock, NodeRecord, ProcessId, compute_deadline_ms, find_last_loss_ms};
 use tokio::time::Instant;
 
-use super::deadline::{compute_deadline_ms, find_last_loss_ms};
 use super::grid::{compute_head_start_ms, compute_phase_ms};
 use super::intake_time::{IntakeTime, ObservationTime};
 use super::lease::{LeaseObserver, LeaseState};

@@ -5,11 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
-use onesum_state::ledger::{Clock, NodeRecord, ProcessId};
+use onesum_state::ledger::{Clock, NodeRecord, ProcessId, RETURN_MS, compute_deadline_ms};
 use rand::prelude::*;
 use tokio::time::Instant;
 
-use super::deadline::{RETURN_MS, compute_deadline_ms};
 use super::machine::{Availability, ClockWrite, Observation, RoundMachine, Writes};
 
 const POLL: Duration = Duration::from_millis(100);

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::ledger::{Head, LedgerView, get_deadline_ms};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::deadline::compute_deadline_ms;
 use super::intake_time::IntakeTime;
 
 /// How long a request waits for the close or the extension that follows a deadline. It outlasts the
@@ -51,14 +50,4 @@ impl RoundTimer {
     pub(super) fn set_intake_time(&self, intake_time: IntakeTime) {
         *self.0.lock() = intake_time;
     }
-}
-
-/// Returns the intake time at which the round that is open in `head` ends, with its extensions.
-pub(crate) fn get_deadline_ms(head: &Head) -> u64 {
-    compute_deadline_ms(
-        head.open_round(),
-        &head.clock.value,
-        head.nodes.values(),
-        head.upload_size,
-    )
 }

@@ -1,13 +1,14 @@
 //! Requests between a deadline and the close or extension that follows it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use onesum_protocol::RoundNumber;
-use onesum_protocol::api::{self, CheckInReply, CurrentRound, ErrorCode, Status};
+use onesum_protocol::api::{self, CheckInReply, CurrentRound, ErrorCode, Status, UpcomingRound};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 use onesum_storage::testing::{Call, CallKind, Fault};
 use onesum_testing::{wait_for_value, wait_until_async};
 
-use super::harness::{Cluster, TestNode, crash, get_code};
+use super::harness::{Cluster, TestNode, crash, get_code, send};
 use crate::round::get_deadline_ms;
 
 async fn wait_until_no_time_remains(node: &TestNode) {
@@ -17,6 +18,12 @@ async fn wait_until_no_time_remains(node: &TestNode) {
         (status.open_round?.remaining_ms == 0).then_some(())
     })
     .await;
+}
+
+async fn fetch_upcoming_rounds(node: &TestNode) -> Option<Vec<UpcomingRound>> {
+    let body = send(node.http.get(node.url.clone() + api::CHECK_IN_PATH)).await;
+    let reply: CheckInReply = serde_json::from_slice(&body.ok()?).unwrap();
+    Some(reply.rounds)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -91,14 +98,47 @@ async fn no_upload_starts_once_the_announced_time_has_run_out() {
         call.matches(CallKind::Commit, "head/clock")
     });
     (cluster.set_elapsed_ms(|head| get_deadline_ms(head) - 500)).await;
-    wait_until_async("remaining_ms is 0", async || {
-        let reply = node.get(api::CHECK_IN_PATH).await.unwrap();
-        let reply: CheckInReply = serde_json::from_slice(&reply).unwrap();
-        reply.rounds[0].deadline_in_ms == 0
+    // A slow test may find the node unready already, which it becomes after some seconds.
+    wait_until_async("the announced time has run out", async || {
+        let rounds = fetch_upcoming_rounds(&node).await;
+        rounds.is_none_or(|rounds| rounds[0].deadline_in_ms == 0)
     })
     .await;
     assert_eq!(
         get_code(node.upload(&phones[0]).await),
         Some(ErrorCode::Unavailable)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn early_closes_move_no_announced_deadline_earlier_and_lengthen_a_round_within_a_bound() {
+    let cluster = Cluster::new(2);
+    let (node, admin) = (cluster.start_node().await, cluster.connect_admin());
+    let round_duration = cluster.settings.round_duration;
+    let mut announced_deadlines = BTreeMap::new();
+    for round in (1..=DESCRIPTOR_LOOKAHEAD + 3).map(RoundNumber) {
+        let (requested_at, rounds) = wait_for_value(async || {
+            let requested_at = Instant::now();
+            let rounds = fetch_upcoming_rounds(&node).await?;
+            (rounds[0].round == round && rounds.len() > 2).then_some((requested_at, rounds))
+        })
+        .await;
+        let head = cluster.read_head().await;
+        let duration = Duration::from_millis(get_deadline_ms(&head));
+        let remaining_time = duration - Duration::from_millis(head.clock.value.elapsed_ms);
+        let latest_deadline = Instant::now() + remaining_time;
+        assert!(duration <= round_duration * DESCRIPTOR_LOOKAHEAD as u32);
+        assert!(
+            announced_deadlines.get(&round) <= Some(&latest_deadline),
+            "round {round} has only {remaining_time:?} left"
+        );
+        for upcoming in rounds {
+            let deadline = requested_at + Duration::from_millis(upcoming.deadline_in_ms);
+            let latest = announced_deadlines
+                .entry(upcoming.round)
+                .or_insert(deadline);
+            *latest = deadline.max(*latest);
+        }
+        admin.close_round(round, round_duration).await.unwrap();
+    }
 }

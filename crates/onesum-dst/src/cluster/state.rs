@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use onesum_admin::Admin;
+use onesum_aggregator::RoundControl;
 use onesum_protocol::{
     DeviceId, EpochChain, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey,
     Trust,
@@ -55,6 +57,8 @@ pub struct Cluster {
     pub(super) listeners: Vec<Mutex<Option<Listener>>>,
     pub clock: Clock,
     pub history: EventLog,
+    /// The rounds that a fault has closed, each of which lengthens the next.
+    pub early_close_count: AtomicU32,
     pub timeline: Mutex<Timeline>,
     pub rollbacks: Rollbacks,
     /// Whether the operator knows of a reboot without a revert.
@@ -110,6 +114,7 @@ impl Cluster {
                 .collect(),
             clock: Clock::start(),
             history,
+            early_close_count: AtomicU32::new(0),
             timeline: Mutex::default(),
             rollbacks: Rollbacks::default(),
             has_rebooted: AtomicBool::default(),
@@ -208,6 +213,14 @@ impl Cluster {
             .await;
         result.expect("the memory ledger does not fail");
         self.observe_open_round(&self.get_ledger()).await;
+    }
+
+    /// Closes `round` with no time remaining, so that the next round has the usual duration.
+    pub async fn close_at_deadline(&self, round: RoundNumber) {
+        let admin = self.get_admin();
+        let result = admin.set_remaining_time(round, Duration::ZERO).await;
+        result.expect("the memory ledger does not fail");
+        self.close_round(round).await;
     }
 
     /// Starts to send the open round's members to the replicas. The aggregators send the last ones

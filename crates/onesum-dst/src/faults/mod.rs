@@ -9,6 +9,7 @@ mod total_loss;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use onesum_protocol::RoundNumber;
@@ -84,6 +85,7 @@ impl<'a> FaultInjector<'a> {
             }
             FaultKind::OperatorClose => {
                 self.wait_for_start(fault).await;
+                cluster.early_close_count.fetch_add(1, Ordering::Relaxed);
                 cluster.close_round(cluster.get_last_round()).await;
             }
             FaultKind::StoreRollback {

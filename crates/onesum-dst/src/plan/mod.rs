@@ -179,7 +179,13 @@ impl GroupPlan {
 
     /// The longest intake time that the service allows a round.
     pub fn get_max_intake_time(&self) -> Duration {
-        LAST_EXTENSION_START.max(2 * self.round_duration) + self.round_duration
+        self.get_max_intake_time_after(0)
+    }
+
+    /// The same for a round that has inherited the time of `close_count` rounds that closed early.
+    pub fn get_max_intake_time_after(&self, close_count: u32) -> Duration {
+        let duration = self.round_duration * (1 + close_count);
+        LAST_EXTENSION_START.max(2 * duration) + duration
     }
 
     /// The first round that has no outcome at the end of the prefix.

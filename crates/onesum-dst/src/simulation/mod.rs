@@ -9,6 +9,7 @@ mod verdict;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{join_all, join3, maybe_done};
@@ -241,7 +242,8 @@ impl Simulation {
     }
 
     fn get_round_timeout(&self) -> Duration {
-        self.cluster.plan.get_max_intake_time() + RECOVERY_TIMEOUT
+        let close_count = self.cluster.early_close_count.load(Ordering::Relaxed);
+        self.cluster.plan.get_max_intake_time_after(close_count) + RECOVERY_TIMEOUT
     }
 }
 

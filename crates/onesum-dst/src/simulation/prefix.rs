@@ -28,12 +28,12 @@ impl Simulation {
             .await;
         for _ in 0..plan.finished_round_count {
             let round = self.fill_round(PHONES_PER_FINISHED_ROUND).await;
-            self.cluster.close_round(round).await;
+            self.cluster.close_at_deadline(round).await;
             self.observer.wait_for_result(round).await;
         }
         for _ in 0..plan.pending_round_count {
             let round = self.fill_round(MIN_MEMBER_COUNT).await;
-            self.cluster.close_round(round).await;
+            self.cluster.close_at_deadline(round).await;
         }
         self.fill_round(plan.initial_member_count).await;
     }

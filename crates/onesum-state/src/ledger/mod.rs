@@ -1,5 +1,6 @@
 //! The ledger's records, and this process's view of them.
 
+mod deadline;
 mod decision_records;
 mod decisions;
 mod endpoints;
@@ -25,6 +26,10 @@ mod stores;
 mod versioned;
 mod view;
 
+pub use deadline::{
+    RETURN_MS, compute_deadline_ms, compute_duration_after_close, compute_horizon_ms,
+    find_last_loss_ms, get_deadline_ms,
+};
 pub use decision_records::{
     has_uncounted_merge, merge_decisions, migrate_decisions, read_decisions, read_latest_version,
     set_uncounted_merge, write_command,

@@ -13,7 +13,8 @@ use crate::runtime;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The open round; its uploads in progress are refused. One that awaits its model is aborted
+    /// The open round; its uploads in progress are refused. One that awaits its model is aborted.
+    /// The next round inherits its remaining time
     round: RoundNumber,
     #[command(flatten)]
     aggregator: super::node::Arguments,

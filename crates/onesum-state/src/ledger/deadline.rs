@@ -3,11 +3,14 @@
 //! Each fact only grows during a round, and so does the deadline: time that was announced to a
 //! device is never taken back. All times are milliseconds of intake time.
 
-use onesum_protocol::RoundNumber;
-use onesum_state::ledger::{Clock, NodeRecord};
+use std::time::Duration;
+
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
+
+use super::{Clock, Head, NodeRecord};
 
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
-pub(super) const RETURN_MS: u64 = 10_000;
+pub const RETURN_MS: u64 = 10_000;
 
 /// 0.6 Mbit/s. If uplinks are log-normal around 10 Mbit/s, one device in 400 is slower.
 const SLOW_UPLINK_BYTES_PER_MS: u64 = 75;
@@ -22,8 +25,33 @@ const MAX_DURATION_FACTOR: u64 = 2;
 /// that two of them would not outlast the clients' retries.
 const MIN_EXTENSION_LIMIT_MS: u64 = 60_000;
 
+/// Returns the intake time at which the round that is open in `head` ends, with its extensions.
+pub fn get_deadline_ms(head: &Head) -> u64 {
+    compute_deadline_ms(
+        head.open_round(),
+        &head.clock.value,
+        head.nodes.values(),
+        head.upload_size,
+    )
+}
+
+/// Returns how far ahead a check-in may announce any time, while the open round has `remaining_ms`.
+pub fn compute_horizon_ms(remaining_ms: u64, round_duration: Duration) -> u64 {
+    remaining_ms.max(round_duration.as_millis() as u64 * DESCRIPTOR_LOOKAHEAD)
+}
+
+/// Returns the duration of the round that opens if the one that is open in `head` closes now.
+///
+/// It inherits the remaining time, so every later deadline that a check-in has announced still holds.
+/// The horizon bounds what a series of early closes accumulates.
+pub fn compute_duration_after_close(head: &Head, round_duration: Duration) -> Duration {
+    let remaining_ms = get_deadline_ms(head).saturating_sub(head.clock.value.elapsed_ms);
+    let horizon = Duration::from_millis(compute_horizon_ms(remaining_ms, round_duration));
+    horizon.min(Duration::from_millis(remaining_ms) + round_duration)
+}
+
 /// Computes the deadline of `round`, whose clock is `clock` and whose uploads have `upload_size` bytes.
-pub(super) fn compute_deadline_ms<'a>(
+pub fn compute_deadline_ms<'a>(
     round: RoundNumber,
     clock: &Clock,
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
@@ -65,7 +93,7 @@ pub(super) fn compute_deadline_ms<'a>(
 }
 
 /// Returns the latest time at which any node may have lost uploads of `round`.
-pub(super) fn find_last_loss_ms<'a>(
+pub fn find_last_loss_ms<'a>(
     round: RoundNumber,
     clock: &Clock,
     nodes: impl IntoIterator<Item = &'a NodeRecord>,
