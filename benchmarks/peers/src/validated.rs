@@ -32,7 +32,7 @@ pub fn run_round(layout: &Layout, updates: &[Vec<i32>]) -> anyhow::Result<(Vec<i
                 .map(|update| prepare_with_restarts(&round, UPLOAD_ID, &update, &mut body))
         })?;
         cost.upload_bytes += body.len();
-        let mut validator = Validator::with_challenges([&challenge; 4], UPLOAD_ID, &claim);
+        let mut validator = Validator::with_challenges([&challenge; 2], UPLOAD_ID, &claim);
         measure_cpu(&mut cost.server, || validator.update(&body));
         let header = validator.header().context("the header is damaged")?;
         let reply = measure_cpu(&mut cost.trusted, || {

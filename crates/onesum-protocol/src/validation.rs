@@ -81,9 +81,14 @@ impl RoundChallenge {
 pub struct ReplicaChallenges(pub [RoundChallenge; REPLICA_COUNT]);
 
 impl ReplicaChallenges {
-    /// Creates a validator whose upload can be checked with any replica's reply.
-    pub fn create_validator(&self, valid_entry: &ValidEntry) -> Validator {
-        create_validator(self.0.each_ref().map(|own| &own.challenge), valid_entry)
+    /// Creates a validator for the challenges of `replies`, of which there is at least one.
+    pub fn create_validator(
+        &self,
+        valid_entry: &ValidEntry,
+        replies: &[IndexedReply],
+    ) -> Validator {
+        let get_challenge = |(index, _): &IndexedReply| &self.0[usize::from(*index)].challenge;
+        create_validator(replies.iter().map(get_challenge), valid_entry)
     }
 
     /// Builds each replica's query. Never send it to another.
@@ -95,20 +100,24 @@ impl ReplicaChallenges {
         (self.0.each_ref()).map(|own| own.build_query(valid_entry, header))
     }
 
-    /// Checks the proof of `upload`, from [`Self::create_validator`], with one replica's reply.
-    pub fn check_reply(
+    /// Checks the proof of `upload` with each of the `replies` that [`Self::create_validator`] had.
+    pub fn check_replies(
         &self,
         upload: &ReceivedUpload,
-        replica_index: u8,
-        reply: &ValidationReply,
-    ) -> Result<ProvenUpload, InvalidUpload> {
-        let index = usize::from(replica_index);
-        upload.check_reply_under(index, &self.0[index].parse_reply(reply)?)
+        replies: &[IndexedReply],
+    ) -> Vec<Result<ProvenUpload, InvalidUpload>> {
+        let check_reply = |(position, (index, reply)): (usize, &IndexedReply)| {
+            upload.check_reply_under(position, &self.0[usize::from(*index)].parse_reply(reply)?)
+        };
+        replies.iter().enumerate().map(check_reply).collect()
     }
 }
 
-fn create_validator<const COUNT: usize>(
-    challenges: [&Challenge; COUNT],
+/// A reply with the index of its replica.
+pub type IndexedReply = (u8, ValidationReply);
+
+fn create_validator<'a>(
+    challenges: impl IntoIterator<Item = &'a Challenge>,
     valid_entry: &ValidEntry,
 ) -> Validator {
     let entry = valid_entry.entry();

@@ -18,7 +18,7 @@ pub(crate) use committer::Committer;
 pub(crate) use pacing::Pacing;
 pub(crate) use progress::CommitProgress;
 pub(crate) use publisher::CoveragePublisher;
-pub(crate) use queue::{BodyLost, CommitQueue};
+pub(crate) use queue::{BodyLost, CommitQueue, ProvenBody};
 pub(crate) use receipts::{Membership, Receipts};
 pub(crate) use running_sum::SPARE_SUM_COUNT;
 pub(crate) use watermarks::{Coverage, Watermarks, is_authentic};

@@ -14,8 +14,6 @@ pub(crate) use staging::compute_slot_size;
 #[cfg(test)]
 pub(crate) use staging::{CHUNK_SIZE, compute_slot_overhead};
 #[cfg(test)]
-pub(crate) use staging::{CompleteUpload, StagingError};
-#[cfg(test)]
-pub(crate) use submission::ProvenBody;
+pub(crate) use staging::{StagedBody, StagingError};
 pub(crate) use submission::Submissions;
 pub(crate) use validation::Validation;

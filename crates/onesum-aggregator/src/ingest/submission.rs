@@ -1,11 +1,8 @@
 //! A submitting device's calls: find the open round, upload, and look up the receipt.
 
-use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::{ProvenUpload, StagedUpload};
 use onesum_protocol::api::{CurrentRound, ErrorCode, Problem, encode_base64};
 use onesum_protocol::{DeviceId, Entry, Hashable, ModelDigest, Receipt, RoundNumber, ValidEntry};
 use onesum_state::ledger::{LedgerView, Revocations};
@@ -15,8 +12,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::admission::{Admission, WindowGuard};
 use super::pending::PendingVerdicts;
-use super::staging::{CompleteUpload, StagedBody, Staging, StagingError};
-use super::validation::{ProofCheck, Validation};
+use super::staging::{StagedBody, Staging, StagingError};
+use super::validation::{BodyError, ProofCheck, Validation};
 use crate::announcements::Announcements;
 use crate::commit::{BodyLost, CommitQueue, Membership, Pacing, Receipts};
 use crate::error::AggregatorError;
@@ -47,26 +44,6 @@ pub(crate) struct Submissions {
     pub pacing: Pacing,
     pub receipts: Receipts,
     pub receipt_seconds: Histogram,
-}
-
-/// A body whose proof holds.
-pub(crate) struct ProvenBody {
-    pub proof: ProvenUpload,
-    pub body: StagedBody,
-}
-
-impl StagedUpload for ProvenBody {
-    fn proven_upload(&self) -> &ProvenUpload {
-        &self.proof
-    }
-
-    fn read_range<'a>(
-        &'a self,
-        range: Range<usize>,
-        scratch: &'a mut Vec<u8>,
-    ) -> io::Result<&'a [u8]> {
-        self.body.read_range(range, scratch)
-    }
 }
 
 impl Submissions {
@@ -232,8 +209,7 @@ impl Submissions {
                 budget,
                 self.validate_and_commit(round, &valid_entry, upload, check),
             )
-            .await?
-            .map_err(|error| RequestError::new(ErrorCode::Unavailable, error))?;
+            .await??;
         let Some(receipt) = self.find_receipt(round, entry, budget).await? else {
             // Only a revocation ends an upload without an answer in the log.
             let detail =
@@ -258,34 +234,40 @@ impl Submissions {
         &self,
         round: RoundNumber,
         entry: &ValidEntry,
-        upload: CompleteUpload,
+        body: StagedBody,
         check: ProofCheck,
-    ) -> impl Future<Output = Result<(), BodyLost>> + use<> {
+    ) -> impl Future<Output = Result<(), BodyError>> + use<> {
         let (pending, done) = self.commit_queue.register_upload(round, entry);
         let guard = self.pending_verdicts.register_upload(round, *entry.entry());
         let commit_interval = self.pacing.compute_interval(self.count_nodes());
         let window_guard = self.admission.track_verdict(commit_interval);
         let (view, queue) = (Arc::clone(&self.view), Arc::clone(&self.commit_queue));
-        let CompleteUpload { body, received } = upload;
         let losses = Arc::clone(&self.losses);
         let validation = Arc::clone(&self.validation);
+        let (admission, device_id) = (Arc::clone(&self.admission), entry.entry().device_id());
         let task = tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                verdict = check.finish(received) => {
-                    window_guard.record_validation(validation.estimate_min_duration());
-                    queue.push(pending, verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _));
+            let result = async {
+                tokio::select! {
+                    biased;
+                    verdict = check.finish(body) => {
+                        window_guard.record_validation(validation.estimate_min_duration());
+                        queue.push(pending, verdict?);
+                    }
+                    _ = view.wait_for(|head| head.open_round() > round) => {
+                        window_guard.abandon_upload();
+                        pending.reply.settle();
+                    }
                 }
-                _ = view.wait_for(|head| head.open_round() > round) => {
-                    window_guard.abandon_upload();
-                    pending.reply.settle();
-                }
-            }
-            let result = done.await.inspect_err(|_| losses.record_loss());
+                Ok(done.await?)
+            };
+            let result = result.await.inspect_err(|error| match error {
+                BodyError::Damaged => admission.record_failed_upload(round, device_id),
+                BodyError::Lost(_) => losses.record_loss(),
+            });
             drop((guard, window_guard));
             result
         });
-        async { task.await.unwrap_or(Err(BodyLost)) }
+        async { task.await.unwrap_or(Err(BodyLost.into())) }
     }
 
     /// A device that holds a slot was admitted before.
@@ -415,11 +397,8 @@ impl Submissions {
         offset: usize,
         body: BodyReader<'_>,
         check: &mut ProofCheck,
-    ) -> Result<CompleteUpload, StagingError> {
-        let writer = self
-            .staging
-            .open_writer(round, entry, offset, check.create_validator())
-            .await?;
+    ) -> Result<StagedBody, StagingError> {
+        let writer = self.staging.open_writer(round, entry, offset).await?;
         check.adopt_query(writer.share_query());
         writer
             .receive(body, |header| check.start_query(header))
@@ -478,6 +457,15 @@ fn resolve_membership(
     Err(RequestError::new(code, format!("round {round} {state}")))
 }
 
+impl From<BodyError> for RequestError {
+    fn from(error: BodyError) -> Self {
+        match error {
+            BodyError::Damaged => Self::new(ErrorCode::WrongDigest, error),
+            BodyError::Lost(_) => Self::new(ErrorCode::Unavailable, error),
+        }
+    }
+}
+
 impl From<StagingError> for RequestError {
     fn from(error: StagingError) -> Self {
         let (code, received_bytes) = match error {
@@ -491,7 +479,6 @@ impl From<StagingError> for RequestError {
             }
             StagingError::Evicted(_) => (ErrorCode::IncompleteBody, Some(0)),
             StagingError::Superseded => (ErrorCode::Superseded, None),
-            StagingError::WrongDigest => (ErrorCode::WrongDigest, None),
         };
         Problem {
             received_bytes,

@@ -1,27 +1,33 @@
 //! Checks an upload's proof with the help of two replicas.
 //!
 //! One replica may lie in either direction, or tell a device its challenge. So each has its own
-//! challenge, and no verdict rests on one reply.
+//! challenge, and no verdict rests on one reply. A body is read only once the replies are there, so
+//! that it is folded under their challenges alone.
 
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_crypto::{Header, InvalidUpload, ProvenUpload, ReceivedUpload, Validator};
+use onesum_crypto::{Header, InvalidUpload, ProvenUpload, StagedUpload, UploadError};
 use onesum_protocol::api::{RefusalReason, RefusedUpload};
 use onesum_protocol::{
-    DeviceId, REPLICA_COUNT, ReplicaChallenges, Round, RoundChallenge, RoundNumber, SigningKey,
-    ValidEntry, ValidationQuery,
+    DeviceId, IndexedReply, REPLICA_COUNT, ReplicaChallenges, Round, RoundChallenge, RoundNumber,
+    SigningKey, ValidEntry, ValidationQuery,
 };
 use onesum_quorum::{Quorum, QuorumError};
+use onesum_runtime::run_blocking;
 use onesum_state::metered::{CallMeter, CallMetrics};
 use onesum_state::retry::{FailureLog, RETRY_INTERVAL};
 use parking_lot::Mutex;
 use prometheus::IntCounterVec;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use zeroize::Zeroizing;
 
-use super::staging::{IndexedReply, SharedQuery, StartedQuery};
+use super::staging::{SharedQuery, StagedBody, StartedQuery};
+use crate::commit::{BodyLost, ProvenBody};
 
 const CHALLENGE_SEED_CONTEXT: &str = "onesum v3 aggregator challenge seed";
 
@@ -31,6 +37,9 @@ const REQUIRED_PASS_COUNT: usize = 2;
 /// After more failing replies than this, too few replicas are left to pass.
 const MAX_FAILURE_COUNT: usize = REPLICA_COUNT - REQUIRED_PASS_COUNT;
 
+/// Bounds the threads that read bodies. Together they read over 20 GB a second.
+const MAX_ACTIVE_READS: usize = 16;
+
 pub(crate) struct Validation {
     quorum: Quorum,
     challenge_key: SigningKey,
@@ -38,6 +47,41 @@ pub(crate) struct Validation {
     query_meter: CallMeter,
     failures: FailureLog,
     last_challenge: Mutex<Option<(RoundNumber, ReplicaChallenges)>>,
+    read_permits: Arc<Semaphore>,
+    /// The passes over a body, each counted once for each of its challenges.
+    #[cfg(test)]
+    pub fold_count: Mutex<usize>,
+}
+
+/// Why a complete upload got no verdict. Its device may send it again.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum BodyError {
+    #[error("the body does not have the BLAKE3 digest that the entry names")]
+    Damaged,
+    #[error(transparent)]
+    Lost(#[from] BodyLost),
+}
+
+/// The result of the proof's check with each of some replies, unless the body is invalid by itself.
+type ReplyChecks = Result<Vec<Result<ProvenUpload, InvalidUpload>>, InvalidUpload>;
+
+struct CheckedBody {
+    proof: ProvenUpload,
+    body: Arc<StagedBody>,
+}
+
+impl StagedUpload for CheckedBody {
+    fn proven_upload(&self) -> &ProvenUpload {
+        &self.proof
+    }
+
+    fn read_range<'a>(
+        &'a self,
+        range: Range<usize>,
+        scratch: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
+        self.body.read_range(range, scratch)
+    }
 }
 
 /// The validation of one upload.
@@ -67,6 +111,9 @@ impl Validation {
             ),
             failures,
             last_challenge: Mutex::default(),
+            read_permits: Semaphore::new(MAX_ACTIVE_READS).into(),
+            #[cfg(test)]
+            fold_count: Mutex::default(),
         }
     }
 
@@ -141,77 +188,99 @@ impl Validation {
 }
 
 impl ProofCheck {
-    pub fn create_validator(&self) -> Validator {
-        self.challenge.create_validator(&self.entry)
-    }
-
     /// Uses `query`, which an earlier request of the same upload may have started.
     pub fn adopt_query(&mut self, query: SharedQuery) {
         self.query = query;
     }
 
-    /// Queries the replicas in the background, unless that has begun. Call it near the end of the body:
-    /// the replies then delay no receipt, and an upload that is abandoned earlier costs no query.
+    /// Queries the replicas in the background, unless that has begun or `header` is not the signed one.
+    /// Call it near the end of the body: the replies then delay no receipt, and an upload that is
+    /// abandoned earlier costs no query.
     pub fn start_query(&mut self, header: &Header) {
-        self.query.lock().get_or_insert_with(|| {
+        let mut query = self.query.lock();
+        if query.is_none() && header.compute_body_digest() == self.entry.entry().body_digest.0 {
             let queries = Arc::new(self.challenge.build_queries(&self.entry, header));
             let (validation, sent_queries) = (self.validation.clone(), queries.clone());
             let fetch = async move { validation.prefetch_replies(&sent_queries).await };
-            StartedQuery {
+            *query = Some(StartedQuery {
                 queries,
                 replies: AbortOnDropHandle::new(tokio::spawn(fetch)),
-            }
-        });
+            });
+        }
     }
 
     /// Gives the verdict on the proof, for which it waits as long as too few replicas answer.
     pub async fn finish(
         self,
-        received: Result<ReceivedUpload, InvalidUpload>,
-    ) -> Result<ProvenUpload, RefusedUpload> {
+        body: StagedBody,
+    ) -> Result<Result<ProvenBody, RefusedUpload>, BodyError> {
         let refuse = |error| build_refusal(self.entry.entry().device_id(), error);
-        let received = received.map_err(refuse)?;
-        let started = (self.query.lock().take())
-            .expect("an intact body has passed its header to start_query");
-        let validation = &self.validation;
-        let mut prefetched_replies = started.replies.await.unwrap_or_default();
+        let started = self.query.lock().take().ok_or(BodyError::Damaged)?;
+        let (validation, body) = (&self.validation, Arc::new(body));
+        let mut replies = started.replies.await.unwrap_or_default();
         let (mut passing_indexes, mut failing_indexes) = (Vec::new(), Vec::new());
         while failing_indexes.len() <= MAX_FAILURE_COUNT {
-            let asked_indexes = [&passing_indexes[..], &failing_indexes].concat();
-            let result = match prefetched_replies.pop() {
-                Some(reply) => Ok(reply),
-                None => {
-                    validation
-                        .fetch_reply(&started.queries, &asked_indexes)
-                        .await
+            if replies.is_empty() {
+                let asked_indexes = [&passing_indexes[..], &failing_indexes].concat();
+                match (validation.fetch_reply(&started.queries, &asked_indexes)).await {
+                    Ok(reply) => replies.push(reply),
+                    // At most one replica is faulty, so one of the two replies was correct.
+                    Err(_) if failing_indexes.len() >= 2 => {
+                        return Ok(Err(RefusedUpload {
+                            is_confirmed: false,
+                            ..refuse(InvalidUpload::Proof)
+                        }));
+                    }
+                    Err(error) => {
+                        (validation.failures).report_failure("validate", &error.into());
+                        sleep(RETRY_INTERVAL).await;
+                        continue;
+                    }
                 }
+            }
+            let indexes = Vec::from_iter(replies.iter().map(|(index, _)| *index));
+            let checks = match (self.check_replies(&body, std::mem::take(&mut replies))).await? {
+                Ok(checks) => checks,
+                Err(error) => return Ok(Err(refuse(error))),
             };
-            match result {
-                Ok((index, reply)) => match self.challenge.check_reply(&received, index, &reply) {
-                    Ok(proven) if passing_indexes.len() + 1 == REQUIRED_PASS_COUNT => {
+            for (index, check) in indexes.into_iter().zip(checks) {
+                match check {
+                    Ok(proof) if passing_indexes.len() + 1 == REQUIRED_PASS_COUNT => {
                         validation.report_faulty_replies(&failing_indexes);
-                        return Ok(proven);
+                        return Ok(Ok(Box::new(CheckedBody { proof, body })));
                     }
                     Ok(_) => passing_indexes.push(index),
                     Err(_) => failing_indexes.push(index),
-                },
-                // At most one replica is faulty, so one of the two replies was correct.
-                Err(_) if failing_indexes.len() >= 2 => {
-                    return Err(RefusedUpload {
-                        is_confirmed: false,
-                        ..refuse(InvalidUpload::Proof)
-                    });
-                }
-                Err(error) => {
-                    validation
-                        .failures
-                        .report_failure("validate", &error.into());
-                    sleep(RETRY_INTERVAL).await;
                 }
             }
         }
         validation.report_faulty_replies(&passing_indexes);
-        Err(refuse(InvalidUpload::Proof))
+        Ok(Err(refuse(InvalidUpload::Proof)))
+    }
+
+    /// Reads `body` once. Every read also checks its digest, so a faulty spill disk causes no refusal.
+    async fn check_replies(
+        &self,
+        body: &Arc<StagedBody>,
+        replies: Vec<IndexedReply>,
+    ) -> Result<ReplyChecks, BodyError> {
+        #[cfg(test)]
+        {
+            *self.validation.fold_count.lock() += replies.len();
+        }
+        let permit = self.validation.read_permits.clone().acquire_owned().await;
+        let (challenge, entry, body) = (self.challenge.clone(), self.entry, Arc::clone(body));
+        run_blocking(move || {
+            let _permit = permit;
+            let mut validator = challenge.create_validator(&entry, &replies);
+            (body.read_chunks(|chunk| validator.update(chunk))).map_err(|_| BodyLost)?;
+            match validator.finalize() {
+                Ok(received) => Ok(Ok(challenge.check_replies(&received, &replies))),
+                Err(UploadError::Invalid(error)) => Ok(Err(error)),
+                Err(UploadError::Damaged) => Err(BodyError::Damaged),
+            }
+        })
+        .await
     }
 }
 

@@ -15,7 +15,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::harness::{Cluster, Phone, is_append};
 use crate::AggregatorError;
 use crate::commit::BodyLost;
-use crate::ingest::{CompleteUpload, ProvenBody};
 use crate::parts::Parts;
 
 struct TestCommitter {
@@ -59,23 +58,14 @@ impl TestCommitter {
         for phone in phones {
             let entry = self.round.validate_entry(&phone.entry).unwrap();
             let mut check = self.node.validation.start_check(&self.round, entry);
-            let writer = self.node.staging.open_writer(
-                phone.round,
-                &phone.entry,
-                0,
-                check.create_validator(),
-            );
+            let writer = self.node.staging.open_writer(phone.round, &phone.entry, 0);
             let frames = stream::iter([Ok::<_, ()>(phone.body.clone())]);
             let staged = writer
                 .await
                 .unwrap()
                 .receive(frames, |header| check.start_query(header));
-            let CompleteUpload { body, received } = staged.await.unwrap();
-            let verdict = check.finish(received).await;
-            uploads.push((
-                entry,
-                verdict.map(|proof| Box::new(ProvenBody { proof, body }) as _),
-            ));
+            let body = staged.await.unwrap();
+            uploads.push((entry, check.finish(body).await.unwrap()));
         }
         join_all(uploads.into_iter().map(|(entry, verdict)| {
             let (pending, done) = self
@@ -120,6 +110,14 @@ async fn start_pair(cluster: &Cluster) -> [TestCommitter; 2] {
         .await
         .unwrap();
     [leader, TestCommitter::start(cluster).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_valid_upload_is_folded_under_two_challenges() {
+    let cluster = Cluster::new(2);
+    let committer = TestCommitter::start(&cluster).await;
+    (committer.commit_uploads(&cluster.prepare_phones(&committer.round, 5))).await;
+    assert_eq!(*committer.node.validation.fold_count.lock(), 2 * 5);
 }
 
 #[tokio::test(start_paused = true)]

@@ -174,7 +174,7 @@ async fn serve_connection(
     let mut body = idle_buffer.unwrap_or_else(|| Vec::with_capacity(upload_size));
     body.clear();
     let mut validator =
-        Validator::with_challenges([&sample.challenge; 4], UPLOAD_ID, &sample.claim);
+        Validator::with_challenges([&sample.challenge; 2], UPLOAD_ID, &sample.claim);
     let mut validated_size = 0;
     while body.len() < upload_size {
         let mut append_bytes = |bytes: &[u8]| {

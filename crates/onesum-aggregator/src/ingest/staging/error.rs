@@ -16,8 +16,6 @@ pub(crate) enum StagingError {
     Superseded,
     #[error("the upload lost its slot because {0}")]
     Evicted(EvictionCause),
-    #[error("the body does not have the BLAKE3 digest that the entry names")]
-    WrongDigest,
     #[error("the aggregator cannot write to its spill file: {0}")]
     Spill(#[from] std::io::Error),
 }

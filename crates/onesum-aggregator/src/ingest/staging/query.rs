@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 
-use onesum_protocol::{REPLICA_COUNT, ValidationQuery, ValidationReply};
+use onesum_protocol::{IndexedReply, REPLICA_COUNT, ValidationQuery};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
-
-/// A reply with the index of its replica.
-pub(crate) type IndexedReply = (u8, ValidationReply);
 
 /// Dropping the last clone cancels the query.
 pub(crate) type SharedQuery = Arc<Mutex<Option<StartedQuery>>>;

@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::LocalBoxFuture;
+use onesum_crypto::Header;
 use onesum_protocol::testing::Fixture;
-use onesum_protocol::{RoundChallenge, RoundNumber, ValidEntry};
+use onesum_protocol::{RoundNumber, ValidEntry};
 use rand::prelude::*;
 use tokio::task::spawn_blocking;
 
-use super::{CHUNK_SIZE, CompleteUpload, Staging, StagingError, compute_slot_overhead};
+use super::{CHUNK_SIZE, StagedBody, Staging, StagingError, compute_slot_overhead};
 use crate::config::StagingConfig;
 
 const ROUND: RoundNumber = RoundNumber::FIRST;
@@ -62,14 +63,13 @@ struct Request<'a> {
     /// The index of the next byte to send.
     position: usize,
     frames: UnboundedSender<Result<Bytes, ()>>,
-    response: LocalBoxFuture<'a, Result<CompleteUpload, StagingError>>,
+    response: LocalBoxFuture<'a, Result<StagedBody, StagingError>>,
 }
 
 struct Run<'a> {
     seed: u64,
     rng: StdRng,
     staging: &'a Staging,
-    challenge: &'a RoundChallenge,
     uploads: &'a [Upload],
     requests: Vec<Request<'a>>,
     /// Occupies the runtime's only blocking thread until it is dropped.
@@ -80,7 +80,6 @@ struct Run<'a> {
 fn run_seeds(dimension: u32) -> BTreeSet<Event> {
     let fixture = Fixture::new(dimension);
     let (round, layout) = (fixture.derive_round(ROUND), fixture.trust.task.layout());
-    let challenge = RoundChallenge::new(&round, &[0; 32]);
     // Each device has two entries, which replace each other in its slot.
     let prepare_upload = |index: u64| {
         let update = vec![index as i32; dimension as usize];
@@ -119,7 +118,6 @@ fn run_seeds(dimension: u32) -> BTreeSet<Event> {
             seed,
             rng: StdRng::seed_from_u64(seed),
             staging: &staging,
-            challenge: &challenge,
             uploads: &uploads,
             requests: Vec::new(),
             spill_barrier: block_spills(),
@@ -171,14 +169,15 @@ impl Run<'_> {
             2 | 3 => self.rng.random_range(0..=held_bytes),
             _ => held_bytes,
         };
-        let validator = self.challenge.create_validator(&upload.entry);
         let (frames, receiver) = unbounded();
         let response = async move {
             let request = staging.start_request(ROUND, entry, offset)?;
             // Another thread can run between these two halves of `Staging::open_writer`.
             futures::pending!();
-            let writer = request.open_writer(validator).await?;
-            writer.receive(receiver, |_| {}).await
+            let writer = request.open_writer().await?;
+            let check_header =
+                |header: &Header| assert!(upload.body.starts_with(&header.to_bytes()));
+            writer.receive(receiver, check_header).await
         };
         self.requests.push(Request {
             upload,
@@ -211,10 +210,12 @@ impl Run<'_> {
         };
         let (seed, request) = (self.seed, self.requests.swap_remove(index));
         let event = match result {
-            Ok(CompleteUpload { body, received }) => {
+            Ok(body) => {
                 let (expected, mut scratch) = (&request.upload.body, Vec::new());
                 let actual = body.read_range(0..expected.len(), &mut scratch).unwrap();
-                assert!(received.is_ok() && actual == expected, "seed {seed}");
+                let mut chunks = Vec::new();
+                (body.read_chunks(|chunk| chunks.extend_from_slice(chunk))).unwrap();
+                assert!(actual == expected && chunks == *expected, "seed {seed}");
                 match request.offset {
                     0 => Event::Completed,
                     _ => Event::Resumed,

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use onesum_crypto::{Layout, Validator};
+use onesum_crypto::Layout;
 use onesum_protocol::{DeviceId, Entry, RoundNumber};
 use onesum_state::ledger::LedgerView;
 use parking_lot::Mutex;
@@ -97,10 +97,9 @@ impl Staging {
         round: RoundNumber,
         entry: &Entry,
         offset: usize,
-        validator: Validator,
     ) -> Result<UploadWriter, StagingError> {
         self.start_request(round, entry, offset)?
-            .open_writer(validator)
+            .open_writer()
             .await
     }
 

@@ -244,8 +244,8 @@ impl Workload {
         let challenge = Challenge::new(&self.parameters, &CHALLENGE_SEED);
         let reply = self.answer_query()?;
         Ok(move || {
-            // An aggregator has one challenge for each replica.
-            let mut validator = Validator::with_challenges([&challenge; 4], UPLOAD_ID, &self.claim);
+            // An aggregator folds under the challenges of two replicas.
+            let mut validator = Validator::with_challenges([&challenge; 2], UPLOAD_ID, &self.claim);
             validator.update(&self.body);
             Ok(validator.finalize()?.check_reply(&reply)?)
         })
