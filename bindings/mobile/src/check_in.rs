@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use onesum_client::{CheckIn, CheckInOptions, RequestError, Schedule};
+use onesum_client::{CheckIn, CheckInOptions, MAX_SETTLEMENT_TIME, RequestError, Schedule};
 use onesum_protocol::ModelDigest;
 use onesum_protocol::api::CHECK_IN_PATH;
 
@@ -55,19 +55,29 @@ impl Participant {
     ) -> Result<Step> {
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let task = self.load_trust()?.task;
-        let error =
-            match reply.and_then(|(status, body)| Schedule::parse_reply(&task, status, &body)) {
-                Ok(schedule) => {
-                    if schedule.needs_confirmation
-                        && let Some(step) = self.plan_confirmation(&mut cursor)
-                    {
-                        return Ok(step);
-                    }
-                    let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
-                    return Ok(check_in.into());
+        let error = match reply
+            .and_then(|(status, body)| Schedule::parse_reply(&task, status, &body))
+        {
+            Ok(schedule) => {
+                if schedule.needs_confirmation
+                    && let Some(step) = self.plan_confirmation(&mut cursor)
+                {
+                    return Ok(step);
                 }
-                Err(error) => error,
-            };
+                let (pending_round, open_round) = (schedule.pending_round, schedule.open_round());
+                if let Some(step) = self.plan_evidence_request(
+                    &mut cursor,
+                    pending_round,
+                    open_round,
+                    MAX_SETTLEMENT_TIME,
+                )? {
+                    return Ok(step);
+                }
+                let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
+                return Ok(check_in.into());
+            }
+            Err(error) => error,
+        };
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(step);
         }

@@ -18,7 +18,7 @@ use crate::epochs::ExtraRequest;
 use crate::error::Result;
 
 /// Earlier versions are still read, since the platform keeps its requests across an upgrade of the app.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
@@ -164,9 +164,9 @@ pub(crate) struct Cursor {
     /// Whether the transfer has tried to confirm the open round since its last success.
     #[serde(default)]
     pub(crate) has_tried_confirmation: bool,
-    /// The requests for [`ExtraRequest::RefusedOutcome`]. Version 3 added both.
-    #[serde(default)]
-    pub(crate) refused_outcome_request_count: u32,
+    /// The requests for evidence about earlier attempts.
+    #[serde(default, alias = "refused_outcome_request_count")]
+    pub(crate) evidence_request_count: usize,
     /// The wait before the request.
     #[serde(skip)]
     pub(crate) delay: Duration,
@@ -211,7 +211,7 @@ impl Cursor {
             download_id: None,
             start_time: None,
             has_tried_confirmation: false,
-            refused_outcome_request_count: 0,
+            evidence_request_count: 0,
             delay: Duration::ZERO,
         }
     }
@@ -249,8 +249,11 @@ impl Cursor {
     }
 
     fn is_at_cache(&self, limits: RetryLimits) -> bool {
-        self.operation.is_cacheable()
-            && self.extra_request.is_none()
+        let is_cacheable = match self.extra_request {
+            Some(request) => matches!(request, ExtraRequest::AttemptMembers(..)),
+            None => self.operation.is_cacheable(),
+        };
+        is_cacheable
             && self.cache_failure_count / FAILURES_PER_CACHE < limits.cache_count
             && self.origin_failure_count < MAX_ORIGIN_FAILURE_COUNT
     }
@@ -389,6 +392,12 @@ impl Cursor {
         latest_claims.len() >= url_count
             || (2 * claimant_count > url_count && claim_count > 1)
             || claim_count >= MAX_ABSENCE_CLAIM_COUNT
+    }
+
+    /// Sends the rest of the transfer to the next aggregator, without counting a failure.
+    pub(crate) fn leave_url(&mut self, limits: RetryLimits) {
+        (self.confirmed_round, self.cache_failure_count) = (None, u32::MAX);
+        self.rotate_url(limits);
     }
 
     /// Moves to the next URL, and returns whether it has yet to be skipped.

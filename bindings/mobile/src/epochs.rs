@@ -6,11 +6,11 @@
 use std::ops::ControlFlow;
 
 use onesum_client::{
-    RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
+    Evidence, RequestError, WitnessStore, find_unlinked_round, load_latest_trust, record_progress,
     verify_epochs_reply, verify_witnessed_outcome_reply,
 };
 use onesum_protocol::api::{EPOCHS_PATH, ErrorCode, WITNESS_PATH, build_outcome_path};
-use onesum_protocol::{Document, RoundNumber, Trust};
+use onesum_protocol::{Digest, Document, RoundNumber, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::Cursor;
@@ -37,8 +37,21 @@ pub(crate) enum ExtraRequest {
     /// The open round, whose reply has the nonce of a confirmation.
     RoundToConfirm,
     Confirmation,
-    /// The outcome of a round whose upload was refused for its size, which may free its update.
-    RefusedOutcome(RoundNumber),
+    /// The outcome of a round with an attempt.
+    #[serde(alias = "refused_outcome")]
+    AttemptOutcome(RoundNumber),
+    /// The member list of such a round, with its certified digest and its size.
+    AttemptMembers(RoundNumber, Digest, usize),
+}
+
+impl ExtraRequest {
+    /// At least the size of an error's body.
+    pub(crate) fn get_size_limit(self) -> usize {
+        match self {
+            Self::AttemptMembers(.., size) => size.max(MAX_SMALL_REPLY_BYTES),
+            _ => MAX_SMALL_REPLY_BYTES,
+        }
+    }
 }
 
 impl Participant {
@@ -106,7 +119,7 @@ impl Participant {
         request: ExtraRequest,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
-        let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
+        let Exchange { retry_after, reply } = Exchange::read(reply, request.get_size_limit())?;
         let result = match request {
             ExtraRequest::OpenRound { round, offset } => {
                 match self.verify_round_reply(&mut cursor, reply)? {
@@ -130,17 +143,16 @@ impl Participant {
                     }
                 }
             }
-            ExtraRequest::RefusedOutcome(round) => {
-                let result = match reply {
-                    Ok((status, body)) => self.record_outcome(round, status, &body)?,
-                    Err(error) => Err(error),
+            ExtraRequest::AttemptOutcome(round) => {
+                return self.advance_settlement(cursor, Evidence::Outcome { round }, reply);
+            }
+            ExtraRequest::AttemptMembers(round, list_digest, size) => {
+                let evidence = Evidence::Members {
+                    round,
+                    list_digest,
+                    size,
                 };
-                // The update then stays in its round, and any other update can still join the open one.
-                if result.is_err() {
-                    cursor.confirmed_round = None;
-                    cursor.rotate_url(self.limits);
-                }
-                Ok(())
+                return self.advance_settlement(cursor, evidence, reply);
             }
             ExtraRequest::RoundToConfirm => return self.advance_confirmation(cursor, reply),
             ExtraRequest::Confirmation => Ok(()),

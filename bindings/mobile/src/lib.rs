@@ -20,6 +20,7 @@ mod privacy;
 mod record;
 mod result;
 mod round;
+mod settlement;
 mod store;
 mod tensors;
 mod upload;

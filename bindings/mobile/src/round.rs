@@ -5,18 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use onesum_client::{ClientError, DeviceStore, ReplyTime, RequestError};
-use onesum_protocol::api::{CURRENT_ROUND_PATH, build_outcome_path};
+use onesum_protocol::api::CURRENT_ROUND_PATH;
 
 use crate::cursor::{Cursor, Operation};
-use crate::download::LONG_POLL_WAIT;
-use crate::epochs::ExtraRequest;
 use crate::error::Result;
 use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
 use crate::model::parse_model;
 use crate::{HttpReply, OnesumError, Participant, Step};
-
-/// Bounds the delay of a device whose next update is a new one.
-const MAX_REFUSED_OUTCOME_REQUEST_COUNT: u32 = 3;
 
 /// A round that attested enclave replicas announced. Its times are unsigned, and allow for the reply's age.
 #[derive(Debug, uniffi::Object)]
@@ -95,7 +90,11 @@ impl Participant {
                 if let Some(step) = self.send_confirmation(&mut cursor, &round)? {
                     return Ok(step);
                 }
-                if let Some(step) = self.plan_refused_outcome(&mut cursor, &round)? {
+                let (pending_round, open_round) = (round.0.pending_round(), round.0.round.number());
+                let max_time = round.subtract_age().compute_settlement_time();
+                if let Some(step) =
+                    self.plan_evidence_request(&mut cursor, pending_round, open_round, max_time)?
+                {
                     return Ok(step);
                 }
                 return Ok(Step::RoundFound {
@@ -109,27 +108,6 @@ impl Participant {
         }
         cursor.record_error(error, retry_after, self.limits)?;
         Ok(self.request_round(&cursor))
-    }
-
-    /// Returns the request for the outcome that a size refusal before `open` awaits.
-    fn plan_refused_outcome(&self, cursor: &mut Cursor, open: &OpenRound) -> Result<Option<Step>> {
-        let history = match self.open_device() {
-            Err(OnesumError::NotEnrolled(_)) => return Ok(None),
-            device => device?.load_history()?,
-        };
-        let Some(round) = (history.find_refused_round(&open.0.round))
-            .filter(|_| cursor.refused_outcome_request_count < MAX_REFUSED_OUTCOME_REQUEST_COUNT)
-        else {
-            return Ok(None);
-        };
-        if let Some(step) = self.plan_witness_check(cursor, round)? {
-            return Ok(Some(step));
-        }
-        cursor.refused_outcome_request_count += 1;
-        cursor.extra_request = Some(ExtraRequest::RefusedOutcome(round));
-        let (path, wait_ms) = (build_outcome_path(round), LONG_POLL_WAIT.as_millis());
-        let request = self.build_request(cursor, &format!("{path}?wait_ms={wait_ms}"));
-        Ok(Some(Step::Send { request }))
     }
 
     /// Verifies an announcement, and adds it to the witness, or breaks with a request that must come first.

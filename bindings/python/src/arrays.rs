@@ -30,6 +30,7 @@ pub(crate) struct Encoding {
     pub is_clipped: bool,
     source_hash: Option<Digest>,
     tensor_hash: Option<Digest>,
+    is_evaluation: bool,
     noise: Option<UpdateNoise>,
 }
 
@@ -40,6 +41,7 @@ impl Encoding {
             is_clipped: update.is_clipped(),
             source_hash: update.source_hash(),
             tensor_hash: update.tensor_hash(),
+            is_evaluation: update.is_evaluation(),
             noise: update.noise(),
         }
     }
@@ -68,6 +70,10 @@ impl Update for OwnedUpdate {
 
     fn tensor_hash(&self) -> Option<Digest> {
         self.encoding.tensor_hash
+    }
+
+    fn is_evaluation(&self) -> bool {
+        self.encoding.is_evaluation
     }
 
     fn noise(&self) -> Option<UpdateNoise> {

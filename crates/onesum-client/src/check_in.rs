@@ -10,8 +10,8 @@ use onesum_tensors::ModelFile;
 use tokio::time::sleep;
 
 use crate::{
-    Aggregators, CheckIn, CheckInOptions, Client, ClientError, DeviceStore, Progress, Schedule,
-    Selection,
+    Aggregators, CheckIn, CheckInOptions, Client, ClientError, DeviceStore, MAX_SETTLEMENT_TIME,
+    Progress, Schedule, Selection,
 };
 
 /// Bounds one sleep before an upload, since the round can move meanwhile.
@@ -23,7 +23,8 @@ const MIN_UPLOAD_SLEEP: Duration = Duration::from_secs(1);
 impl Client {
     /// Tells the device its next round, or when to check in again. The request is the same for every
     /// device, and goes to the download URLs if there are any. While results wait after a reboot of the
-    /// replicas' hosts, the device also confirms the open round.
+    /// replicas' hosts, the device also confirms the open round. After a round with an upload, it also fetches
+    /// the [`Evidence`](crate::Evidence) for a refund.
     pub async fn check_in(
         &self,
         store: Arc<dyn DeviceStore>,
@@ -33,6 +34,11 @@ impl Client {
         let (mut schedule, options) = (client.fetch_cached_schedule().await?, *options);
         if schedule.needs_confirmation {
             client.confirm_service().await;
+        }
+        let (pending_round, open_round) = (schedule.pending_round, schedule.open_round());
+        let delay =
+            (client.settle_attempts(pending_round, open_round, MAX_SETTLEMENT_TIME)).await?;
+        if schedule.needs_confirmation || !delay.is_zero() {
             // The times of a schedule count from its reply.
             schedule = client.fetch_cached_schedule().await?;
         }

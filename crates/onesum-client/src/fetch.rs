@@ -358,7 +358,7 @@ impl Client {
         self.download_file(&path, outcome.list_digest, size).await
     }
 
-    async fn download_file(
+    pub(crate) async fn download_file(
         &self,
         path: &str,
         digest: Digest,

@@ -39,9 +39,9 @@ mod witness;
 
 pub use bundle::{Bundle, BundleError};
 pub use device::{
-    Attempt, BudgetError, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT,
-    MemoryDevice, PrivacyBudget, SizeRefusal, TrainingToken, WitnessFile, WitnessStore,
-    WitnessUpdate, Witnesses,
+    Attempt, AttemptStatus, BudgetError, DeviceError, DeviceFile, DeviceStore, Evidence, History,
+    MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, MAX_WITNESS_COUNT, MemoryDevice,
+    PrivacyBudget, Settlement, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
 };
 pub use epochs::{
     Gap, check_round_status, verify_epochs_reply, verify_outcome_reply,
@@ -83,7 +83,7 @@ mod network;
 #[cfg(feature = "network")]
 mod options;
 #[cfg(feature = "network")]
-mod size_refusal;
+mod settlement;
 #[cfg(feature = "network")]
 mod submit;
 #[cfg(feature = "network")]

@@ -12,7 +12,7 @@ use onesum_protocol::{
 
 use crate::reply::{check_status, parse_json};
 use crate::witness::{admit_round, check_last_outcome};
-use crate::{ClientError, RequestError, RollbackError, WitnessStore};
+use crate::{ClientError, MAX_SETTLEMENT_TIME, RequestError, RollbackError, WitnessStore};
 
 /// The time for preparing an upload and opening a connection.
 pub(crate) const SETUP_TIME: Duration = Duration::from_secs(1);
@@ -186,6 +186,16 @@ impl OpenRound {
     /// The round of the aggregator's latest outcome.
     pub fn last_outcome_round(&self) -> Option<RoundNumber> {
         (self.certificates.last_outcome.as_ref()).map(|last| last.statement.round())
+    }
+
+    /// The first round without an outcome at the aggregator.
+    pub fn pending_round(&self) -> RoundNumber {
+        (self.last_outcome_round()).map_or(RoundNumber::FIRST, RoundNumber::next)
+    }
+
+    /// Returns how long requests for [`Evidence`](crate::Evidence) may delay an upload to this round.
+    pub fn compute_settlement_time(&self) -> Duration {
+        (self.remaining / 4).min(MAX_SETTLEMENT_TIME)
     }
 
     /// Whether this aggregator's receipts would not verify. Another aggregator's may.

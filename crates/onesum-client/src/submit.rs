@@ -178,7 +178,7 @@ impl Client {
                         Some(receipt) if !is_own && checked.has_noise && is_named => {
                             Err(ClientError::ConflictingUpdate(Box::new(receipt)))
                         }
-                        _ if first.is_void()
+                        _ if first.is_freed()
                             || (!first.get_hashes().overlaps(checked.hashes)
                                 && checked.has_noise) =>
                         {
@@ -239,7 +239,8 @@ impl Client {
     /// witness of the [device](Self::with_device).
     pub async fn fetch_open_round(&self) -> Result<OpenRound, ClientError> {
         let open = self.fetch_and_witness_round().await?;
-        let delay = self.resolve_size_refusal(&open).await?;
+        let (pending_round, max_time) = (open.pending_round(), open.compute_settlement_time());
+        let delay = (self.settle_attempts(pending_round, open.round.number(), max_time)).await?;
         Ok(open.subtract_age(delay))
     }
 

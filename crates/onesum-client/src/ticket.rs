@@ -23,8 +23,8 @@ use crate::reply::parse_receipt;
 use crate::update::{CheckedUpdate, check_update, compute_round_zcdp};
 use crate::witness::check_upload;
 use crate::{
-    Attempt, ClientError, DeviceStore, FileError, RequestError, UploadRound, check_round_status,
-    keep_receipt, write_file_atomically,
+    Attempt, AttemptStatus, ClientError, DeviceStore, FileError, RequestError, Settlement,
+    UploadRound, check_round_status, keep_receipt, write_file_atomically,
 };
 
 /// Counts the `overloaded` replies that an upload has had. Aggregators ignore it. A load balancer
@@ -219,7 +219,7 @@ impl UploadTicket {
             }
             Err(error) => {
                 if error.is_size_refusal() {
-                    store.record_size_refusal(self.entry.digest())?;
+                    store.record_settlement(&Settlement::SizeRefusal(self.entry.digest()))?;
                 }
                 Err(error.into())
             }
@@ -322,7 +322,8 @@ pub(crate) fn prepare_checked_upload(
         tensor_hash: update.tensor_hash(),
         noisy_hash: checked.has_noise.then_some(checked.hashes.values_hash),
         is_repeated: false,
-        size_refusal: None,
+        is_evaluation: checked.hashes.is_evaluation,
+        status: AttemptStatus::Prepared,
     };
     // It is drawn for every update with noise, or the delay before the upload would reveal a repetition.
     let zero_update = EncodedValues::draw_zero_update(update)

@@ -24,17 +24,36 @@ pub(crate) struct UpdateHashes {
     pub(crate) tensor_hash: Digest,
     /// Of the values with their noise, which a caller can store and submit as a plain array.
     pub(crate) values_hash: Digest,
+    /// The model that the update was computed from.
+    pub(crate) model_digest: ModelDigest,
+    /// See [`Attempt::is_evaluation`](crate::Attempt::is_evaluation).
+    pub(crate) is_evaluation: bool,
 }
 
 impl UpdateHashes {
-    pub(crate) fn list_nonzero(self) -> impl Iterator<Item = Digest> {
-        let hashes = [self.update_hash, self.tensor_hash, self.values_hash].into_iter();
-        hashes.filter(|&hash| hash != Digest::default())
+    /// Lists the hashes that identify the update. The model of an evaluation replaces its values, so that no
+    /// refusal depends on what was measured. `journal/evaluation-identity.md` gives the reasons.
+    pub(crate) fn list_identifiers(self) -> impl Iterator<Item = Digest> {
+        let hashes = match self.is_evaluation {
+            true => [
+                Digest(self.model_digest.0),
+                self.tensor_hash,
+                Digest::default(),
+            ],
+            false => [self.update_hash, self.tensor_hash, self.values_hash],
+        };
+        hashes.into_iter().filter(|&hash| hash != Digest::default())
     }
 
-    /// Whether both updates hold the same training result.
+    /// Whether both updates hold the same training result, or evaluate the same model.
     pub(crate) fn overlaps(self, other: Self) -> bool {
-        (self.list_nonzero()).any(|hash| other.list_nonzero().any(|other| other == hash))
+        // A plain array may be the stored values of an evaluation.
+        let is_same_input = self.model_digest == other.model_digest
+            && self.update_hash == other.update_hash
+            && self.update_hash != Digest::default();
+        is_same_input
+            || (self.list_identifiers())
+                .any(|hash| other.list_identifiers().any(|other| other == hash))
     }
 }
 
@@ -105,6 +124,8 @@ pub(crate) fn check_update(
             update_hash: hash,
             tensor_hash: update.tensor_hash().unwrap_or_default(),
             values_hash,
+            model_digest: bound,
+            is_evaluation: update.is_evaluation() && bound != ModelDigest::NONE,
         },
         identity: UpdateIdentity {
             source_hash,

@@ -49,6 +49,12 @@ pub trait Update {
         None
     }
 
+    /// Whether the values hold only a weight and metrics, without noise. They are then a measurement of the
+    /// model, and two measurements can be equal by chance.
+    fn is_evaluation(&self) -> bool {
+        false
+    }
+
     /// The noise that the encoder added, if any.
     fn noise(&self) -> Option<UpdateNoise> {
         None

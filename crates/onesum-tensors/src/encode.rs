@@ -83,6 +83,9 @@ impl Schema {
             .filter(|&hash| hash != Digest::default());
         let tensor_hash =
             hash_tensors(device_key, &tensors).filter(|_| weight > 0 && invalid_reason.is_none());
+        let is_evaluation = noise_plan.is_none()
+            && weight > 0
+            && values[self.tensor_range()].iter().all(|&value| value == 0);
         let noise_with_bound = noise_plan.zip(self.compute_norm_bound());
         let noise = noise_with_bound.map(|(plan, norm_bound)| {
             let noiseless_hash = hash_update(device_key, &values);
@@ -99,6 +102,7 @@ impl Schema {
                 is_clipped: clipping.is_norm_clipped,
                 source_hash,
                 tensor_hash,
+                is_evaluation,
                 noise,
             },
             clipped_counts: clipping.counts,

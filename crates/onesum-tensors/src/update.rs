@@ -43,6 +43,7 @@ pub struct EncodedValues {
     pub(crate) is_clipped: bool,
     pub(crate) source_hash: Option<Digest>,
     pub(crate) tensor_hash: Option<Digest>,
+    pub(crate) is_evaluation: bool,
     pub(crate) noise: Option<UpdateNoise>,
 }
 
@@ -60,6 +61,7 @@ impl EncodedValues {
             is_clipped: false,
             source_hash: None,
             tensor_hash: None,
+            is_evaluation: false,
             noise: Some(UpdateNoise {
                 noiseless_hash: Digest::default(),
                 ..noise
@@ -128,6 +130,10 @@ impl Update for EncodedValues {
         self.tensor_hash
     }
 
+    fn is_evaluation(&self) -> bool {
+        self.is_evaluation
+    }
+
     fn noise(&self) -> Option<UpdateNoise> {
         self.noise
     }
@@ -160,6 +166,10 @@ impl Update for EncodedUpdate {
 
     fn tensor_hash(&self) -> Option<Digest> {
         self.values.tensor_hash()
+    }
+
+    fn is_evaluation(&self) -> bool {
+        self.values.is_evaluation()
     }
 
     fn noise(&self) -> Option<UpdateNoise> {

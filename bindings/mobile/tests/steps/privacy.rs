@@ -1,15 +1,20 @@
-//! Repeated tensors and restored directories, in a task with noise.
+//! Repeated tensors, restored directories and refunds, in a task with noise.
 
 use std::fs;
+use std::time::Duration;
 
-use onesum_mobile::{DataType, OnesumError, Step, TensorSet};
-use onesum_protocol::RoundNumber;
+use onesum_client::DeviceFile;
+use onesum_mobile::{DataType, HttpReply, HttpRequest, OnesumError, Step, TensorSet};
+use onesum_protocol::api::{CheckInReply, CurrentRound, ErrorCode, encode_base64};
+use onesum_protocol::{Certificate, Document, ModelDigest, Outcome, RoundNumber};
 use onesum_tensors::{Schema, SchemaParameters};
 
+use crate::check_in::build_schedule;
 use crate::support::{
-    ROUND, TENSOR_NAME, build_schema, enrol_participant, expect_request, generate_tensor,
+    Publication, ROUND, TENSOR_NAME, announce_round, build_first_outcome, build_reply,
+    build_schema, enrol_participant, expect_request, generate_tensor, read_submission,
 };
-use crate::{App, ELEMENT_COUNT, assert_error};
+use crate::{App, ELEMENT_COUNT, assert_error, build_problem};
 
 fn create_noisy_app() -> App {
     let parameters = SchemaParameters {
@@ -77,4 +82,85 @@ fn restored_directory_has_no_budget_until_it_is_renewed() {
     );
     app.launch().renew_privacy_budget().unwrap();
     expect_request(prepare_tensor(&app, ROUND.next(), 2, 5));
+}
+
+/// Runs the transfer that `step` starts, with `serve` for any request but its own, and returns their paths.
+fn run_transfer(
+    app: &App,
+    mut step: Step,
+    own_reply: &[u8],
+    serve: impl Fn(&HttpRequest) -> HttpReply,
+) -> Vec<String> {
+    let mut paths = Vec::new();
+    while let Step::Send { request } = &step {
+        let reply = match request.url.ends_with("/current") || request.url.ends_with("/check-in") {
+            true => build_reply(200, own_reply),
+            false => {
+                paths.push(request.url.split_once("/rounds/").unwrap().1.to_owned());
+                serve(request)
+            }
+        };
+        step = app.reply(request, reply).unwrap();
+    }
+    paths
+}
+
+fn get_spent_zcdp(app: &App) -> f64 {
+    let file = DeviceFile::open(format!("{}/device.json", app.config.directory)).unwrap();
+    file.compute_spent_privacy().unwrap().zcdp
+}
+
+fn build_later_schedule(app: &App) -> Vec<u8> {
+    let mut reply: CheckInReply = serde_json::from_slice(&build_schedule(app, None)).unwrap();
+    (reply.pending_round, reply.rounds[0].round) = (ROUND.next(), ROUND.next());
+    serde_json::to_vec(&reply).unwrap()
+}
+
+#[test]
+fn check_in_refunds_an_aborted_round_once_it_has_the_certificate() {
+    let app = create_noisy_app();
+    prepare_tensor(&app, RoundNumber::FIRST, 1, 5).unwrap();
+    let abort = app.fixture.certify(build_first_outcome(&app.fixture));
+    let check_in = |reply: HttpReply| {
+        let step = app.launch().check_in(Duration::ZERO, 1_250_000).unwrap();
+        run_transfer(&app, step, &build_later_schedule(&app), |_| reply.clone()).len()
+    };
+    assert_eq!(check_in(build_problem(ErrorCode::RoundAborted)), 3);
+    assert!(get_spent_zcdp(&app) > 0.0);
+    for expected_count in [1, 0] {
+        assert_eq!(check_in(build_reply(200, abort.to_bytes())), expected_count);
+        assert_eq!(get_spent_zcdp(&app), 0.0);
+    }
+}
+
+#[test]
+fn refused_upload_is_refunded_only_if_the_member_list_lacks_the_device() {
+    for (is_member, is_check_in) in [(false, true), (false, false), (true, true)] {
+        let app = create_noisy_app();
+        let request = expect_request(prepare_tensor(&app, ROUND, 1, 5));
+        let round = app.fixture.derive_round(ROUND);
+        let submission = match is_member {
+            true => read_submission(&request),
+            false => (app.fixture).prepare(&round, 0, &vec![0; round.task().layout().dimension()]),
+        };
+        assert_error!(
+            app.reply(&request, build_problem(ErrorCode::RoundFull)),
+            RoundFull
+        );
+        let publication = Publication::new(&app.fixture, submission, ModelDigest::NONE);
+        let serve = |request: &HttpRequest| publication.serve_request(request);
+        let paths = if is_check_in {
+            let step = app.launch().check_in(Duration::ZERO, 1_250_000).unwrap();
+            run_transfer(&app, step, &build_later_schedule(&app), serve)
+        } else {
+            let mut current: CurrentRound =
+                serde_json::from_slice(&announce_round(&app.fixture, ROUND.next())).unwrap();
+            let outcome = Certificate::<Outcome>::from_bytes(&publication.outcome).unwrap();
+            current.last_outcome = Some(encode_base64(&outcome));
+            let reply = serde_json::to_vec(&current).unwrap();
+            run_transfer(&app, app.launch().find_round(), &reply, serve)
+        };
+        assert_eq!(paths.last().unwrap(), "2/members");
+        assert_eq!(get_spent_zcdp(&app) > 0.0, is_member);
+    }
 }

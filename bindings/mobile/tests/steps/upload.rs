@@ -527,7 +527,7 @@ fn a_request_id_of_version_2_is_still_read() {
     let app = App::create();
     let mut request = expect_request(app.prepare(ROUND, &generate_update(1)));
     let mut id: serde_json::Map<_, _> = serde_json::from_str(&request.id).unwrap();
-    id.remove("refused_outcome_request_count").unwrap();
+    id.remove("evidence_request_count").unwrap();
     id["version"] = 2.into();
     request.id = serde_json::to_string(&id).unwrap();
     app.save_upload(Ok(Step::Send { request }));

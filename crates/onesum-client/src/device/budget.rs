@@ -59,16 +59,12 @@ impl PrivacyBudget {
 
     /// Returns the guarantee of the rounds in `history`, which is infinite if one had no noise.
     pub fn compute_spent(&self, history: &History) -> Result<Guarantee, BudgetError> {
-        if history
-            .attempts()
-            .iter()
-            .any(|attempt| attempt.zcdp.is_none())
-        {
+        if list_charged_attempts(history).any(|attempt| attempt.zcdp.is_none()) {
             return Ok(Guarantee {
                 zcdp: f64::INFINITY,
             });
         }
-        self.compose_attempts(history.attempts())
+        self.compose_attempts(list_charged_attempts(history))
     }
 
     pub(super) fn check_limits(&self) -> Result<(), BudgetError> {
@@ -85,10 +81,10 @@ impl PrivacyBudget {
         attempt: &Attempt,
     ) -> Result<(), BudgetError> {
         attempt.zcdp.ok_or(BudgetError::NoNoise)?;
-        let total = (self.compose_attempts(history.attempts().iter().chain([attempt]))?).zcdp;
+        let total = (self.compose_attempts(list_charged_attempts(history).chain([attempt]))?).zcdp;
         if total > self.max_zcdp * (1.0 + ROUNDING_TOLERANCE) {
             return Err(BudgetError::Exceeded {
-                spent: self.compose_attempts(history.attempts())?.zcdp,
+                spent: self.compose_attempts(list_charged_attempts(history))?.zcdp,
                 total,
                 max_zcdp: self.max_zcdp,
             });
@@ -113,4 +109,8 @@ impl PrivacyBudget {
             self.dishonest_share,
         )?)
     }
+}
+
+fn list_charged_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
+    (history.attempts().iter()).filter(|attempt| !attempt.status.is_refunded())
 }

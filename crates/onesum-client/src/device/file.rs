@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use onesum_protocol::api::{decode_base64, encode_base64};
 use onesum_protocol::{
-    Credential, Device, Digest, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
+    Credential, Device, Outcome, PublicKey, Receipt, RoundNumber, SigningKey, Task, Witness,
 };
 use onesum_tensors::Guarantee;
 use parking_lot::Mutex;
@@ -21,20 +21,14 @@ use zeroize::Zeroizing;
 use super::binding::{AttemptCounter, Binding, Origin};
 use super::generation::Generation;
 use super::{
-    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, TrainingToken,
-    WitnessStore, WitnessUpdate, Witnesses,
+    Attempt, BudgetError, DeviceError, DeviceStore, History, PrivacyBudget, Settlement,
+    TrainingToken, WitnessStore, WitnessUpdate, Witnesses,
 };
 use crate::files::{parse_versioned_json, read_file};
 use crate::{ClientError, FileError, FileLock, lock_file};
 
-const VERSION: u32 = 6;
-
-/// Version 6 only added optional fields, so a file without them stays readable by earlier builds.
-const VERSION_WITHOUT_RECEIPTS: u32 = 5;
-
-/// Later versions changed only the attempts, and added `ended_epochs` and `is_budget_renewed`, so a device of
-/// release 0.3 can use a newly enrolled file.
-const VERSION_WITHOUT_ATTEMPTS: u32 = 3;
+/// Every earlier version is read, since later ones only added fields that have a default.
+const VERSION: u32 = 7;
 
 /// About 350,000 attempts: one in every 180 s round for two years.
 const MAX_FILE_BYTES: usize = 256 << 20;
@@ -185,7 +179,7 @@ impl DeviceFile {
         Ok(())
     }
 
-    /// Returns the guarantee of the rounds that the device has prepared an upload for, with its budget's
+    /// Returns the guarantee of the rounds whose sums may hold an upload of the device, with its budget's
     /// `dishonest_share` or the default one. It is infinite if one had no noise, and in a copy until
     /// [`Self::renew_privacy_budget`].
     pub fn compute_spent_privacy(&self) -> Result<Guarantee, ClientError> {
@@ -267,9 +261,9 @@ impl DeviceStore for DeviceFile {
         (self.lock_contents()?).record_attempt(attempt, &self.training_token)
     }
 
-    fn record_size_refusal(&self, entry_digest: Digest) -> Result<(), ClientError> {
+    fn record_settlement(&self, settlement: &Settlement) -> Result<(), ClientError> {
         let mut file = self.lock_contents()?;
-        if file.contents.history.record_size_refusal(entry_digest) {
+        if file.contents.history.apply_settlement(settlement) {
             file.save_contents()?;
         }
         Ok(())
@@ -281,7 +275,8 @@ impl DeviceStore for DeviceFile {
 
     fn record_receipt(&self, task: &Task, receipt: &Receipt) -> Result<(), ClientError> {
         let mut file = self.lock_contents()?;
-        if file.contents.witnesses.record_receipt(task, receipt) {
+        let has_new_history = file.contents.history.apply_receipt(&receipt.statement);
+        if file.contents.witnesses.record_receipt(task, receipt) || has_new_history {
             file.save_contents()?;
         }
         Ok(())
@@ -506,13 +501,7 @@ impl Contents {
 
     fn encode(&mut self, binding: Binding) -> Zeroizing<Vec<u8>> {
         const INFALLIBLE: &str = "every field has a JSON representation";
-        self.version = match self.history.attempts() {
-            _ if self.witnesses.has_receipts() || self.history.has_size_refusals() => VERSION,
-            [] if !self.witnesses.has_ended_epochs() && !self.generation.is_budget_renewed => {
-                VERSION_WITHOUT_ATTEMPTS
-            }
-            _ => VERSION_WITHOUT_RECEIPTS,
-        };
+        self.version = VERSION;
         self.binding = Some(binding);
         // A first pass without the key sizes the buffer, since growing it would leave a copy behind.
         let private_key = std::mem::take(&mut self.private_key);

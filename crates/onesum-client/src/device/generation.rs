@@ -61,14 +61,18 @@ impl Generation {
     ) -> Result<(), ClientError> {
         let (refused, hashes) = (&mut self.refused_update_hashes, attempt.get_hashes());
         if *training_token != self.training_token {
-            for hash in hashes.list_nonzero() {
+            for hash in hashes.list_identifiers() {
                 if !refused.contains(&hash) {
                     refused.push(hash);
                 }
             }
             return Err(ClientError::StaleUpdate);
         }
-        if !attempt.is_repeated && hashes.list_nonzero().any(|hash| refused.contains(&hash)) {
+        if !attempt.is_repeated
+            && hashes
+                .list_identifiers()
+                .any(|hash| refused.contains(&hash))
+        {
             return Err(ClientError::StaleUpdate);
         }
         Ok(())

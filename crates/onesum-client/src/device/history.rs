@@ -2,17 +2,15 @@
 //!
 //! Two sums over the same updates, less one, reveal that one. A server can include an update and
 //! report a failure, so the rule holds from the moment an upload is prepared, whatever any reply
-//! says. Attempts are never removed. Only a certificate can [void](SizeRefusal::Void) one.
+//! says. Attempts are never removed. Only a certificate can [void](AttemptStatus::Void) one.
 //!
 //! A round is identified by its descriptor: two starts of one copy of a deployment share the task
 //! and the round numbers, but no round key.
 
-use onesum_protocol::{
-    AbortReason, DeviceId, Digest, Hashable, ModelDigest, Outcome, ReceiptStatement, Round,
-    RoundNumber, Verdict,
-};
+use onesum_protocol::{DeviceId, Digest, ModelDigest, ReceiptStatement, RoundNumber};
 use serde::{Deserialize, Serialize};
 
+use super::AttemptStatus;
 use crate::ClientError;
 use crate::update::{UpdateHashes, UpdateIdentity};
 
@@ -62,24 +60,21 @@ pub struct Attempt {
     /// round. The hashes are those of the update that it replaced.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repeated: bool,
-    /// Set if the upload was refused for its size. Device files before version 6 did not record it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub size_refusal: Option<SizeRefusal>,
-}
-
-/// The state of an attempt whose upload got status 413 or `wrong_length`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SizeRefusal {
-    /// The refusal is unsigned, so the update still belongs to the round.
-    AwaitingOutcome,
-    /// The enclave has certified that it released no sum of the round, so the update may join another.
-    Void,
+    /// Whether the update names a model, and holds only a weight and metrics, without noise. A device
+    /// evaluates each model in one round. Device files before version 7 did not record it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_evaluation: bool,
+    /// Whether a released set holds the entry. Version 6 recorded only refusals for size, and earlier
+    /// device files nothing.
+    #[serde(default, alias = "size_refusal")]
+    pub status: AttemptStatus,
 }
 
 impl Attempt {
-    pub(crate) fn is_void(&self) -> bool {
-        self.size_refusal == Some(SizeRefusal::Void)
+    /// Whether the update may join another round. A repeated attempt links its hashes to an update in
+    /// another round, so it never frees them.
+    pub(crate) fn is_freed(&self) -> bool {
+        self.status == AttemptStatus::Void && !self.is_repeated
     }
 
     pub(crate) fn get_hashes(&self) -> UpdateHashes {
@@ -88,6 +83,8 @@ impl Attempt {
             update_hash: self.update_hash,
             tensor_hash: self.tensor_hash.unwrap_or_default(),
             values_hash: self.noisy_hash.or(exact_hash).unwrap_or_default(),
+            model_digest: self.model_digest,
+            is_evaluation: self.is_evaluation,
         }
     }
 
@@ -118,7 +115,7 @@ fn is_no_model(digest: &ModelDigest) -> bool {
 
 /// A device's attempts, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct History(Vec<Attempt>);
+pub struct History(pub(super) Vec<Attempt>);
 
 impl History {
     /// The attempts, oldest first.
@@ -138,57 +135,6 @@ impl History {
         }
         self.0.push(attempt);
         Ok(())
-    }
-
-    /// Records that the upload of `entry_digest` was refused for its size. Returns whether that is new.
-    pub fn record_size_refusal(&mut self, entry_digest: Digest) -> bool {
-        let attempt = (self.0.iter_mut()).rfind(|attempt| attempt.entry_digest == entry_digest);
-        let Some(attempt) = attempt.filter(|attempt| attempt.size_refusal.is_none()) else {
-            return false;
-        };
-        attempt.size_refusal = Some(SizeRefusal::AwaitingOutcome);
-        true
-    }
-
-    /// Returns the round of the last attempt, if it precedes `open` and has a size refusal that awaits its
-    /// outcome. Pass that outcome to [`record_progress`](crate::record_progress) before preparing an upload.
-    pub fn find_refused_round(&self, open: &Round) -> Option<RoundNumber> {
-        let last = self.0.last()?;
-        (last.task_digest == open.task().digest()
-            && last.round < open.number()
-            && self.is_awaiting_outcome(last.descriptor_digest?))
-        .then_some(last.round)
-    }
-
-    /// Resolves the size refusals in the round of the verified `outcome`. Returns whether it had any.
-    pub fn apply_outcome(&mut self, outcome: &Outcome) -> bool {
-        let descriptor_digest = outcome.descriptor.digest();
-        if !self.is_awaiting_outcome(descriptor_digest) {
-            return false;
-        }
-        let has_no_sum = outcome.verdict
-            == Verdict::Aborted {
-                reason: AbortReason::TooFewMembers,
-                released: None,
-            };
-        for attempt in (self.0.iter_mut()).filter(|attempt| attempt.is_in_round(descriptor_digest))
-        {
-            // A repeated attempt links its hashes to an update in another round, so it must stay.
-            attempt.size_refusal =
-                (has_no_sum && !attempt.is_repeated).then_some(SizeRefusal::Void);
-        }
-        true
-    }
-
-    fn is_awaiting_outcome(&self, descriptor_digest: Digest) -> bool {
-        self.0.iter().any(|attempt| {
-            attempt.size_refusal == Some(SizeRefusal::AwaitingOutcome)
-                && attempt.is_in_round(descriptor_digest)
-        })
-    }
-
-    pub(super) fn has_size_refusals(&self) -> bool {
-        self.0.iter().any(|attempt| attempt.size_refusal.is_some())
     }
 
     /// Records `device_id` in each attempt that has none, before the credential is replaced.
@@ -230,7 +176,7 @@ impl History {
     /// Lists the attempts that were prepared from the same training result and are not void, oldest first.
     pub(crate) fn list_attempts_of(&self, hashes: UpdateHashes) -> impl Iterator<Item = &Attempt> {
         (self.0.iter())
-            .filter(move |attempt| !attempt.is_void() && attempt.get_hashes().overlaps(hashes))
+            .filter(move |attempt| !attempt.is_freed() && attempt.get_hashes().overlaps(hashes))
     }
 
     /// Whether `attempt` is the first of its kind that ties its update to its round.
@@ -282,7 +228,7 @@ impl History {
                 in_named_round.find(|attempt| attempt.model_digest == update.model_digest)
             }
             None if update.has_noise => (self.0.iter()).rfind(|attempt| {
-                !attempt.is_void() && attempt.noisy_hash == Some(update.hashes.values_hash)
+                !attempt.is_freed() && attempt.noisy_hash == Some(update.hashes.values_hash)
             }),
             // Zero tensors belong to no round, so only a named round identifies a rerun.
             _ if update.identity.source_hash == Digest::default() => {
@@ -290,7 +236,7 @@ impl History {
             }
             // A void attempt may have a receipt, which only a caller that names its round asks for.
             _ => in_named_round
-                .find(|attempt| attempt.is_void() && attempt.get_hashes().overlaps(update.hashes))
+                .find(|attempt| attempt.is_freed() && attempt.get_hashes().overlaps(update.hashes))
                 .or_else(|| self.list_attempts_of(update.hashes).next()),
         }
     }

@@ -6,17 +6,21 @@ mod budget;
 mod file;
 mod generation;
 mod history;
+mod settlement;
 mod witnesses;
 
 use std::path::PathBuf;
 
-use onesum_protocol::{Device, Digest, Outcome, Receipt, RoundNumber, Task, Witness};
+use onesum_protocol::{Device, Outcome, Receipt, RoundNumber, Task, Witness};
 use parking_lot::Mutex;
 
 pub use budget::{BudgetError, PrivacyBudget};
 pub use file::{DeviceFile, WitnessFile};
 pub use generation::TrainingToken;
-pub use history::{Attempt, History, SizeRefusal};
+pub use history::{Attempt, History};
+pub use settlement::{
+    AttemptStatus, Evidence, MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, Settlement,
+};
 pub use witnesses::{MAX_WITNESS_COUNT, WitnessUpdate, Witnesses};
 
 use crate::witness::proves_outcome;
@@ -57,8 +61,8 @@ pub trait DeviceStore: WitnessStore {
     /// Applies [`History::push`] atomically. The attempt is durable when this returns `Ok`.
     fn record_attempt(&self, attempt: Attempt) -> Result<(), ClientError>;
 
-    /// Applies [`History::record_size_refusal`] atomically. With the default, the update stays in its round.
-    fn record_size_refusal(&self, _entry_digest: Digest) -> Result<(), ClientError> {
+    /// Applies [`History::apply_settlement`] atomically. With the default, no member list voids an attempt.
+    fn record_settlement(&self, _settlement: &Settlement) -> Result<(), ClientError> {
         Ok(())
     }
 
@@ -68,7 +72,7 @@ pub trait DeviceStore: WitnessStore {
         Ok(None)
     }
 
-    /// Applies [`Witnesses::record_receipt`] atomically. The change is durable when this returns `Ok`.
+    /// Applies [`Witnesses::record_receipt`] and [`History::apply_receipt`] atomically. The change is durable when this returns `Ok`.
     fn record_receipt(&self, _task: &Task, _receipt: &Receipt) -> Result<(), ClientError> {
         Ok(())
     }
@@ -146,8 +150,8 @@ impl DeviceStore for MemoryDevice {
         self.history.lock().push(attempt)
     }
 
-    fn record_size_refusal(&self, entry_digest: Digest) -> Result<(), ClientError> {
-        self.history.lock().record_size_refusal(entry_digest);
+    fn record_settlement(&self, settlement: &Settlement) -> Result<(), ClientError> {
+        self.history.lock().apply_settlement(settlement);
         Ok(())
     }
 
@@ -157,6 +161,7 @@ impl DeviceStore for MemoryDevice {
 
     fn record_receipt(&self, task: &Task, receipt: &Receipt) -> Result<(), ClientError> {
         self.witnesses.lock().record_receipt(task, receipt);
+        self.history.lock().apply_receipt(&receipt.statement);
         Ok(())
     }
 }

@@ -88,14 +88,6 @@ impl Witnesses {
         true
     }
 
-    pub(super) fn has_receipts(&self) -> bool {
-        self.0.iter().any(|entry| entry.last_receipt.is_some())
-    }
-
-    pub(super) fn has_ended_epochs(&self) -> bool {
-        self.0.iter().any(|entry| !entry.ended_epochs.is_empty())
-    }
-
     fn find_entry(&self, task: &Task) -> Option<&TaskWitness> {
         (self.0.iter()).find(|entry| entry.task_digest == task.root().digest())
     }

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::{fs, thread};
 
 use onesum_client::{
-    Attempt, ClientError, DeviceError, DeviceFile, DeviceStore, WitnessStore, lock_file,
-    prepare_upload,
+    Attempt, AttemptStatus, ClientError, DeviceError, DeviceFile, DeviceStore, WitnessStore,
+    lock_file, prepare_upload,
 };
 use onesum_protocol::testing::{Fixture, generate_mutants};
 use onesum_protocol::{Credential, Digest, ModelDigest, RoundNumber, Witness};
@@ -33,7 +33,8 @@ fn build_attempt(update_number: u8, round: u64) -> Attempt {
         tensor_hash: None,
         noisy_hash: None,
         is_repeated: false,
-        size_refusal: None,
+        is_evaluation: false,
+        status: AttemptStatus::Prepared,
         noiseless_hash: None,
         device_id: None,
     }
@@ -234,8 +235,8 @@ fn a_damaged_file_is_refused_without_printing_the_key() {
         describe_error(&text[..length]);
     }
     assert!(
-        describe_error(&text.replace("\"version\": 5", "\"version\": 7"))
-            .contains("format version 7")
+        describe_error(&text.replace("\"version\": 7", "\"version\": 8"))
+            .contains("format version 8")
     );
     assert!(
         describe_error(&text.replace("history", "attempts")).contains("unknown field `attempts`")

@@ -21,7 +21,7 @@ struct Phone {
     _directory: TempDir,
 }
 
-fn build_schema(noise_multiplier: f64) -> Schema {
+pub fn build_schema(noise_multiplier: f64) -> Schema {
     let text = format!(
         r#"{{"version": 2, "value_bits": 16, "max_weight": 1, "clip": 1, "clip_norm": 1,
             "noise_multiplier": {noise_multiplier}, "min_member_count": 4000,

@@ -330,7 +330,7 @@ async fn the_slower_of_two_overlapping_submissions_reports_the_receipt_and_not_t
         let (slow_result, report) = tokio::join!(phone.submit_update(None, slow_update), async {
             sleep(Duration::from_secs(1)).await;
             let report = phone.submit_update(None, update).await.unwrap();
-            phone.mock.abort_round();
+            phone.mock.close_round();
             report
         });
         match is_one_encoding {

@@ -236,7 +236,6 @@ fn only_a_certified_abort_without_a_release_frees_an_update_that_was_refused_for
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a refusal for size uses the update up")]
 async fn an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_it() {
     let mock = Mock::new(PUBLISHED_DIMENSION);
     let client = mock.build_client(1);
@@ -247,10 +246,6 @@ async fn an_update_that_was_refused_for_its_size_is_usable_after_a_sum_without_i
     (client.submit(device.clone(), update, &options).await).unwrap_err();
     mock.close_round();
     mock.publish_results();
-    let result = client.submit(device, update, &options).await;
-    assert!(
-        !matches!(result, Err(ClientError::UpdateReused { receipt: None, .. })),
-        "known issue: a refusal for size uses the update up"
-    );
-    result.unwrap();
+    let receipt = client.submit(device, update, &options).await.unwrap();
+    assert_eq!(receipt.statement.round, RoundNumber(3));
 }
