@@ -170,8 +170,6 @@ impl Participant {
                     .and_then(|(status, body)| verify_epochs_reply(&trust, status, &body))
                 {
                     Ok(trust) => Ok(record_progress(&self.witnesses, &trust.task, None)?),
-                    // An aggregator of release 0.2 has no epochs.
-                    Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(()),
                     Err(error) => Err(error),
                 };
                 cursor.has_fetched_epochs |= result.is_ok();

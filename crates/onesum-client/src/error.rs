@@ -205,17 +205,13 @@ pub enum RequestError {
     #[error("{0}")]
     Problem(Problem),
     #[error(
-        "HTTP status {0} without a onesum error body; check the URL, and that any proxy forwards /v2/tasks/, which one for protocol version 1 does not"
+        "HTTP status {0} without a onesum error body; check the URL, and that any proxy forwards /v2/tasks/"
     )]
     UnexpectedStatus(u16),
     #[error(
         "HTTP status 413: a proxy limits the size of a request body; it must allow this task's uploads of {0} bytes"
     )]
     ProxyBodyLimit(usize),
-    #[error(
-        "the server still runs protocol version 1, which this client cannot use; keep the old client until the operator has run `onesum migrate`, or use the URL of the trust file's task"
-    )]
-    UnmigratedServer,
     #[error("the reply exceeds its limit of {0} bytes")]
     TooLarge(usize),
     #[error("the reply is not the expected JSON ({0}); check the URL")]
@@ -269,9 +265,9 @@ impl AbsenceClaim {
 }
 
 impl RequestError {
-    /// Whether a proxy or an aggregator of an earlier release refuses every upload of this size.
+    /// Whether a proxy refuses every upload of this size.
     pub(crate) fn is_size_refusal(&self) -> bool {
-        matches!(self, Self::ProxyBodyLimit(_)) || self.code() == Some(ErrorCode::WrongLength)
+        matches!(self, Self::ProxyBodyLimit(_))
     }
 
     /// Whether the same request to the same URL may succeed later.

@@ -147,8 +147,7 @@ impl OpenRound {
                 last_outcome,
             }),
             has_models: trust.has_models == Some(true),
-            untrusted_receipt_key: current
-                .receipt_key
+            untrusted_receipt_key: Some(current.receipt_key)
                 .filter(|key| !trust.receipt_keys.contains(key)),
             confirmation_nonce: current.confirmation_nonce,
             announced_model: current.model_digest,

@@ -206,9 +206,8 @@ pub struct CurrentRound {
     /// The latest outcome certificate, in base64, for the device's [`Witness`](crate::Witness).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_outcome: Option<String>,
-    /// The key that signs this aggregator's receipts. Releases before 0.4 do not name it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub receipt_key: Option<PublicKey>,
+    /// The key that signs this aggregator's receipts.
+    pub receipt_key: PublicKey,
     /// Set while results wait for devices to confirm that this reply is not behind their witness.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmation_nonce: Option<Digest>,
@@ -497,8 +496,6 @@ pub enum ErrorCode {
     ResultExpired,
     /// Every store has lost the round's certificate. Only the restore of a backup can return it.
     OutcomeLost,
-    /// Final: the request is of protocol version 1, which has ended.
-    UpgradeRequired,
     /// The staging budget is used up, or the network link is saturated.
     Overloaded,
     /// The aggregator is starting, draining or cut off from its storage. An upload may or may not
@@ -542,8 +539,7 @@ impl ErrorCode {
             | Self::RoundFull
             | Self::RoundInGap
             | Self::ResultExpired
-            | Self::OutcomeLost
-            | Self::UpgradeRequired => (410, false),
+            | Self::OutcomeLost => (410, false),
             Self::Overloaded | Self::Unavailable | Self::Unknown => (503, true),
         }
     }

@@ -333,7 +333,7 @@ fn an_untrusted_receipt_key_is_accepted_as_the_answer_only_from_the_last_url() {
     let app = App::create();
     let body = crate::announce_model(&app.fixture, ROUND, Default::default());
     let mut current: onesum_protocol::api::CurrentRound = serde_json::from_slice(&body).unwrap();
-    current.receipt_key = Some(onesum_protocol::SigningKey::generate().public_key());
+    current.receipt_key = onesum_protocol::SigningKey::generate().public_key();
     let mut step = Ok(app.launch().find_round());
     let mut urls = std::collections::BTreeSet::new();
     while let Ok(Step::Send { request }) = &step {

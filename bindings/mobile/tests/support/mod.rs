@@ -94,7 +94,7 @@ pub fn announce_model(fixture: &Fixture, round: RoundNumber, model_digest: Model
         duration_ms: 180_000,
         remaining_ms: 100_000,
         last_outcome: None,
-        receipt_key: Some(fixture.receipt_key.public_key()),
+        receipt_key: fixture.receipt_key.public_key(),
         announcement: encode_base64(&fixture.announce(&fixture.derive_round(round))),
     };
     serde_json::to_vec(&current).unwrap()

@@ -11,7 +11,6 @@ mod updates;
 
 use std::sync::Arc;
 
-use axum::routing::any;
 use axum::{Extension, Router, middleware};
 use onesum_protocol::UrlKey;
 use onesum_protocol::api::TASKS_PATH;
@@ -58,10 +57,6 @@ pub(crate) fn build_router(
         ));
     status::build_routes(handlers.reporter)
         .merge(task_routes)
-        .route(
-            "/v1/rounds/{*path}",
-            any(async || reply::reject_version_1()),
-        )
         .method_not_allowed_fallback(async |method| reply::reject_method(&method))
         .fallback(async || reply::reject_route())
         .layer(middleware::map_response_with_state(

@@ -163,12 +163,6 @@ pub(super) fn reject_method(method: &Method) -> RequestError {
     RequestError::new(ErrorCode::MethodNotAllowed, detail)
 }
 
-/// A version 1 client does not know the code, so `detail` says everything.
-pub(super) fn reject_version_1() -> RequestError {
-    let detail = "protocol version 1 has ended on this service; upgrade the app or the onesum client, and install the operator's new trust file";
-    RequestError::new(ErrorCode::UpgradeRequired, detail)
-}
-
 /// Reads a whole body of at most `max_bytes`.
 pub(super) async fn read_request_body(body: Body, max_bytes: usize) -> RequestResult<Bytes> {
     (read_body(body, max_bytes).await).map_err(|error| match error.kind() {

@@ -105,9 +105,8 @@ fn parse_model(headers: &HeaderMap) -> RequestResult<ModelDigest> {
     })
 }
 
-/// Returns the upload's offset, if `Content-Length` is exactly the rest of the body. It may include the
-/// padding of the hash, which is never read. Nor is anything after that length of a chunked body, which a
-/// proxy may have made of the upload.
+/// Returns the upload's offset, if `Content-Length` is exactly the rest of the body. Nothing is read after that
+/// length of a chunked body, which a proxy may have made of the upload.
 fn parse_offset(headers: &HeaderMap, layout: &Layout) -> RequestResult<usize> {
     let upload_size = layout.upload_size();
     let parse_size = |name: &str| {
@@ -127,9 +126,8 @@ fn parse_offset(headers: &HeaderMap, layout: &Layout) -> RequestResult<usize> {
             ))
         })?;
     let expected_length = upload_size - offset;
-    let padded_length = expected_length + layout.hash_padding_size();
     match parse_size(header::CONTENT_LENGTH.as_str()).flatten() {
-        Some(length) if length == expected_length || length == padded_length => Ok(offset),
+        Some(length) if length == expected_length => Ok(offset),
         None if headers.contains_key(header::TRANSFER_ENCODING) => Ok(offset),
         length => {
             let length = length.map_or_else(|| "missing".into(), |length| length.to_string());

@@ -60,7 +60,7 @@ impl Submissions {
             remaining_ms: self.timer.estimate_min_remaining_ms(&head),
             model_digest: head.get_model(head.open_round()),
             announcement: announced.encoded.clone(),
-            receipt_key: Some(self.receipts.receipt_key.public_key()),
+            receipt_key: self.receipts.receipt_key.public_key(),
             last_outcome: head.last_certificate().map(encode_base64),
             confirmation_nonce: head.find_confirmation_nonce(),
         })

@@ -235,15 +235,3 @@ async fn revocation_applies_from_the_next_upload_and_spares_a_receipted_one() {
     let receipt = wait_for_value(async || node.upload(&next).await.ok()).await;
     cluster.assert_receipt(&next, &receipt);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_body_may_end_with_the_padding_of_its_hash() {
-    let cluster = Cluster::new(7);
-    let node = cluster.start_node().await;
-    let round = cluster.fetch_open_round(&node).await;
-    let [phone] = cluster.prepare_phones(&round, 1).try_into().ok().unwrap();
-    let padding = vec![0; round.task().layout().hash_padding_size()];
-    assert!(padding.len() > 2 * phone.body.len());
-    let request = (node.build_upload(&phone)).body([&phone.body, &padding[..]].concat());
-    cluster.assert_receipt(&phone, &send(request).await.unwrap());
-}

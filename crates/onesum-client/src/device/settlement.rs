@@ -30,7 +30,7 @@ pub const MAX_SETTLEMENT_TIME: Duration = Duration::from_secs(15);
 pub enum AttemptStatus {
     /// The round's outcome is unknown, and the device has no receipt.
     Prepared,
-    /// The same, and the upload got status 413 or `wrong_length`.
+    /// The same, and the upload got a proxy's status 413.
     #[serde(alias = "awaiting_outcome")]
     SizeRefused,
     /// The round's outcome is unknown, and the device is taken to be a member.

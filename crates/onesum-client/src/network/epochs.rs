@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::Method;
-use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, ErrorCode, WITNESS_PATH};
+use onesum_protocol::api::{CONFIRMATION_PATH, EPOCHS_PATH, WITNESS_PATH};
 use onesum_protocol::{Document, EpochChain, Trust, Witness};
 use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
@@ -73,8 +73,6 @@ impl Aggregators {
             let reply = request.await?;
             match (known.trust.apply_reply(reply.status, &reply.body)).and_then(|()| parse()) {
                 Ok(value) => return Ok(value),
-                // An aggregator of release 0.2 has no epochs.
-                Err(cause) if cause.code() == Some(ErrorCode::NotFound) => {}
                 Err(cause) => error = cause,
             }
         }

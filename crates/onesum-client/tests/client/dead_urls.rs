@@ -147,7 +147,7 @@ async fn one_dead_url_does_not_delay_the_end_of_a_chain() {
 async fn the_fastest_aggregator_s_untrusted_receipt_key_fails_no_submission() {
     let mock = Mock::new(1);
     let mut current: CurrentRound = serde_json::from_slice(&mock.describe_open_round()).unwrap();
-    current.receipt_key = Some(SigningKey::generate().public_key());
+    current.receipt_key = SigningKey::generate().public_key();
     let reply = Fault::Answer(200, serde_json::to_vec(&current).unwrap());
     mock.inject_always("node0 /current", reply);
     delay_other_aggregators(&mock, "/current", mock.describe_open_round());

@@ -195,7 +195,7 @@ fn only_a_certified_abort_without_a_release_frees_an_update_that_was_refused_for
     );
     for ((status, body), outcome, is_usable) in [
         (&too_large, abort(round), true),
-        (&wrong_length, abort(round), true),
+        (&wrong_length, abort(round), false),
         (&closed, abort(round), false),
         (&too_large, published.previous, false),
         (&too_large, published.outcome, false),

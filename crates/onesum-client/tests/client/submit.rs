@@ -422,7 +422,7 @@ async fn an_untrusted_receipt_key_leaves_the_update_unused() {
 async fn one_aggregator_with_a_trusted_receipt_key_suffices() {
     let mock = Mock::new(1);
     let mut current: CurrentRound = serde_json::from_slice(&mock.describe_open_round()).unwrap();
-    current.receipt_key = Some(SigningKey::generate().public_key());
+    current.receipt_key = SigningKey::generate().public_key();
     let reply = Fault::Answer(200, serde_json::to_vec(&current).unwrap());
     mock.inject_times("/current", NODE_COUNT - 1, reply);
     let (client, options) = (mock.build_client(NODE_COUNT), SubmitOptions::default());

@@ -181,7 +181,9 @@ async fn operator_paths_are_blocked_and_version_1_paths_are_forwarded() {
         assert_eq!(fetch_path(path).await.unwrap().status(), 404, "{path}");
     }
     // HAProxy's own errors are HTML.
-    let reply = fetch_path("/v1/rounds/current").await.unwrap();
+    let reply = fetch_path("/v2/tasks/unknown/rounds/current")
+        .await
+        .unwrap();
     reply.json::<api::Problem>().await.unwrap();
 }
 

@@ -71,26 +71,3 @@ async fn client_without_the_url_key_gets_no_result_or_receipt_and_cannot_learn_t
         assert!(!log.contains(&key), "{}", node.name);
     }
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn version_1_client_is_told_to_upgrade_and_is_counted() {
-    let mut service = Service::create(build_options(Backend::Local));
-    service.start_nodes().await;
-    let client = build_http_client(service.cluster.get_trust());
-    let resolve_path = |path| service.get_url().join(path).unwrap();
-    for request in [
-        client.get(resolve_path("/v1/rounds/current")),
-        client.get(resolve_path("/v1/rounds/1/outcome")),
-        client
-            .put(resolve_path("/v1/rounds/1/updates/00"))
-            .body("update"),
-    ] {
-        let body = request.send().await.unwrap().bytes().await.unwrap();
-        // Release 0.1.0 prints `detail` for a code that it does not know, and obeys `retry`.
-        let problem: api::Problem = serde_json::from_slice(&body).unwrap();
-        assert_eq!((problem.status, problem.retry), (410, false));
-        assert!(problem.detail.contains("upgrade the app"), "{problem:?}");
-    }
-    let metrics = service.fetch_text("/metrics").await;
-    assert!(metrics.contains("onesum_error_replies_total{code=\"upgrade_required\"} 3\n"));
-}

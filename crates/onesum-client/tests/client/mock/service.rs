@@ -240,7 +240,7 @@ impl Mock {
             remaining_ms: remaining.as_millis() as u64,
             announcement: encode_base64(&self.fixture.announce(&self.derive_round(round))),
             model_digest: self.derive_round(round).model_digest(),
-            receipt_key: Some(self.fixture.receipt_key.public_key()),
+            receipt_key: self.fixture.receipt_key.public_key(),
             last_outcome: (self.find_last_outcome())
                 .map(|outcome| encode_base64(&self.fixture.certify(outcome))),
         };
