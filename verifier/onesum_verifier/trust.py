@@ -121,9 +121,9 @@ def parse_trust(content: bytes) -> Trust:
         owner_keys=table.take_list("owner_keys", OWNER_COUNT) if version == 2 else [],
         trainer_keys=table.take_list("trainer_keys") if version == 2 else [],
     )
-    if "tls_authority" in table:
-        is_string = isinstance(table.take_value("tls_authority"), str)
-        require(is_string, _CHECK, "tls_authority must be a string")
+    for name in ("tls_authority", "schema"):
+        if name in table:
+            require(isinstance(table.take_value(name), str), _CHECK, f"{name} must be a string")
     if "has_models" in table:
         is_boolean = isinstance(table.take_value("has_models"), bool)
         require(is_boolean, _CHECK, "has_models must be a boolean")

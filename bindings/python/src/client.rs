@@ -22,7 +22,7 @@ use crate::arrays::{Encoding, OwnedUpdate, copy_values};
 use crate::device::Device;
 use crate::errors::{CredentialError, IntoPyErr, IntoPyResult, convert_refusal};
 use crate::follower::{Follower, Item};
-use crate::model::{format_model, resolve_model};
+use crate::model::{check_shapes, format_model, resolve_model};
 use crate::results::{RoundResult, separate_gap};
 use crate::runtime::{
     ProcessLocal, block_on, block_on_with_timeout, convert_seconds, run_blocking,
@@ -199,6 +199,7 @@ impl Client {
         let trainer_key = self.read_trainer_key(py)?;
         let (client, round) = (self.get_inner(py)?, convert_round_number(round_number)?);
         let digest = resolve_model(model)?;
+        model.map_or(Ok(()), |model| check_shapes(client.trust(), model))?;
         block_on_with_timeout(
             py,
             timeout,

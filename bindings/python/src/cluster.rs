@@ -234,6 +234,7 @@ fn describe_update(
                 value_bits: schema.task_value_bits(),
                 norm_bound: Some(schema.select_norm_bound(norm_bound).into_py_result()?),
                 schema_digest: Some(schema.digest()),
+                schema_json: schema.to_trust_entry(),
                 min_member_count: (schema
                     .select_min_member_count(min_member_count)
                     .into_py_result()?)

@@ -84,6 +84,7 @@ impl IntoPyErr for ClientError {
             Self::NoUrls
             | Self::InvalidUrl(_)
             | Self::ModelTooLarge { .. }
+            | Self::ModelShape(_)
             | Self::TrainingTooLong { .. }
             | Self::UplinkTooSlow { .. }
             | Self::Assignment(AssignmentError::TaskWithoutModels | AssignmentError::ZeroDigest) => {

@@ -1,8 +1,8 @@
 //! The digest of what an update was trained on.
 
 use numpy::prelude::*;
-use onesum_protocol::ModelDigest;
-use onesum_tensors::ModelHasher;
+use onesum_protocol::{ModelDigest, Trust};
+use onesum_tensors::{ModelHasher, check_model_file, check_model_shapes};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyMapping;
@@ -31,6 +31,20 @@ pub(crate) fn resolve_model(model: Option<&Bound<'_, PyAny>>) -> PyResult<ModelD
         }),
         Err(_) => compute_digest(model, &[]),
     }
+}
+
+/// Checks the tensors of an argument that [`resolve_model`] has accepted against the task's schema.
+pub(crate) fn check_shapes(trust: &Trust, model: &Bound<'_, PyAny>) -> PyResult<()> {
+    let result = if let Ok(tensors) = model.cast::<PyMapping>() {
+        let get_shape = |(name, value)| Ok((name, convert_tensor(&value)?.0.shape().to_vec()));
+        let shapes = list_items(tensors)?.into_iter().map(get_shape);
+        check_model_shapes(trust, shapes.collect::<PyResult<Vec<_>>>()?)
+    } else if let Ok(file) = model.cast::<ModelFile>() {
+        check_model_file(trust, &file.get().0.as_bytes()[..])
+    } else {
+        check_model_file(trust, model.extract::<&[u8]>().unwrap_or_default())
+    };
+    result.map_err(reject_model)
 }
 
 /// Returns `None` for the digest of no model.

@@ -1,7 +1,10 @@
 """A trainer publishes models, and devices find, verify and train on them."""
 
 import pickle
+import re
 import runpy
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -117,3 +120,38 @@ def test_the_manual_s_device_continues_if_another_process_has_joined_its_round(
     client = MagicMock(wraps=cluster.client, wait_for_upload_time=MagicMock())
     sample["join_round"](client, SCHEMA, device, train_beside_another_process)
     client.submit.assert_called_once()
+
+
+def test_a_misshapen_model_is_refused_and_leaves_its_round_free(cluster, tmp_path):
+    tensors = TENSORS | {"weight": np.ones((3, 2), np.float32)}
+    model, client = onesum.ModelFile(tensors), cluster.client
+    message = r'"weight" has shape \[3, 2\], but the task.s schema has \[2, 3\]'
+    with pytest.raises(ValueError, match=message):
+        client.publish_model(60, model)
+    for form in (tensors, model, model.to_bytes()):
+        with pytest.raises(ValueError, match=message):
+            client.assign_model(60, form)
+
+    (tmp_path / "model").write_bytes(model.to_bytes())
+    key_path = cluster.directory / "authority/trainer.key"
+    for command in ("publish-model", "set-model"):
+        arguments = [command, tmp_path / "model", "--round=60", f"--url={client.urls[0]}"]
+        arguments += ["--trust", cluster.directory / "trust.toml", "--trainer-key", key_path]
+        process = subprocess.run(
+            [sys.executable, "-m", "onesum", *arguments],
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        assert process.returncode == 1
+        assert re.search(message, process.stderr), process.stderr
+
+    # The aggregators check the file of a trainer whose trust file lacks the schema.
+    text = (cluster.directory / "trust.toml").read_text()
+    (tmp_path / "trust.toml").write_text(re.sub(r"(?m)^schema = .*$", "", text))
+    trainer = onesum.Client(tmp_path / "trust.toml", client.urls, trainer_key=key_path)
+    with pytest.raises(onesum.UnavailableError, match=message):
+        trainer.publish_model(60, model)
+
+    assert client.fetch_schedule().model_digests == {}
+    client.publish_model(60, onesum.ModelFile(TENSORS | {"weight": np.ones((2, 3), np.float16)}))

@@ -13,13 +13,13 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, Stream, TryStreamExt};
 use onesum_protocol::api::ErrorCode;
-use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber};
+use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, ModelDigest, RoundNumber, Trust};
 use onesum_runtime::run_blocking;
 use onesum_state::blobs::{RESULTS, build_round_directory};
 use onesum_state::ledger::{Head, LedgerView};
 use onesum_state::retry::RETRY_INTERVAL;
 use onesum_storage::BlobStore;
-use onesum_tensors::ModelFile;
+use onesum_tensors::{ModelFile, check_model_file};
 use onesum_transport::ConnectionHandle;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -83,9 +83,11 @@ impl ModelFiles {
         }
     }
 
-    /// Receives the `size` bytes of `frames`, checks that they have `digest`, and stores them durably.
+    /// Receives the `size` bytes of `frames`, checks them against `digest` and the schema of `trust`, and stores
+    /// them durably.
     pub async fn store_file(
         &self,
+        trust: &Trust,
         round: RoundNumber,
         digest: ModelDigest,
         size: usize,
@@ -107,6 +109,8 @@ impl ModelFiles {
             let detail = format!("the body has model digest {actual}, but {digest} is assigned");
             return Err(RequestError::new(ErrorCode::WrongDigest, detail));
         }
+        check_model_file(trust, &file[..])
+            .map_err(|error| RequestError::new(ErrorCode::BadRequest, error))?;
         let directory = build_model_directory(round, digest);
         let stored = apply_storage_timeout(self.blobs.put(&directory, file)).await?;
         stored

@@ -56,7 +56,9 @@ impl Models {
         let stored = head.find_model(round).or(is_open.then_some(model));
         self.check_model(round, model, stored).await?;
         if !head.retention.is_expired(round) {
-            self.files.store_file(round, model, size, frames).await?;
+            self.files
+                .store_file(&self.trust, round, model, size, frames)
+                .await?;
         }
         self.commit_assignment(&signed.statement).await
     }

@@ -69,6 +69,8 @@ pub enum ClientError {
     ModelPending(RoundNumber),
     #[error("the model file has {size} bytes, but this task's limit is {max_size}")]
     ModelTooLarge { size: usize, max_size: usize },
+    #[error(transparent)]
+    ModelShape(#[from] onesum_tensors::ModelShapeError),
     #[error(
         "the training time is {training_time:?}, but rounds are announced at most {max_time:?} before they open; state a shorter one, or use longer rounds"
     )]

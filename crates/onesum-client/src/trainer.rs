@@ -8,12 +8,13 @@ use onesum_protocol::api::{
 use onesum_protocol::{
     Document, ModelAssignment, ModelDigest, RoundNumber, Signed, SigningKey, Trust,
 };
-use onesum_tensors::ModelFile;
+use onesum_tensors::{ModelFile, check_model_file};
 
 use crate::{Client, ClientError, Gap, RequestError, check_round_status};
 
 impl Client {
-    /// Like [`Self::assign_model`], and first stores `model` durably for the devices to download.
+    /// Like [`Self::assign_model`], and first stores `model` durably for the devices to download. It refuses a
+    /// tensor whose shape contradicts [`Trust::schema`].
     pub async fn publish_model(
         &self,
         round: RoundNumber,
@@ -28,6 +29,7 @@ impl Client {
             let size = file.len();
             return Err(ClientError::ModelTooLarge { size, max_size });
         }
+        check_model_file(&self.trust, &file[..])?;
         (self.assign_in_latest_epoch(round, model.digest(), Some(file), trainer_key)).await
     }
 

@@ -47,6 +47,8 @@ pub struct InitOptions {
     pub selection_rate: f64,
     /// The digest of the model schema that devices must match.
     pub schema_digest: Option<Digest>,
+    /// That schema, as [`Trust::schema`] holds it.
+    pub schema_json: Option<String>,
     /// Whether the trainer assigns every round a model. The default is whether there is a schema.
     pub has_models: Option<bool>,
     /// The length of a round.
@@ -93,6 +95,7 @@ impl InitOptions {
         norm_bound: None,
         selection_rate: 1.0,
         schema_digest: None,
+        schema_json: None,
         has_models: None,
         round_seconds: 180,
         commit_interval_ms: DEFAULT_COMMIT_INTERVAL_MS,
@@ -271,6 +274,7 @@ impl Plan {
             owner_keys: task_keys.list_owner_public_keys(),
             trainer_keys: vec![task_keys.trainer_key.public_key()],
             has_models: Some(resolve_has_models(options)),
+            schema: options.schema_json.clone(),
             platform_keys: ceremony.platform_keys(),
             measurements: vec![measure_binary(&enclave_binary)?],
             receipt_keys: vec![receipt_key.public_key()],

@@ -74,6 +74,7 @@ impl Fixture {
             owner_keys: owner_keys.each_ref().map(SigningKey::public_key).into(),
             trainer_keys: vec![trainer_key.public_key()],
             has_models: None,
+            schema: None,
             platform_keys: platform_keys.each_ref().map(SigningKey::public_key),
             measurements: vec![Digest(derive_seed("measurement", 0))],
             receipt_keys: vec![receipt_key.public_key()],

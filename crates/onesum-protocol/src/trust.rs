@@ -42,6 +42,10 @@ pub struct Trust {
     /// Without it, clients use the platform's roots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls_authority: Option<String>,
+    /// The JSON of the schema with the task's `schema_digest`, against which a model is checked before it
+    /// is published. A task from before release 0.5 has only the digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schema: Option<String>,
     /// The task: epoch 0 in the file, and a later one after [`Self::with_epochs`].
     pub task: Task,
 }

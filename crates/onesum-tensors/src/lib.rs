@@ -37,6 +37,7 @@ mod float;
 mod integer;
 mod model;
 mod model_file;
+mod model_shapes;
 mod noise;
 mod precision;
 mod safetensors;
@@ -57,6 +58,7 @@ pub use error::{
 pub use half::{bf16, f16};
 pub use model::{Model, ModelHasher};
 pub use model_file::{ModelFile, ModelFileError};
+pub use model_shapes::{ModelShapeError, check_model_file, check_model_shapes};
 pub use safetensors::{RawTensor, format_safetensors, hash_safetensors, parse_safetensors};
 pub use sampler::SAMPLER_DISTANCE;
 pub use schema::{Schema, SchemaParameters, TensorSpec};

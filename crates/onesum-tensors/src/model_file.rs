@@ -21,7 +21,7 @@ use crate::{RawTensor, SafetensorsError, hash_safetensors, parse_safetensors};
 const LENGTH_SIZE: usize = 8;
 
 /// The format's limit on that length.
-const MAX_HEADER_SIZE: u64 = 100_000_000;
+pub(crate) const MAX_HEADER_SIZE: u64 = 100_000_000;
 
 const SETTINGS_KEY: &str = "onesum_settings";
 const HEADER_START: &[u8] = br#"{"__metadata__":{"onesum_settings":"#;

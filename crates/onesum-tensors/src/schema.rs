@@ -20,6 +20,11 @@ const MAX_CLIP: f64 = 1e30;
 
 const V2_CONTEXT: &str = "onesum v2 tensor schema";
 
+const INFALLIBLE: &str = "every field has a JSON representation";
+
+/// About 5,000 tensors. A trust file has at most 1 MiB, and escapes can double the text.
+const MAX_TRUST_ENTRY_BYTES: usize = 480 << 10;
+
 pub(crate) const NOISE_MULTIPLIERS: RangeInclusive<f64> = 0.001..=1000.0;
 pub(crate) const MAX_METRIC_COUNT: usize = 64;
 
@@ -304,8 +309,18 @@ impl Schema {
 
     /// Formats the text of a schema file.
     pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(&self.to_file()).expect(INFALLIBLE) + "\n"
+    }
+
+    /// Formats [`Trust::schema`](onesum_protocol::Trust::schema), unless that would make the trust file too large.
+    pub fn to_trust_entry(&self) -> Option<String> {
+        let text = serde_json::to_string(&self.to_file()).expect(INFALLIBLE);
+        (text.len() <= MAX_TRUST_ENTRY_BYTES).then_some(text)
+    }
+
+    fn to_file(&self) -> SchemaFile {
         let parameters = self.parameters.clone();
-        let file = SchemaFile {
+        SchemaFile {
             version: if self.version == Version::V1 { 1 } else { 2 },
             value_bits: parameters.value_bits,
             max_weight: parameters.max_weight,
@@ -315,8 +330,7 @@ impl Schema {
             min_member_count: parameters.min_member_count,
             tensors: parameters.tensors,
             metrics: parameters.metrics,
-        };
-        serde_json::to_string_pretty(&file).expect("every field has a JSON representation") + "\n"
+        }
     }
 
     /// The parameters, as they were given.

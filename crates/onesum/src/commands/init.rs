@@ -158,6 +158,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let norm_bound = schema.select_norm_bound(arguments.policy.norm_bound);
         options.norm_bound = Some(norm_bound.with_context(|| describe_unusable(path))?);
         options.schema_digest = Some(schema.digest());
+        options.schema_json = schema.to_trust_entry();
         let min_member_count = schema.select_min_member_count(arguments.policy.min_member_count);
         options.min_member_count = (min_member_count.with_context(|| describe_unusable(path))?)
             .unwrap_or(options.min_member_count);

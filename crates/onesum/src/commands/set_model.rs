@@ -1,10 +1,12 @@
 //! `onesum set-model`: assigns a model file's digest to a round.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use onesum_client::{hash_model_file, read_key_file};
 use onesum_protocol::RoundNumber;
+use onesum_tensors::check_model_file;
 use serde_json::json;
 
 use super::client_arguments::{ClientArguments, parse_round};
@@ -35,6 +37,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let client = arguments.client.build_client(&display)?;
     let trainer_key = read_key_file(&arguments.trainer_key)?;
     let (round, model_digest) = (arguments.round, hash_model_file(&arguments.model)?);
+    // A pipe cannot be read twice.
+    if arguments.model.is_file() {
+        check_model_file(client.trust(), File::open(&arguments.model)?)?;
+    }
     let assignment = client.assign_model(round, model_digest, &trainer_key);
     runtime::block_on_current_thread(async { Ok(assignment.await?) })?;
     display.finish();
