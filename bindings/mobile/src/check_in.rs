@@ -8,7 +8,7 @@ use onesum_protocol::api::CHECK_IN_PATH;
 
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
-use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
 use crate::{HttpReply, OnesumError, Participant, Step};
 
 /// A round that selects the device and leaves it enough time. Each time counts from the reply.
@@ -53,11 +53,12 @@ impl Participant {
         options: &CheckInOptions,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
+        let age = get_reply_age(&reply);
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let task = self.load_trust()?.task;
-        let error = match reply
-            .and_then(|(status, body)| Schedule::parse_reply(&task, status, &body))
-        {
+        let error = match reply.and_then(|(status, body)| {
+            Schedule::parse_reply(&task, status, &body)?.subtract_age(age)
+        }) {
             Ok(schedule) => {
                 if schedule.needs_confirmation
                     && let Some(step) = self.plan_confirmation(&mut cursor)

@@ -327,7 +327,8 @@ impl Cursor {
             None => {
                 let is_refusal = !error.is_retryable()
                     && !matches!(error.code(), None | Some(ErrorCode::NotFound));
-                is_refusal && self.leave_caches(limits)
+                let is_stale = matches!(error, RequestError::StaleReply(_));
+                (is_refusal || is_stale) && self.leave_caches(limits)
             }
         };
         if is_unconfirmed {

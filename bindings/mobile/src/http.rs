@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_client::{RequestError, read_file};
+use onesum_client::{RequestError, parse_header_seconds, read_file};
 
 use crate::error::Result;
 use crate::{OpenRound, Selection};
@@ -67,6 +67,9 @@ pub struct HttpReply {
     pub retry_after: Option<String>,
     /// The body.
     pub body: ReplyBody,
+    /// The `Age` header. Without it, a check-in that a cache has kept too long counts as fresh.
+    #[uniffi(default = None)]
+    pub age: Option<String>,
 }
 
 /// A reply's body.
@@ -89,11 +92,9 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// Fails only if a file cannot be read.
     pub(crate) fn read(reply: Result<HttpReply, RequestError>, max_bytes: usize) -> Result<Self> {
-        // The header's date form would need a correct clock.
-        let parse_seconds = |reply: &HttpReply| reply.retry_after.as_ref()?.parse().ok();
-        let seconds = reply.as_ref().ok().and_then(parse_seconds);
+        let retry_after = (reply.as_ref().ok()).and_then(|reply| reply.retry_after.as_deref());
         Ok(Self {
-            retry_after: seconds.map(Duration::from_secs),
+            retry_after: retry_after.and_then(parse_header_seconds),
             reply: match reply {
                 Ok(HttpReply { status, body, .. }) => {
                     body.into_bytes(max_bytes)?.map(|bytes| (status, bytes))
@@ -102,6 +103,12 @@ impl Exchange {
             },
         })
     }
+}
+
+/// Returns how long a cache has kept `reply`.
+pub(crate) fn get_reply_age(reply: &Result<HttpReply, RequestError>) -> Duration {
+    let header = reply.as_ref().ok().and_then(|reply| reply.age.as_deref());
+    header.and_then(parse_header_seconds).unwrap_or_default()
 }
 
 impl ReplyBody {

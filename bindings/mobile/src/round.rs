@@ -9,7 +9,7 @@ use onesum_protocol::api::CURRENT_ROUND_PATH;
 
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
-use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
 use crate::model::parse_model;
 use crate::{HttpReply, OnesumError, Participant, Step};
 
@@ -78,6 +78,12 @@ impl Participant {
         mut cursor: Cursor,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
+        // A reply from a cache is as old as one to an earlier request.
+        let age = get_reply_age(&reply);
+        let start_time = cursor.start_time.unwrap_or_else(SystemTime::now);
+        cursor.start_time = start_time
+            .checked_sub(age)
+            .max(Some(SystemTime::UNIX_EPOCH));
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let error = match self.verify_round_reply(&mut cursor, reply)? {
             Ok(ControlFlow::Continue(round))

@@ -184,7 +184,8 @@ public final class BackgroundTransfers: NSObject, URLSessionDataDelegate, URLSes
             switch (body, response as? HTTPURLResponse) {
             case (.success(let body), let response?):
                 let retryAfter = response.value(forHTTPHeaderField: "Retry-After")
-                let reply = HttpReply(status: UInt16(clamping: response.statusCode), retryAfter: retryAfter, body: body)
+                let age = response.value(forHTTPHeaderField: "Age")
+                let reply = HttpReply(status: UInt16(clamping: response.statusCode), retryAfter: retryAfter, body: body, age: age)
                 return [try participant.handleReply(requestId: requestId, reply: reply)]
             case (.success, nil):
                 return [try participant.handleFailure(requestId: requestId, reason: "the reply is not HTTP")]

@@ -9,6 +9,7 @@ use onesum_runtime::run_blocking;
 use onesum_tensors::ModelFile;
 use tokio::time::sleep;
 
+use crate::network::Reply;
 use crate::{
     Aggregators, CheckIn, CheckInOptions, Client, ClientError, DeviceStore, MAX_SETTLEMENT_TIME,
     Progress, Schedule, Selection,
@@ -106,9 +107,10 @@ impl Client {
     }
 
     async fn fetch_schedule_from(&self, urls: Aggregators) -> Result<Schedule, ClientError> {
-        let parse = |status, body: &[u8]| {
-            Schedule::parse_reply(&self.get_latest_trust().task, status, body)
+        let parse = |reply: &Reply| {
+            Schedule::parse_reply(&self.get_latest_trust().task, reply.status, &reply.body)?
+                .subtract_age(reply.age)
         };
-        urls.fetch(CHECK_IN_PATH, parse).await
+        urls.fetch_best(CHECK_IN_PATH, parse, |_| false).await
     }
 }

@@ -214,6 +214,8 @@ pub enum RequestError {
         "HTTP status 413: a proxy limits the size of a request body; it must allow this task's uploads of {0} bytes"
     )]
     ProxyBodyLimit(usize),
+    #[error("a cache has kept the check-in for {} s; it must obey the reply's Cache-Control", .0.as_secs())]
+    StaleReply(Duration),
     #[error("the reply exceeds its limit of {0} bytes")]
     TooLarge(usize),
     #[error("the reply is not the expected JSON ({0}); check the URL")]
@@ -275,7 +277,9 @@ impl RequestError {
     /// Whether the same request to the same URL may succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Connection(_) | Self::Timeout(_) | Self::Rollback(_) => true,
+            Self::Connection(_) | Self::Timeout(_) | Self::Rollback(_) | Self::StaleReply(_) => {
+                true
+            }
             Self::Problem(problem) => problem.retry,
             Self::UnexpectedStatus(status) => matches!(status, 408 | 429 | 500..=599),
             _ => false,

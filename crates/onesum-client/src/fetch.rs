@@ -15,7 +15,7 @@ use onesum_protocol::{
 use onesum_runtime::run_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::network::Aggregators;
+use crate::network::{Aggregators, Reply};
 use crate::reply::{check_status, parse_json};
 use crate::result::{
     check_receipt, compute_list_size, find_previous_round, get_abort_reason,
@@ -162,7 +162,8 @@ impl Client {
         round: RoundNumber,
     ) -> Result<VerifiedOutcome, ClientError> {
         let fetch = |witness: Witness| async move {
-            let parse = |status, body: &[u8]| self.parse_outcome(&witness, round, status, body);
+            let parse =
+                |reply: &Reply| self.parse_outcome(&witness, round, reply.status, &reply.body);
             (self.with_witness(witness.clone()))
                 .fetch_best(&build_outcome_path(round), parse, Result::is_err)
                 .await?

@@ -56,7 +56,7 @@ pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};
 pub use open_round::{BoundRound, OpenRound, ReplyTime, UploadRound};
-pub use reply::check_status;
+pub use reply::{check_status, parse_header_seconds};
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
     requires_inclusion_proof, verify_outcome, verify_proof,

@@ -1,5 +1,7 @@
 //! Decodes the status and body of an HTTP reply. Nothing here trusts the reply.
 
+use std::time::Duration;
+
 use onesum_protocol::api::Problem;
 use onesum_protocol::{DeviceId, Document, Receipt, RoundNumber, Trust};
 use serde::de::DeserializeOwned;
@@ -43,4 +45,12 @@ pub(crate) fn parse_receipt(
         return Err(RequestError::MisaddressedReceipt);
     }
     Ok(receipt)
+}
+
+/// Parses the value of `Age` or `Retry-After`. The latter's date form would need a correct clock.
+pub fn parse_header_seconds(value: &str) -> Option<Duration> {
+    // Of a list, RFC 9111 takes the first member.
+    let digits = value.split(',').next()?.trim();
+    let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
+    is_number.then(|| Duration::from_secs(digits.parse().unwrap_or(u32::MAX).into()))
 }

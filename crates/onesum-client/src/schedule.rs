@@ -128,6 +128,19 @@ impl Schedule {
         })
     }
 
+    /// Returns the schedule as it is `age` after the reply, which is the value of its `Age` header. A reply
+    /// that has expired may list rounds that have moved or closed, so ask the aggregators after that error.
+    pub fn subtract_age(mut self, age: Duration) -> Result<Self, RequestError> {
+        if age > MAX_REPLY_AGE {
+            return Err(RequestError::StaleReply(age));
+        }
+        for round in &mut self.rounds {
+            round.opens_in = round.opens_in.saturating_sub(age);
+            round.deadline_in = round.deadline_in.saturating_sub(age);
+        }
+        Ok(self)
+    }
+
     /// The open round, and then each later one that the enclave has announced.
     pub fn rounds(&self) -> &[ScheduledRound] {
         &self.rounds
@@ -183,7 +196,10 @@ impl Schedule {
                 round,
                 announced_model,
                 opens_in: scheduled.opens_in,
-                upload_in: rand::random_range(earliest..=latest),
+                // A round that an early close has lengthened then fills as fast as any other.
+                upload_in: rand::random_range(
+                    earliest..=latest.min(earliest + self.round_duration),
+                ),
                 deadline_in: scheduled.deadline_in,
             }));
         }

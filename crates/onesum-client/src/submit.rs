@@ -11,6 +11,7 @@ use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::network::Reply;
 use crate::reply::parse_receipt;
 use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update};
@@ -247,10 +248,11 @@ impl Client {
     pub(crate) async fn fetch_and_witness_round(&self) -> Result<OpenRound, ClientError> {
         loop {
             let witness = self.load_witness().await?;
-            let parse = |status, body: &[u8]| {
-                let open = OpenRound::verify_reply(&self.get_latest_trust(), status, body)?;
+            let parse = |reply: &Reply| {
+                let open =
+                    OpenRound::verify_reply(&self.get_latest_trust(), reply.status, &reply.body)?;
                 open.check_witness(&mut witness.clone())?;
-                Ok(open)
+                Ok(open.subtract_age(reply.age))
             };
             let open = (self.with_witness(witness.clone()))
                 .fetch_best(

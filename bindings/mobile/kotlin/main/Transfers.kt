@@ -110,7 +110,7 @@ fun readReply(request: HttpRequest, status: Int, getHeader: (String) -> String?,
         } else {
             ReplyBody.InMemory(ByteArrayOutputStream().also(::copyBody).toByteArray())
         }
-    return HttpReply(status.toUShort(), getHeader("Retry-After"), replyBody)
+    return HttpReply(status.toUShort(), getHeader("Retry-After"), replyBody, getHeader("Age"))
 }
 
 internal fun copyPrefix(input: InputStream, output: OutputStream, maxBytes: Long, beforeWrite: () -> Unit = {}): Long {

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use onesum_mobile::Step;
+use onesum_mobile::{HttpReply, Step};
 use onesum_protocol::api::{CheckInReply, ErrorCode, UpcomingRound};
 use onesum_protocol::{Digest, ModelDigest};
 
-use crate::support::{ROUND, build_reply, expect_request};
+use crate::support::{ROUND, announce_round, build_reply, expect_request};
 use crate::{App, assert_error, build_problem};
 
 const CACHE_URL: &str = "https://cache.invalid";
@@ -109,4 +109,39 @@ fn silent_cache_is_left_after_one_timeout() {
             is_at_cache
         );
     }
+}
+
+#[test]
+fn age_of_a_reply_is_subtracted_and_a_stale_check_in_goes_to_an_aggregator() {
+    let mut app = App::create();
+    app.config.download_urls = vec![CACHE_URL.into()];
+    let reply_with_age = |step, body, age: &str| {
+        let reply = HttpReply {
+            age: Some(age.into()),
+            ..build_reply(200, body)
+        };
+        app.reply(&expect_request(step), reply)
+    };
+    let check_in = |age| {
+        let schedule = build_schedule(&app, Some(ModelDigest::hash_model(FILE)));
+        reply_with_age(
+            app.launch().check_in(Duration::ZERO, 1_250_000),
+            schedule,
+            age,
+        )
+    };
+    let Ok(Step::Selected { selection }) = check_in("2") else {
+        panic!("the reply is fresh");
+    };
+    assert_eq!(selection.deadline_in, Duration::from_secs(598));
+    for age in ["3", "99999999999999999999999"] {
+        assert!(!expect_request(check_in(age)).url.starts_with(CACHE_URL));
+    }
+
+    let step = reply_with_age(
+        Ok(app.launch().find_round()),
+        announce_round(&app.fixture, ROUND),
+        "100",
+    );
+    assert!(matches!(step, Ok(Step::RoundFound { round }) if round.get_remaining_time().is_zero()));
 }

@@ -105,6 +105,7 @@ pub fn build_reply(status: u16, bytes: impl Into<Vec<u8>>) -> HttpReply {
     HttpReply {
         status,
         retry_after: None,
+        age: None,
         body: ReplyBody::InMemory {
             bytes: bytes.into(),
         },

@@ -14,7 +14,11 @@ use crate::request_error::RequestResult;
 
 const HEADERS: [(axum::http::HeaderName, &str); 2] = [
     (CONTENT_TYPE, "application/json"),
-    (CACHE_CONTROL, "public, max-age=1"),
+    // The reply's times are relative, so a cache that has lost its origin must not serve it.
+    (
+        CACHE_CONTROL,
+        "public, max-age=1, must-revalidate, stale-if-error=0",
+    ),
 ];
 const _: () = assert!(CHECK_IN_MAX_AGE.as_secs() == 1);
 

@@ -27,7 +27,13 @@ async fn put_file(
 
 async fn check_in(node: &TestNode) -> CheckInReply {
     let request = node.http.get(node.url.clone() + api::CHECK_IN_PATH);
-    serde_json::from_slice(&send(request).await.unwrap()).unwrap()
+    let reply = request.send().await.unwrap();
+    let directives = reply.headers()["cache-control"].to_str().unwrap();
+    assert!(
+        directives.contains("must-revalidate, stale-if-error=0"),
+        "{directives}"
+    );
+    serde_json::from_slice(&reply.bytes().await.unwrap()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

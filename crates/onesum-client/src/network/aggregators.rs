@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use http::header::{CONTENT_LENGTH, RETRY_AFTER, SERVER, VIA};
+use http::header::{AGE, CONTENT_LENGTH, RETRY_AFTER, SERVER, VIA};
 use http::{Method, Request, Response};
 use onesum_protocol::api::{STATUS_PATH, Status};
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use super::failover::Failover;
 use super::hedging::HedgedAttempts;
 use super::transport::describe_root_cause;
 use super::{BodyStream, KnownProgress, Transport};
-use crate::reply::{check_status, parse_json};
+use crate::reply::{check_status, parse_header_seconds, parse_json};
 use crate::{ClientError, ClientOptions, Progress, RequestError, check_urls, join_url};
 
 /// Bounds every reply other than a sum, a member list or a list of refusals.
@@ -57,10 +57,12 @@ pub struct Aggregators {
 }
 
 /// A complete reply of bounded size.
-pub(super) struct Reply {
-    pub(super) status: u16,
+pub(crate) struct Reply {
+    pub(crate) status: u16,
     pub(super) retry_after: Option<Duration>,
-    pub(super) body: Vec<u8>,
+    /// How long a cache has kept the reply.
+    pub(crate) age: Duration,
+    pub(crate) body: Vec<u8>,
 }
 
 impl Aggregators {
@@ -157,7 +159,7 @@ impl Aggregators {
     pub(crate) async fn fetch_best<T>(
         &self,
         path: &str,
-        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+        parse: impl Fn(&Reply) -> Result<T, RequestError>,
         is_provisional: impl Fn(&T) -> bool,
     ) -> Result<T, ClientError> {
         let exchange = |url_index, timeout| self.get(url_index, path, &[], timeout);
@@ -207,6 +209,7 @@ impl Aggregators {
         exchange: impl Fn(usize, Duration) -> F,
         parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
     ) -> Result<T, ClientError> {
+        let parse = |reply: &Reply| parse(reply.status, &reply.body);
         (self.retry_for_best(server_wait, retry_timeout, exchange, parse, |_| false)).await
     }
 
@@ -215,7 +218,7 @@ impl Aggregators {
         server_wait: Duration,
         retry_timeout: Duration,
         exchange: impl Fn(usize, Duration) -> F,
-        parse: impl Fn(u16, &[u8]) -> Result<T, RequestError>,
+        parse: impl Fn(&Reply) -> Result<T, RequestError>,
         is_provisional: impl Fn(&T) -> bool,
     ) -> Result<T, ClientError> {
         let mut failover = Failover::new(self, retry_timeout);
@@ -232,7 +235,7 @@ impl Aggregators {
             };
             match result {
                 Ok(reply) => {
-                    let parse = || parse(reply.status, &reply.body);
+                    let parse = || parse(&reply);
                     match self.reconcile_reply(&mut failover, url_index, parse).await {
                         Ok(value) if is_provisional(&value) => {
                             failover.record_provisional_reply();
@@ -407,14 +410,11 @@ impl Aggregators {
             }
             body.extend_from_slice(&chunk);
         }
-        // The date form of the header would need a correct clock.
-        let retry_after = head
-            .headers
-            .get(RETRY_AFTER)
-            .and_then(|value| value.to_str().ok()?.parse().ok());
+        let parse_header = |name| parse_header_seconds(head.headers.get(name)?.to_str().ok()?);
         Ok(Reply {
             status: head.status.as_u16(),
-            retry_after: retry_after.map(Duration::from_secs),
+            retry_after: parse_header(RETRY_AFTER),
+            age: parse_header(AGE).unwrap_or_default(),
             body,
         })
     }

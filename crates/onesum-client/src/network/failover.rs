@@ -204,7 +204,8 @@ impl<'a> Failover<'a> {
         if error.is_final_refusal() || (is_cache && matches!(error, RequestError::Rollback(_))) {
             return Err(error.into());
         }
-        self.urls[self.url_index].is_excluded = !error.is_retryable();
+        self.urls[self.url_index].is_excluded =
+            !error.is_retryable() || (is_cache && matches!(error, RequestError::StaleReply(_)));
         self.delay_url(error, retry_after);
         Ok(())
     }

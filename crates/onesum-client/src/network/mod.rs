@@ -14,5 +14,6 @@ mod transport;
 mod upload;
 
 pub use aggregators::Aggregators;
+pub(crate) use aggregators::Reply;
 pub(crate) use epochs::{KnownProgress, LatestTrust};
 pub use transport::{BodyStream, HttpTransport, Transport};

@@ -11,6 +11,8 @@ use onesum_protocol::api::{CheckInReply, UpcomingRound};
 use onesum_protocol::testing::Fixture;
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, Digest, ModelDigest, RoundNumber};
 
+use crate::mock::{Fault, Mock};
+
 const ROUND_DURATION: Duration = Duration::from_secs(180);
 const UPLOAD_TIME: Duration = Duration::from_secs(20);
 
@@ -220,5 +222,60 @@ fn extreme_values_in_a_reply_cause_no_panic_and_no_endless_wait() {
                 .unwrap_err()
                 .suggests_new_epoch()
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_age_of_a_reply_is_subtracted_and_a_stale_check_in_goes_to_an_aggregator() {
+    let service = Service::new(1_000_000, 2);
+    let mock = Mock::with_fixture(Service::new(1_000_000, 2).fixture);
+    let encode_reply = |time| serde_json::to_vec(&service.build_reply(time)).unwrap();
+    mock.inject_always(
+        "node0 /check-in",
+        Fault::Answer(200, encode_reply(ROUND_DURATION)),
+    );
+    let options = CheckInOptions {
+        training_time: Duration::ZERO,
+        ..CheckInOptions::default()
+    };
+    for (age, expected) in [(2, (1, 178)), (3, (2, 180))] {
+        let cached = Fault::AnswerFromCache(Some(encode_reply(Duration::ZERO)), age);
+        mock.inject_once("node9 /check-in", cached);
+        let check_in = mock
+            .build_cached_client()
+            .check_in(mock.build_device(), &options)
+            .await;
+        let Ok(CheckIn::Selected(selection)) = check_in else {
+            panic!("expected a selection, got {check_in:?}");
+        };
+        assert_eq!(
+            (selection.round.0, selection.deadline_in.as_secs()),
+            expected
+        );
+    }
+    assert_eq!(mock.count_requests("node9"), 2);
+
+    mock.inject_once("/current", Fault::AnswerFromCache(None, 100));
+    let open = mock.build_client(1).fetch_open_round().await.unwrap();
+    assert_eq!(open.duration - open.remaining, Duration::from_secs(100));
+}
+
+#[test]
+fn uploads_to_a_lengthened_round_start_within_one_usual_length() {
+    let service = Service::new(1_000_000, 2);
+    let mut reply = service.build_reply(Duration::ZERO);
+    reply.rounds[0].deadline_in_ms *= 8;
+    let (schedule, options) = (
+        service.parse_reply(&reply).unwrap(),
+        service.build_options(),
+    );
+    let device = MemoryDevice::new(service.fixture.derive_device(0));
+    for _ in 0..100 {
+        let Ok(CheckIn::Selected(selection)) = schedule.plan_participation(&device, &options)
+        else {
+            panic!("round 1 selects the device");
+        };
+        assert_eq!(selection.round, RoundNumber::FIRST);
+        assert!(selection.upload_in <= options.training_time + ROUND_DURATION);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use http::header::RETRY_AFTER;
+use http::header::{AGE, RETRY_AFTER};
 use http::{HeaderMap, Request, Response};
 use onesum_client::{BodyStream, Client, RequestError, Transport};
 use onesum_protocol::api::ErrorCode;
@@ -36,6 +36,8 @@ pub enum Fault {
     WithholdReply,
     /// Processes the request, then answers with this error.
     MisreportAs(ErrorCode),
+    /// Gives this status 200 body, or else the service's reply, with an `Age` header in seconds.
+    AnswerFromCache(Option<Vec<u8>>, u64),
     EditReply(fn(&mut Vec<u8>)),
     CutUploadAfter {
         chunk_count: usize,
@@ -171,6 +173,7 @@ impl Transport for Mock {
             Some(Fault::Hang) => pending().await,
             Some(Fault::Reject(code, _)) => encode_problem(&reject(*code)),
             Some(Fault::Answer(status, body)) => (*status, body.clone()),
+            Some(Fault::AnswerFromCache(Some(body), _)) => (200, body.clone()),
             Some(Fault::AnswerAfter { delay, reply }) => {
                 let body = stream::iter(request.into_body()).flatten();
                 (body
@@ -200,6 +203,7 @@ impl Transport for Mock {
                 let (status, problem) = encode_problem(&reject(code));
                 (response, body) = (response.status(status), problem);
             }
+            Some(Fault::AnswerFromCache(_, seconds)) => response = response.header(AGE, seconds),
             Some(Fault::EditReply(edit)) => edit(&mut body),
             Some(Fault::CutReplyAfter { byte_count }) if byte_count < body.len() => {
                 body.truncate(byte_count);
