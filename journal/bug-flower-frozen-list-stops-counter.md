@@ -8,5 +8,5 @@
 
 **Test.** `test_counters_in_a_list_with_a_frozen_tensor_take_their_means` failed before the fix.
 
-**What remains.** With a frozen counter of the same type and shape the pairs are unknown. A refusal would also end runs with FedAvg, whose result is right.
-`test_a_counter_takes_its_mean_beside_a_frozen_one_of_its_shape` is the expected failure.
+**A frozen counter of the same type and shape** first left the pairs unknown. They are now found from the counters that the strategy changed:
+`test_a_counter_takes_its_mean_beside_a_frozen_one_of_its_shape`.

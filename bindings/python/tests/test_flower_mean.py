@@ -5,14 +5,14 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
-from flwr.app import ConfigRecord, Context, Message, RecordDict
+from flwr.app import ConfigRecord, Context, Message, MetricRecord, RecordDict
 from flwr.common import Code, FitIns, FitRes, Status, ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.compat.common import recorddict_compat
 from flwr.server import LegacyContext
 from flwr.server import strategy as legacy_strategy
 from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECORD, Key
 from flwr.serverapp import Grid
-from flwr.serverapp.strategy import FedAdam, FedAvgM
+from flwr.serverapp.strategy import FedAdam, FedAvg, FedAvgM
 from flwr.supercore.run import Run
 
 import onesum
@@ -24,7 +24,7 @@ from onesum.flower import (
     _workflow,
     name_tensors,
 )
-from onesum.flower._tensors import build_array_record, read_baseline
+from onesum.flower._tensors import build_array_record, read_baseline, select_schema_tensors
 from onesum.flower._update import UpdateEncoder
 
 MODEL = {name: np.float32([value]) for name, value in {"query": 1, "key": 2, "value": 3}.items()}
@@ -32,11 +32,12 @@ MODEL = {name: np.float32([value]) for name, value in {"query": 1, "key": 2, "va
 pytestmark = pytest.mark.usefixtures("set_task_identity")
 
 
-def mock_averager(monkeypatch, module, tensors, failure_count=0, straggler_count=0):
+def mock_averager(monkeypatch, module, tensors, failure_count=0, straggler_count=0, baseline=None):
     failure = MagicMock(has_error=lambda: True, has_content=lambda: False)
     averager = MagicMock()
     averager().run_round.return_value = SimpleNamespace(
         tensors=tensors,
+        baseline=baseline or {},
         total_weight=2**32,
         member_count=1_000,
         straggler_count=straggler_count,
@@ -152,12 +153,9 @@ def test_a_legacy_metric_may_have_the_name_of_the_weight(device):
 
 def test_a_model_whose_order_cannot_be_known_is_refused_before_training():
     schema = onesum.Schema(MODEL, clip=4, max_weight=1, noise_multiplier=0)
-    schema = MagicMock(to_json=schema.to_json, dimension=schema.dimension, clip_norm=None)
     renamed = {name.replace("query", "first"): tensor for name, tensor in MODEL.items()}
-    message = Message(RecordDict({"arrays": build_array_record(renamed)}), 1, "train")
-    client = MagicMock(**{"fetch_schedule.side_effect": AssertionError("a round began")})
     with pytest.raises(ValueError, match=r"\['first'\].*\['query'\]"):
-        _strategy.Averager(client, schema, None).run_round(MagicMock(Grid), [message], {})
+        start_round(schema, renamed)
 
 
 def test_a_strategy_can_add_a_frozen_tensor_to_the_mean(monkeypatch):
@@ -201,17 +199,22 @@ def test_a_list_with_a_frozen_tensor_keeps_its_types(monkeypatch, module, frozen
         np.testing.assert_array_equal(actual, expected, strict=True)
 
 
-def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_baseline():
-    head = np.float32([1, 2])
-    schema = onesum.Schema({"0": head}, clip=4, clip_norm=1, max_weight=1, noise_multiplier=0)
-
-    def read_list_baseline(*tensors):
-        record = build_array_record(name_tensors(tensors))
-        return read_baseline(RecordDict({"arrays": record}), schema)
-
-    assert read_list_baseline(head, np.float32([5, 6, 7]))["0"].tolist() == [1, 2]
-    with pytest.raises(ValueError, match="index 0 or 1"):
-        read_list_baseline(np.float32([5, 6]), head)
+@pytest.mark.parametrize("trained_index", [0, 1])
+def test_a_frozen_tensor_in_a_list_is_not_taken_for_the_baseline(monkeypatch, trained_index):
+    model, mean = [np.float32([1]), np.float32([5])], {"0": np.float32([2])}
+    schema = onesum.Schema(mean, clip=4, clip_norm=1, max_weight=1, noise_multiplier=0)
+    baseline = read_baseline(
+        RecordDict({"arrays": build_array_record(name_tensors(model))}), schema
+    )
+    mock_averager(monkeypatch, _workflow, mean, baseline=baseline)
+    aggregate, strategy = model.copy(), legacy_strategy.FedAvg()
+    aggregate[trained_index] = mean["0"]
+    strategy.aggregate_fit = lambda *_: (ndarrays_to_parameters(aggregate), {})
+    if trained_index == 0:
+        assert run_workflow(strategy, model) == [2, 5]
+    else:
+        with pytest.raises(ValueError, match=r"at index 1.*name it '1'"):
+            run_workflow(strategy, model)
 
 
 @pytest.mark.parametrize("is_wrapped", [False, True])
@@ -235,10 +238,96 @@ def test_counters_in_a_list_with_a_frozen_tensor_take_their_means(monkeypatch):
     assert run_workflow(strategy, model) == [1, 40, 50]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_a_counter_takes_its_mean_beside_a_frozen_one_of_its_shape(monkeypatch):
     mock_averager(monkeypatch, _workflow, {"0": np.int64([40])})
     model, strategy = [np.int64([7]), np.int64([0])], legacy_strategy.FedAvg()
     optimized = ndarrays_to_parameters([model[0], np.float64([0.1])])
     strategy.aggregate_fit = lambda *_: (optimized, {})
     assert run_workflow(strategy, model) == [7, 40]
+
+
+def test_an_unchanged_counter_keeps_its_index_beside_a_frozen_one(monkeypatch):
+    mock_averager(monkeypatch, _workflow, {"0": np.int64([3]), "1": np.int64([40])})
+    model, strategy = [np.int64([value]) for value in (7, 3, 0)], legacy_strategy.FedAvg()
+    optimized = ndarrays_to_parameters([np.float64([value]) for value in (7, 3, 0.1)])
+    strategy.aggregate_fit = lambda *_: (optimized, {})
+    assert run_workflow(strategy, model) == [7, 3, 40]
+
+
+@pytest.mark.parametrize("names", [["weight", "count", "bias"], ["0", "1", "2"], ["0", "2", "1"]])
+@pytest.mark.parametrize("create_strategy", [FedAvg, FedAdam])
+def test_a_counter_that_the_schema_lacks_is_not_sent_and_keeps_its_value(
+    monkeypatch, device, names, create_strategy
+):
+    model = dict(zip(names, [np.float32([1]), np.array(3), np.float32([2])], strict=True))
+    model = dict(sorted(model.items()))
+    floats = {name: tensor for name, tensor in model.items() if tensor.dtype.kind == "f"}
+    schema = onesum.Schema(floats, clip=1, clip_norm=1, max_weight=1, noise_multiplier=0)
+    trained = build_array_record(
+        {name: np.asarray(tensor * 1.25, tensor.dtype) for name, tensor in model.items()}
+    )
+    content = RecordDict({"arrays": trained, "metrics": MetricRecord({"num-examples": 1})})
+    encoder = UpdateEncoder(schema, device, "11" * 32, floats, "num-examples", frozenset(model))
+    update = encoder.encode_reply(Message(content, 1, "train"))
+    change = schema.decode_sum(update.values.astype(np.int64)).tensors
+    np.testing.assert_allclose([change[names[0]], change[names[2]]], [[0.25], [0.5]], atol=1e-6)
+
+    mock_averager(monkeypatch, _strategy, {name: floats[name] + change[name] for name in floats})
+    result = name_tensors(run_strategy(create_strategy(fraction_evaluate=0), model))
+    assert list(result) == list(model)
+    np.testing.assert_array_equal(result[names[1]], np.array(3), strict=True)
+    assert all(result[name] > floats[name] for name in floats)
+
+
+def test_a_list_keeps_its_frozen_tensors_under_a_plain_strategy(monkeypatch, device):
+    model = [np.float32([1]), np.float32([5])]
+    for name, expected in [("0", [2, 5]), ("1", [1, 2])]:
+        mean = {name: np.float32([2])}
+        schema = onesum.Schema(mean, clip=4, max_weight=1, noise_multiplier=0)
+        for reply in (expected, [2]):
+            tensors = name_tensors([np.float32([value]) for value in reply])
+            assert select_schema_tensors(tensors, schema, ["0", "1"]) == mean
+        mock_averager(monkeypatch, _workflow, mean)
+        assert run_workflow(legacy_strategy.FedAvg(inplace=False), model) == expected
+
+
+def start_round(schema, model, **options):
+    """Raises AssertionError once the checks have passed."""
+    schema = MagicMock(
+        to_json=schema.to_json, dimension=schema.dimension, clip_norm=schema.clip_norm
+    )
+    message = Message(RecordDict({"arrays": build_array_record(model)}), 1, "train")
+    client = MagicMock(**{"fetch_schedule.side_effect": AssertionError("a round began")})
+    _strategy.Averager(client, schema, None).run_round(MagicMock(Grid), [message], {}, **options)
+
+
+@pytest.mark.parametrize(("schema_name", "sent_name"), [("var", "var"), ("0", "0"), ("0", "var")])
+def test_a_model_beyond_the_clip_is_refused_before_training(caplog, schema_name, sent_name):
+    variances = np.float32([0.5, 8, -99, 5700])
+    model, options = {sent_name: variances}, {"clip": 8, "max_weight": 1, "noise_multiplier": 0}
+    schema = onesum.Schema({schema_name: variances}, **options)
+    with pytest.raises(ValueError, match=f"'{schema_name}' has 2 values.*5700.*clip_norm"):
+        start_round(schema, model)
+    with pytest.raises(AssertionError, match="a round began"):
+        start_round(schema, model, is_initial=False)
+    assert "has 2 values" in caplog.text
+    for remedy in ({"clip_norm": 100}, {"clips": {sent_name: 6000}}):
+        with pytest.raises(AssertionError, match="a round began"):
+            start_round(onesum.Schema(model, **options, **remedy), model)
+
+
+@pytest.mark.parametrize(
+    ("tensors", "clip_norm", "message"),
+    [
+        ({"weight": np.float32([1, 2])}, None, r"'weight' has shape \(2,\)"),
+        ({"weight": np.float32([1, 2])}, 1, r"'weight' of the train message is .*\(2,\)"),
+        ({"weight": np.float64([1])}, 1, "'weight' of the train message is .*float64"),
+        ({"count": np.int64([-11])}, 1, "'count' has 1 values.*max_magnitude 10"),
+    ],
+)
+def test_a_model_that_no_node_could_return_is_refused_before_training(tensors, clip_norm, message):
+    model = {"weight": np.float32([1]), "count": np.int64([1])}
+    options = {"clip_norm": clip_norm, "max_magnitudes": {"count": 10}}
+    schema = onesum.Schema(model, clip=4, max_weight=1, noise_multiplier=0, **options)
+    with pytest.raises(ValueError, match=message):
+        start_round(schema, model | tensors)

@@ -25,8 +25,9 @@ from onesum import (
 from onesum.flower._confirmation import wait_for_result
 from onesum.flower._instruction import RECORD_KEY, Instruction
 from onesum.flower._model import describe_train_message, hash_train_message
+from onesum.flower._model_checks import check_model
 from onesum.flower._outage import FIRST_REPLY_TIMEOUT_SECONDS, retry_during_outage
-from onesum.flower._tensors import Tensors, add_baseline, check_tensor_order, read_baseline
+from onesum.flower._tensors import Tensors, add_baseline, read_baseline
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +37,7 @@ class Average:
     """The mean model of a round, the mean of each metric of the schema, and the replies so far."""
 
     tensors: Tensors
+    baseline: Tensors
     total_weight: int
     member_count: int
     metrics: dict[str, float]
@@ -65,7 +67,12 @@ class Averager:
         return self._compute_start_delay() + self._fetch_schedule().round_seconds
 
     def run_round(
-        self, grid: Grid, messages: Sequence[Message], run_config: Mapping[str, object]
+        self,
+        grid: Grid,
+        messages: Sequence[Message],
+        run_config: Mapping[str, object],
+        *,
+        is_initial: bool = True,
     ) -> Average | None:
         """Sends `messages`, and returns the verified mean unless the round has none.
 
@@ -73,7 +80,7 @@ class Averager:
         """
         model_digest = hash_common_model(messages, run_config)
         baseline = read_baseline(messages[0].content, self._schema)
-        check_tensor_order(messages[0].content, self._schema)
+        check_model(messages[0].content, self._schema, is_initial=is_initial)
         start_delay = self._compute_start_delay()
         self._choose_round()
         while not start_delay and not self._assign_model(model_digest):
@@ -109,7 +116,13 @@ class Averager:
         tensors = add_baseline(mean.tensors, baseline)
         straggler_count = count_stragglers(len(message_ids), replies, result.member_count)
         return Average(
-            tensors, mean.total_weight, result.member_count, mean.metrics, replies, straggler_count
+            tensors,
+            baseline,
+            mean.total_weight,
+            result.member_count,
+            mean.metrics,
+            replies,
+            straggler_count,
         )
 
     def _fetch_schedule(self) -> Schedule:

@@ -164,6 +164,7 @@ class OnesumMod:
             hash_train_message(message, context.run_config),
             read_baseline(message.content, schema),
             self._weighted_by_key,
+            frozenset().union(*message.content.array_records.values()),
         )
         if schema.noise_multiplier == 0:
             reply = train(message, context)

@@ -11,15 +11,10 @@ from flwr.serverapp.exception import InconsistentMessageReplies
 from flwr.serverapp.strategy import Result, Strategy
 
 from onesum import Client, Schema
+from onesum.flower._aggregation import build_next_model, build_strategy_input
 from onesum.flower._averager import Averager, average_metrics
 from onesum.flower._guarantees import check_strategy
-from onesum.flower._tensors import (
-    build_array_record,
-    name_tensors,
-    order_tensors,
-    restore_types,
-    widen_types,
-)
+from onesum.flower._tensors import build_array_record, name_tensors
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +51,7 @@ class OnesumStrategy(Strategy):
         self._averager = Averager(client, schema, train_seconds)
         self._weighted_by_key = weighted_by_key
         self._train_messages: list[Message] = []
-        self._tensor_types: dict[str, str] = {}
+        self._model = ArrayRecord()
         self._grid: Grid | None = None
 
     def start(
@@ -91,7 +86,7 @@ class OnesumStrategy(Strategy):
                 "OnesumStrategy must be the outermost strategy, and be run by its own start(): a "
                 "wrapper can neither clip single updates nor add noise before the mean is published"
             )
-        self._tensor_types = {name: array.dtype for name, array in arrays.items()}
+        self._model = ArrayRecord(dict(arrays))
         messages = self._strategy.configure_train(server_round, arrays, config, grid)
         self._train_messages = list(messages)
         return []
@@ -103,9 +98,13 @@ class OnesumStrategy(Strategy):
         if self._grid is None or not messages:
             return None, None
         # A strategy has no Context. This is how Flower computes `context.run_config`.
-        mean = self._averager.run_round(self._grid, messages, get_fused_config(self._grid.run))
+        run_config = get_fused_config(self._grid.run)
+        mean = self._averager.run_round(
+            self._grid, messages, run_config, is_initial=server_round == 1
+        )
         if mean is None:
             return None, None
+        model = name_tensors(self._model)
         metrics = average_metrics(
             record
             for reply in mean.replies
@@ -114,9 +113,7 @@ class OnesumStrategy(Strategy):
         )
         content = RecordDict(
             {
-                "arrays": build_array_record(
-                    order_tensors(widen_types(mean.tensors), list(self._tensor_types))
-                ),
+                "arrays": build_array_record(build_strategy_input(mean.tensors, model)),
                 "metrics": MetricRecord(
                     {**metrics, **mean.metrics, self._weighted_by_key: mean.total_weight}
                 ),
@@ -125,8 +122,8 @@ class OnesumStrategy(Strategy):
         reply = Message(content, reply_to=messages[0])
         arrays, aggregated_metrics = self._strategy.aggregate_train(server_round, [reply])
         if arrays is not None:
-            types = list(self._tensor_types.values())
-            arrays = build_array_record(restore_types(name_tensors(arrays), mean.tensors, types))
+            tensors = build_next_model(name_tensors(arrays), mean.tensors, model, mean.baseline)
+            arrays = build_array_record(tensors)
         return arrays, aggregated_metrics
 
     def configure_evaluate(

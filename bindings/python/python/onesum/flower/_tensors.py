@@ -24,22 +24,10 @@ def build_array_record(tensors: Tensors) -> ArrayRecord:
     return ArrayRecord({name: Array(tensor) for name, tensor in tensors.items()})
 
 
-def order_tensors(tensors: Tensors, names: Sequence[str]) -> Tensors:
-    """Orders by `names`, and a list by index. Strategies pair two models by position."""
-    order = [*names, *map(str, range(len(tensors)))]
-    return {name: tensors[name] for name in order if name in tensors} | tensors
-
-
-def check_tensor_order(content: RecordDict, schema: Schema) -> None:
-    """Raises unless `order_tensors` can give a mean the order of a train message's model."""
-    sent_names = {name for record in content.array_records.values() for name in record}
-    names = {spec["name"] for spec in json.loads(schema.to_json())["tensors"]}
-    is_list = is_tensor_list(names)
-    if not (is_list or names <= sent_names or sent_names <= names):
-        raise ValueError(
-            f"the train message has the tensors {sorted(sent_names - names)} where the schema has "
-            f"{sorted(names - sent_names)}, so their order is unknown; use the same names in both"
-        )
+def list_tensor_specs(schema: Schema) -> dict[str, dict[str, Any]]:
+    """Returns each tensor's entry in the schema file, with the clip that applies to it."""
+    fields = json.loads(schema.to_json())
+    return {spec["name"]: {"clip": fields["clip"]} | spec for spec in fields["tensors"]}
 
 
 def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
@@ -59,15 +47,20 @@ def read_baseline(content: RecordDict, schema: Schema) -> Tensors:
     baseline = {
         name: array for name, array in name_tensors(model).items() if array.dtype.kind == "f"
     }
-    specs = json.loads(schema.to_json())["tensors"]
-    float_names = {spec["name"] for spec in specs if "float" in spec["dtype"]}
+    specs = list_tensor_specs(schema)
+    float_names = {name for name, spec in specs.items() if "float" in spec["dtype"]}
     if missing_names := float_names - baseline.keys():
         raise ValueError(
             f"the train message lacks the float tensors {sorted(missing_names)}; a schema with a "
             "clip_norm needs them under its own names, since it limits their change"
         )
-    if is_tensor_list(model) and is_tensor_list(names := [spec["name"] for spec in specs]):
-        check_list_indexes(name_tensors(model), len(names))
+    for name in sorted(float_names):
+        expected = specs[name]["dtype"], tuple(specs[name]["shape"])
+        if (actual := get_layout(baseline[name])) != expected:
+            raise ValueError(
+                f"tensor {name!r} of the train message is {actual}, but the schema has {expected}; "
+                "a schema with a clip_norm names a list's tensors by their indexes in that message"
+            )
     return baseline
 
 
@@ -75,16 +68,17 @@ def is_tensor_list(names: Collection[str]) -> bool:
     return set(names) == set(map(str, range(len(names))))
 
 
-def check_list_indexes(model: Tensors, reply_length: int) -> None:
-    """Raises if a reply of `reply_length` tensors could be of others than the first in `model`."""
-    layouts = [get_layout(model[name]) for name in sorted(model, key=int)]
-    for index in range(reply_length, len(layouts)):
-        if layouts[index] == layouts[reply_length - 1]:
-            raise ValueError(
-                f"the train message is a longer list than the schema, whose last tensor could have "
-                f"index {reply_length - 1} or {index} in it; a clip_norm limits that tensor's "
-                "change, so name the tensors, omit the others, or send them last in another shape"
-            )
+def select_schema_tensors(reply: Tensors, schema: Schema, sent_names: Collection[str]) -> Tensors:
+    """Gives a reply the schema's names. A tensor that only the train message has is omitted."""
+    names = list_tensor_specs(schema).keys()
+    if len(reply) == len(names) and is_tensor_list(reply) and all(map(str.isdecimal, names)):
+        return {name: reply[str(index)] for index, name in enumerate(sorted(names, key=int))}
+    # In a list of another length, an index does not name the message's tensor.
+    if is_tensor_list(reply) and len(reply) != len(sent_names):
+        return reply
+    return {
+        name: tensor for name, tensor in reply.items() if name in names or name not in sent_names
+    }
 
 
 def subtract_baseline(model: Tensors, baseline: Tensors) -> Tensors:
@@ -107,53 +101,6 @@ def add_baseline(change: Tensors, baseline: Tensors) -> Tensors:
         name: np.asarray(tensor + baseline[name]) if name in baseline else tensor
         for name, tensor in change.items()
     }
-
-
-def widen_types(mean: Tensors) -> Tensors:
-    """Converts the types that overflow when a strategy multiplies them by the total weight."""
-    wide_types = {"float16": "float32", "int32": "int64"}
-    return {
-        name: tensor.astype(wide_types.get(tensor.dtype.name, tensor.dtype), copy=False)
-        for name, tensor in mean.items()
-    }
-
-
-def restore_types(model: Tensors, mean: Tensors, previous_types: Sequence[str]) -> Tensors:
-    """Undoes all conversions to wider types, which the schema would refuse in the next round.
-
-    An integer tensor is a counter, not a parameter to optimize, so it takes the exact mean. A tensor
-    that the mean lacks, such as a frozen one, is unchanged. `previous_types` are those of the last
-    round's model.
-    """
-    # In a list of another length, the indexes of the mean name other tensors.
-    if len(model) != len(mean) and all(map(str.isdecimal, model)):
-        return restore_list_types(model, mean, previous_types)
-    return model | {
-        name: mean[name] if mean[name].dtype.kind == "i" else tensor.astype(mean[name].dtype)
-        for name, tensor in model.items()
-        if name in mean
-    }
-
-
-def restore_list_types(model: Tensors, mean: Tensors, previous_types: Sequence[str]) -> Tensors:
-    """Gives each tensor its previous type, if `mean` has a tensor of that type and shape."""
-    if len(model) != len(previous_types):
-        return model
-    layouts = {get_layout(tensor) for tensor in mean.values()}
-    restored = dict(model)
-    for (name, tensor), type_name in zip(model.items(), previous_types, strict=True):
-        if (type_name, tensor.shape) in layouts:
-            must_round = (tensor.dtype.kind, np.dtype(type_name).kind) == ("f", "i")
-            restored[name] = np.asarray(np.rint(tensor) if must_round else tensor, type_name)
-    if is_tensor_list(mean):
-        means = [mean[name] for name in sorted(mean, key=int)]
-        for layout in layouts:
-            names = [name for name, tensor in restored.items() if get_layout(tensor) == layout]
-            tensors = [tensor for tensor in means if get_layout(tensor) == layout]
-            # Counters can be paired in order unless a frozen one has their layout.
-            if tensors[0].dtype.kind == "i" and len(names) == len(tensors):
-                restored.update(zip(names, tensors, strict=True))
-    return restored
 
 
 def get_layout(tensor: NDArray[Any]) -> tuple[str, tuple[int, ...]]:

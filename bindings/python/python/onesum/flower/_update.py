@@ -9,7 +9,7 @@ from flwr.app import ArrayRecord, ConfigRecord, Message, RecordDict
 
 from onesum import Device, EncodedUpdate, InvalidUpdateError, Schema
 from onesum.flower._reply import FIT_STATUS_KEY, check_success
-from onesum.flower._tensors import Tensors, name_tensors, subtract_baseline
+from onesum.flower._tensors import Tensors, name_tensors, select_schema_tensors, subtract_baseline
 
 # The weight's name in the replies of a `Client` or a `NumPyClient`.
 LEGACY_WEIGHT_KEY = "num_examples"
@@ -30,6 +30,7 @@ class UpdateEncoder:
     model_digest: str
     baseline: Tensors
     weighted_by_key: str
+    sent_names: frozenset[str] = frozenset()
 
     def encode_reply(self, reply: Message) -> EncodedUpdate:
         """Moves the arrays, the weight and the schema's metrics from `reply` into an update."""
@@ -42,8 +43,10 @@ class UpdateEncoder:
         numbers = {name: remove_number(content, name) for name in {weight_key, *metric_names}}
         if not numbers[weight_key].is_integer():
             raise InvalidUpdateError(f"the train reply's {weight_key!r} is not an integer")
+        tensors = name_tensors(remove_arrays(content))
+        tensors = select_schema_tensors(tensors, self.schema, self.sent_names)
         update = self._encode_update(
-            subtract_baseline(name_tensors(remove_arrays(content)), self.baseline),
+            subtract_baseline(tensors, self.baseline),
             int(numbers[weight_key]),
             {name: numbers[name] for name in metric_names},
         )

@@ -14,9 +14,10 @@ from flwr.server.workflow.constant import MAIN_CONFIGS_RECORD, MAIN_PARAMS_RECOR
 from flwr.serverapp import Grid
 
 from onesum import Client, Schema
+from onesum.flower._aggregation import build_next_model, build_strategy_input
 from onesum.flower._averager import Average, Averager, average_metrics
 from onesum.flower._guarantees import check_strategy, walk_referenced_objects
-from onesum.flower._tensors import name_tensors, restore_types, widen_types
+from onesum.flower._tensors import name_tensors
 from onesum.flower._update import FIT_METRICS_RECORD_KEY
 
 logger = logging.getLogger(__name__)
@@ -65,12 +66,14 @@ class OnesumWorkflow:
             )
             for proxy, fit_instruction in tasks
         ]
-        mean = self._averager.run_round(grid, messages, context.run_config)
+        mean = self._averager.run_round(
+            grid, messages, context.run_config, is_initial=server_round == 1
+        )
         if mean is None:
             return
 
-        wide_tensors = widen_types(mean.tensors)
-        tensors = [wide_tensors[str(index)] for index in range(len(wide_tensors))]
+        previous = name_tensors(parameters_to_ndarrays(parameters))
+        tensors = list(build_strategy_input(mean.tensors, previous).values())
         metrics = average_metrics(
             reply.content.config_records.get(FIT_METRICS_RECORD_KEY, {})
             for reply in mean.replies
@@ -91,8 +94,9 @@ class OnesumWorkflow:
             )
         else:
             new_tensors = name_tensors(parameters_to_ndarrays(new_parameters))
-            types = [tensor.dtype.name for tensor in parameters_to_ndarrays(parameters)]
-            tensors = list(restore_types(new_tensors, mean.tensors, types).values())
+            tensors = list(
+                build_next_model(new_tensors, mean.tensors, previous, mean.baseline).values()
+            )
             records[MAIN_PARAMS_RECORD] = recorddict_compat.parameters_to_arrayrecord(
                 ndarrays_to_parameters(tensors), keep_input=True
             )
