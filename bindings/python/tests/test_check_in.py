@@ -150,7 +150,7 @@ def test_a_misshapen_model_is_refused_and_leaves_its_round_free(cluster, tmp_pat
     text = (cluster.directory / "trust.toml").read_text()
     (tmp_path / "trust.toml").write_text(re.sub(r"(?m)^schema = .*$", "", text))
     trainer = onesum.Client(tmp_path / "trust.toml", client.urls, trainer_key=key_path)
-    with pytest.raises(onesum.UnavailableError, match=message):
+    with pytest.raises(onesum.RefusedError, match=message):
         trainer.publish_model(60, model)
 
     assert client.fetch_schedule().model_digests == {}

@@ -148,11 +148,16 @@ def test_an_invalid_result_becomes_the_zero_update(
     assert "the update is zero" in caplog.text
 
 
-def test_a_node_stops_at_its_privacy_budget(
+def test_a_node_stops_at_its_privacy_budget_which_an_abort_refunds(
     cluster: onesum.LocalCluster, device: onesum.Device, caplog: pytest.LogCaptureFixture
 ) -> None:
     device.set_privacy_budget(1.5 * SCHEMA.compute_guarantee(1).zcdp)
-    run_node(cluster.client, device, assign_round(cluster), build_handler())
+    for change in (0.125, 0.25):
+        run_node(cluster.client, device, assign_round(cluster), build_handler(MODEL[0] + change))
+        assert device.compute_spent_privacy().zcdp == pytest.approx(
+            SCHEMA.compute_guarantee(1).zcdp
+        )
+    device.set_privacy_budget(0.5 * SCHEMA.compute_guarantee(1).zcdp)
     with pytest.raises(onesum.OnesumError, match="the node's log has the reason"):
         run_node(cluster.client, device, assign_round(cluster), build_handler(MODEL[0] - 0.25))
     assert "PrivacyBudgetError" in caplog.text

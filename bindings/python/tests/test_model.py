@@ -109,7 +109,7 @@ def test_the_trainer_key_is_the_argument_or_the_variable_or_beside_the_trust_fil
 
 
 def test_a_bounded_round_reports_clipping_and_certifies_its_model(tmp_path: Path) -> None:
-    small, large = ({"weight": np.full(4, value, np.float32)} for value in (1e-4, 1))
+    small, large = ({"weight": np.full((2, 3), value, np.float32)} for value in (1e-4, 1))
     schema = onesum.Schema(small, clip=1, max_weight=1, noise_multiplier=0, clip_norm=0.01)
     with onesum.LocalCluster(
         schema, round_seconds=ROUND_SECONDS, min_member_count=1_001
@@ -133,7 +133,7 @@ def test_a_bounded_round_reports_clipping_and_certifies_its_model(tmp_path: Path
     assert onesum.Receipt(bytes(receipts[0])).is_clipped is None
     result = onesum.verify_bundle(tmp_path / "bundle", client.trust, receipt=receipts[0])
     assert (result.model_digest, schema.decode(result).total_weight) == (digest, 1_001)
-    expected_mean = (2 * 0.01 / 2 + 999 * 1e-4) / 1_001
+    expected_mean = (2 * 0.01 / 6**0.5 + 999 * 1e-4) / 1_001
     np.testing.assert_allclose(schema.decode(result).tensors["weight"], expected_mean, rtol=1e-5)
     (tmp_path / "bundle/opening.bin").unlink()
     with pytest.raises(onesum.OnesumError, match="opening"):

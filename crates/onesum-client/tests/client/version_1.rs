@@ -90,6 +90,7 @@ async fn an_update_from_before_the_migration_recovers_its_receipt() {
     let mut current: serde_json::Value =
         serde_json::from_slice(&fs::read(resolve("current-round.reply")).unwrap()).unwrap();
     current["model_digest"] = ModelDigest::NONE.to_string().into();
+    current["receipt_key"] = mock.fixture.trust.receipt_keys[0].to_string().into();
     let expected = read_receipt_file(resolve("receipts/1-0.receipt")).unwrap();
     mock.inject_once("/current", Fault::Answer(200, current.to_string().into()));
     mock.inject_once("GET /1/updates/", Fault::Answer(200, expected.to_bytes()));
