@@ -16,8 +16,8 @@ use crate::reply::parse_receipt;
 use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update};
 use crate::{
-    BoundRound, Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress,
-    SubmitOptions, check_round_status,
+    BoundRound, BudgetError, Client, ClientError, DeviceStore, History, MAX_SETTLEMENT_TIME,
+    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -219,10 +219,16 @@ impl Client {
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
+        let number = round.number();
         let prepare = move || prepare_checked_upload(&*store, &round, &*update.lock(), checked);
         match run_blocking(prepare).await {
             // The round has passed the same check when it was chosen.
             Err(ClientError::Rollback(_)) => Ok(Preparation::Overtaken),
+            // A round that has just closed may be refunded. The caller starts again if the history changes.
+            Err(error @ ClientError::PrivacyBudget(BudgetError::Exceeded { .. })) => {
+                (self.settle_attempts(number, number, MAX_SETTLEMENT_TIME)).await?;
+                Err(error)
+            }
             result => result.map(Preparation::Prepared),
         }
     }

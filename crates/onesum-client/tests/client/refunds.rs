@@ -255,3 +255,18 @@ async fn the_attempts_of_a_version_6_file_are_refunded() {
         assert_eq!(phone.count_charged_rounds().await, 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_at_its_budget_waits_for_the_outcome_of_a_closed_round() {
+    let phone = Phone::new(2.0);
+    let max_zcdp = phone.schema.compute_guarantee(1, 0.05).unwrap().zcdp;
+    (phone.file.set_privacy_budget(PrivacyBudget::new(max_zcdp))).unwrap();
+    phone.submit_value(0.1).await.unwrap();
+    phone.mock.abort_round();
+    let results = std::mem::take(&mut phone.mock.state.lock().results);
+    let (report, ()) = tokio::join!(phone.submit_value(0.2), async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        phone.mock.state.lock().results = results;
+    });
+    assert_eq!(report.unwrap().receipt.statement.round.0, 2);
+}
