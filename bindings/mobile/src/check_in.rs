@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use onesum_client::{CheckIn, CheckInOptions, RequestError, Schedule};
+use onesum_client::{CheckIn, CheckInOptions, MAX_SETTLEMENT_TIME, RequestError, Schedule};
 use onesum_protocol::ModelDigest;
 use onesum_protocol::api::CHECK_IN_PATH;
 
 use crate::cursor::{Cursor, Operation};
 use crate::error::Result;
-use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES};
+use crate::http::{Exchange, MAX_SMALL_REPLY_BYTES, get_reply_age};
 use crate::{HttpReply, OnesumError, Participant, Step};
 
 /// A round that selects the device and leaves it enough time. Each time counts from the reply.
@@ -53,21 +53,32 @@ impl Participant {
         options: &CheckInOptions,
         reply: Result<HttpReply, RequestError>,
     ) -> Result<Step> {
+        let age = get_reply_age(&reply);
         let Exchange { retry_after, reply } = Exchange::read(reply, MAX_SMALL_REPLY_BYTES)?;
         let task = self.load_trust()?.task;
-        let error =
-            match reply.and_then(|(status, body)| Schedule::parse_reply(&task, status, &body)) {
-                Ok(schedule) => {
-                    if schedule.needs_confirmation
-                        && let Some(step) = self.plan_confirmation(&mut cursor)
-                    {
-                        return Ok(step);
-                    }
-                    let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
-                    return Ok(check_in.into());
+        let error = match reply.and_then(|(status, body)| {
+            Schedule::parse_reply(&task, status, &body)?.subtract_age(age)
+        }) {
+            Ok(schedule) => {
+                if schedule.needs_confirmation
+                    && let Some(step) = self.plan_confirmation(&mut cursor)
+                {
+                    return Ok(step);
                 }
-                Err(error) => error,
-            };
+                let (pending_round, open_round) = (schedule.pending_round, schedule.open_round());
+                if let Some(step) = self.plan_evidence_request(
+                    &mut cursor,
+                    pending_round,
+                    open_round,
+                    MAX_SETTLEMENT_TIME,
+                )? {
+                    return Ok(step);
+                }
+                let check_in = schedule.plan_participation(&*self.open_device()?, options)?;
+                return Ok(check_in.into());
+            }
+            Err(error) => error,
+        };
         if let Some(step) = self.plan_extra_request(&mut cursor, &error)? {
             return Ok(step);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use onesum_protocol::{QUORUM_SIZE, RoundNumber};
 use onesum_state::StateError;
-use onesum_state::ledger::{Clock, Head, run_transaction};
+use onesum_state::ledger::{Clock, Head, compute_duration_after_close, run_transaction};
 use onesum_storage::CommitStatus;
 
 use crate::VerifiedLedger;
@@ -12,14 +12,18 @@ use crate::error::{AdminError, Result};
 use crate::verified_ledger::MAX_ATTEMPT_COUNT;
 
 impl VerifiedLedger<'_> {
-    /// Closes `round` before its deadline, unless it is closed, and opens the next.
+    /// Closes `round` before its deadline, unless it is closed. The next round also gets the remaining
+    /// time, so that no later deadline moves earlier.
     pub async fn close_round(&self, round: RoundNumber) -> Result<()> {
         let plan_close = |head: Arc<Head>| async move {
             let open_round = head.open_round();
             if round > open_round {
                 return Err(AdminError::NotOpened { round, open_round });
             }
-            let clock = Clock::start(head.get_round_duration());
+            let clock = Clock::start(compute_duration_after_close(
+                &head,
+                head.get_round_duration(),
+            ));
             Ok((round == open_round).then(|| head.build_close(round.next(), clock)))
         };
         (run_transaction(&*self.marks.ledger, self.get_task(), plan_close).await).map(drop)

@@ -39,9 +39,9 @@ mod witness;
 
 pub use bundle::{Bundle, BundleError};
 pub use device::{
-    Attempt, BudgetError, DeviceError, DeviceFile, DeviceStore, History, MAX_WITNESS_COUNT,
-    MemoryDevice, PrivacyBudget, SizeRefusal, TrainingToken, WitnessFile, WitnessStore,
-    WitnessUpdate, Witnesses,
+    Attempt, AttemptStatus, BudgetError, DeviceError, DeviceFile, DeviceStore, Evidence, History,
+    MAX_EVIDENCE_REQUEST_COUNT, MAX_SETTLEMENT_TIME, MAX_WITNESS_COUNT, MemoryDevice,
+    PrivacyBudget, Settlement, TrainingToken, WitnessFile, WitnessStore, WitnessUpdate, Witnesses,
 };
 pub use epochs::{
     Gap, check_round_status, verify_epochs_reply, verify_outcome_reply,
@@ -56,7 +56,7 @@ pub use last_receipt::{keep_receipt, load_receipt_header};
 pub use onesum_protocol::{ModelDigest, Update};
 pub use onesum_tensors::{ModelFile, ModelFileError};
 pub use open_round::{BoundRound, OpenRound, ReplyTime, UploadRound};
-pub use reply::check_status;
+pub use reply::{check_status, parse_header_seconds};
 pub use result::{
     ResultFiles, RoundResult, check_receipt, compute_list_size, find_previous_round,
     requires_inclusion_proof, verify_outcome, verify_proof,
@@ -83,7 +83,7 @@ mod network;
 #[cfg(feature = "network")]
 mod options;
 #[cfg(feature = "network")]
-mod size_refusal;
+mod settlement;
 #[cfg(feature = "network")]
 mod submit;
 #[cfg(feature = "network")]
