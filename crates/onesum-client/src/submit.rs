@@ -11,12 +11,13 @@ use onesum_runtime::run_blocking;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::network::Reply;
 use crate::reply::parse_receipt;
 use crate::ticket::prepare_checked_upload;
 use crate::update::{CheckedUpdate, check_update};
 use crate::{
-    BoundRound, Client, ClientError, DeviceStore, History, OpenRound, PreparedUpload, Progress,
-    SubmitOptions, check_round_status,
+    BoundRound, BudgetError, Client, ClientError, DeviceStore, History, MAX_SETTLEMENT_TIME,
+    OpenRound, PreparedUpload, Progress, SubmitOptions, check_round_status,
 };
 
 /// The mean time between the requests of a device that expects to join a coming round. It bounds
@@ -178,7 +179,7 @@ impl Client {
                         Some(receipt) if !is_own && checked.has_noise && is_named => {
                             Err(ClientError::ConflictingUpdate(Box::new(receipt)))
                         }
-                        _ if first.is_void()
+                        _ if first.is_freed()
                             || (!first.get_hashes().overlaps(checked.hashes)
                                 && checked.has_noise) =>
                         {
@@ -218,10 +219,16 @@ impl Client {
         self.aggregators.report_progress(Progress::Preparing {
             round: round.number(),
         });
+        let number = round.number();
         let prepare = move || prepare_checked_upload(&*store, &round, &*update.lock(), checked);
         match run_blocking(prepare).await {
             // The round has passed the same check when it was chosen.
             Err(ClientError::Rollback(_)) => Ok(Preparation::Overtaken),
+            // A round that has just closed may be refunded. The caller starts again if the history changes.
+            Err(error @ ClientError::PrivacyBudget(BudgetError::Exceeded { .. })) => {
+                (self.settle_attempts(number, number, MAX_SETTLEMENT_TIME)).await?;
+                Err(error)
+            }
             result => result.map(Preparation::Prepared),
         }
     }
@@ -239,17 +246,19 @@ impl Client {
     /// witness of the [device](Self::with_device).
     pub async fn fetch_open_round(&self) -> Result<OpenRound, ClientError> {
         let open = self.fetch_and_witness_round().await?;
-        let delay = self.resolve_size_refusal(&open).await?;
+        let (pending_round, max_time) = (open.pending_round(), open.compute_settlement_time());
+        let delay = (self.settle_attempts(pending_round, open.round.number(), max_time)).await?;
         Ok(open.subtract_age(delay))
     }
 
     pub(crate) async fn fetch_and_witness_round(&self) -> Result<OpenRound, ClientError> {
         loop {
             let witness = self.load_witness().await?;
-            let parse = |status, body: &[u8]| {
-                let open = OpenRound::verify_reply(&self.get_latest_trust(), status, body)?;
+            let parse = |reply: &Reply| {
+                let open =
+                    OpenRound::verify_reply(&self.get_latest_trust(), reply.status, &reply.body)?;
                 open.check_witness(&mut witness.clone())?;
-                Ok(open)
+                Ok(open.subtract_age(reply.age))
             };
             let open = (self.with_witness(witness.clone()))
                 .fetch_best(

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use onesum_state::ledger::{Head, LedgerView};
+use onesum_state::ledger::{Head, LedgerView, get_deadline_ms};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::deadline::compute_deadline_ms;
 use super::intake_time::IntakeTime;
 
 /// How long a request waits for the close or the extension that follows a deadline. It outlasts the
@@ -25,18 +24,23 @@ impl RoundTimer {
 
     /// Returns the time for which the presented round stays open at least. Devices are told this.
     pub fn estimate_min_remaining_ms(&self, head: &Head) -> u64 {
-        let (round, clock) = (head.open_round(), &head.clock.value);
-        if head.find_presented_round() < round {
-            return 0;
+        match head.find_presented_round() < head.open_round() {
+            true => 0,
+            false => self.estimate_min_intake_ms(head),
         }
-        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
-        get_deadline_ms(head).saturating_sub(elapsed_ms)
     }
 
-    /// Returns a head whose open round has time left, or `None` after [`CLOSE_TIMEOUT`].
+    /// Returns a head whose open round has time left by the announced deadline, or `None` after
+    /// [`CLOSE_TIMEOUT`].
     pub async fn wait_for_intake(&self, view: &LedgerView) -> Option<Arc<Head>> {
-        let intake = view.wait_for(|head| self.estimate_remaining_ms(head) > 0);
+        let intake = view.wait_for(|head| self.estimate_min_intake_ms(head) > 0);
         timeout(CLOSE_TIMEOUT, intake).await.ok()
+    }
+
+    fn estimate_min_intake_ms(&self, head: &Head) -> u64 {
+        let (round, clock) = (head.open_round(), &head.clock.value);
+        let elapsed_ms = (self.0.lock()).estimate_max_elapsed_ms(Instant::now(), round, clock);
+        get_deadline_ms(head).saturating_sub(elapsed_ms)
     }
 
     pub(super) fn estimate_elapsed_ms(&self, head: &Head) -> u64 {
@@ -46,14 +50,4 @@ impl RoundTimer {
     pub(super) fn set_intake_time(&self, intake_time: IntakeTime) {
         *self.0.lock() = intake_time;
     }
-}
-
-/// Returns the intake time at which the round that is open in `head` ends, with its extensions.
-pub(crate) fn get_deadline_ms(head: &Head) -> u64 {
-    compute_deadline_ms(
-        head.open_round(),
-        &head.clock.value,
-        head.nodes.values(),
-        head.upload_size,
-    )
 }
