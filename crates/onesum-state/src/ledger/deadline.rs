@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use onesum_protocol::{DESCRIPTOR_LOOKAHEAD, RoundNumber};
 
-use super::{Clock, Head, NodeRecord};
+use super::head::Head;
+use super::records::{Clock, NodeRecord};
 
 /// How long devices need to return after a loss: the client's longest wait for a silent node.
 pub const RETURN_MS: u64 = 10_000;
