@@ -45,7 +45,7 @@ impl WitnessDelivery {
     pub async fn observe(cluster: &Cluster) -> Option<Self> {
         Some(Self {
             time: cluster.clock.read(),
-            open_round: cluster.get_admin().read_open_round().await.ok()?,
+            open_round: cluster.read_ledger().read_open_round().await?,
         })
     }
 }

@@ -46,6 +46,7 @@ impl Transport for DirectTransport {
             .ok_or(ConnectionError)?;
         if let Some(&start) = last_byte_at.get().filter(|_| head.status.is_success()) {
             self.0.receipt_waits.lock().push(start..Instant::now());
+            self.0.receipt_sent.notify_waiters();
         }
         if head.status == StatusCode::SERVICE_UNAVAILABLE
             && serde_json::from_slice(&body)

@@ -9,65 +9,40 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use onesum_admin::{LedgerAdmin, StorageAdmin};
-use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, Dependencies};
+use onesum_admin::Admin;
 use onesum_protocol::Trust;
 use onesum_quorum::{LinkError, LinkReply, Quorum, ReplicaLink};
-use onesum_storage::testing::{MemoryBackend, MemoryLedger, list_written_keys};
+use onesum_state::Dependencies;
+use onesum_storage::testing::{MemoryLedger, list_written_keys};
 use onesum_storage::{
-    Backend, BackendError, BlobName, BlobStore, CommitStatus, CommitStream, Ledger, LedgerError,
-    Position, Record, Snapshot, Transaction,
+    CommitStatus, CommitStream, Ledger, LedgerError, Position, Record, Snapshot, StoreOptions,
+    StoreSet, Transaction, VolumeOpener,
 };
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::Cluster;
 use super::process::Process;
+use super::stores::VolumeLink;
+use super::{Cluster, build_zone, find_store_host};
 use crate::network::{ConnectionError, Host, HostFault};
-use crate::plan::STORE_COUNT;
 use crate::processor::Work;
 use crate::trace::{self, format_variant_name};
 
 /// The timeout of a ledger call, as in the etcd client.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(8);
-/// The timeout of a silent store, as in the client of a store server.
-const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most commits in one message of a watch, as in etcd.
 const MAX_WATCH_BATCH: usize = 1_000;
 /// Only the key of a batch has this.
 const BATCH_KEY_PART: &str = "/log/";
-const FULL_DISK_MESSAGE: &str = "no space left on device";
+pub(super) const FULL_DISK_MESSAGE: &str = "no space left on device";
 
-/// Connects an operator's command to the ledger and the replicas.
-pub fn connect_ledger_admin(cluster: &Arc<Cluster>) -> LedgerAdmin {
+/// Starts an operator's command, which exits when the guard is dropped.
+pub fn connect_admin(cluster: &Arc<Cluster>) -> (Admin, DropGuard) {
     let process = Process::new(cluster.network.clone(), Host::Operator);
-    let trust = (*cluster.get_trust()).clone();
-    let Dependencies {
-        ledger,
-        quorum,
-        wall_clock,
-        ..
-    } = connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
-    LedgerAdmin::new(
-        ledger,
-        quorum,
-        trust,
-        cluster.receipt_key.clone(),
-        wall_clock,
-    )
-}
-
-/// Like [`connect_ledger_admin`], with the stores, and in the ledger's epoch.
-pub async fn connect_storage_admin(cluster: &Arc<Cluster>) -> StorageAdmin {
-    let process = Process::new(cluster.network.clone(), Host::Operator);
-    let trust = (cluster.get_admin().read_trust().await).expect("the memory ledger does not fail");
-    StorageAdmin::new(
-        connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone()),
-        trust,
-        cluster.receipt_key.clone(),
-        cluster.plan.round_duration,
-        DEFAULT_RETAINED_ROUNDS,
-    )
+    let trust = (*cluster.trust_file).clone();
+    let dependencies = connect_dependencies(cluster, &process, cluster.get_ledger(), trust.clone());
+    let admin = Admin::new(dependencies, trust, cluster.receipt_key.clone());
+    (admin, process.exited.drop_guard())
 }
 
 pub(super) fn connect_dependencies(
@@ -76,49 +51,59 @@ pub(super) fn connect_dependencies(
     ledger: MemoryLedger,
     trust: Trust,
 ) -> Dependencies {
-    let connect = |target| {
+    let zone = match process.host {
+        Host::Aggregator(index) => Some(build_zone(index)),
+        _ => None,
+    };
+    let (clock, disks) = (cluster.clock, cluster.stores.clone());
+    let (cluster, process) = (cluster.clone(), process.clone());
+    let connect = move |target| {
         Arc::new(Link {
             cluster: cluster.clone(),
             process: process.clone(),
             target,
         })
     };
-    let connect_store = |index| {
-        Arc::new(StoreLink(
-            connect(Host::Store(index)),
-            cluster.stores[index].clone(),
-        )) as _
-    };
     let connect_replica = |index| Arc::new(EnclaveLink(connect(Host::Replica(index)), index)) as _;
-    let clock = cluster.clock;
-    Dependencies {
-        ledger: Arc::new(LedgerLink(connect(Host::Ledger), ledger)),
-        blobs: BlobStore::from_backends((0..STORE_COUNT).map(connect_store).collect())
-            .expect("the stores have distinct names"),
-        quorum: Quorum::with_links(trust, std::array::from_fn(connect_replica)),
-        rng: rand::make_rng(),
-        call_metrics: Default::default(),
-        wall_clock: Arc::new(move || Duration::from_micros(clock.read().0)),
-    }
+    let quorum = Quorum::with_links(trust, std::array::from_fn(connect_replica));
+    let ledger = Arc::new(LedgerLink(connect(Host::Ledger), ledger));
+    let opener = VolumeOpener::from_fn(move |address| {
+        let index = find_store_host(address);
+        Ok(Arc::new(VolumeLink(
+            connect(Host::Store(index)),
+            disks[index].clone(),
+        )))
+    });
+    let options = StoreOptions {
+        zone,
+        probe_id: rand::random(),
+        ..StoreOptions::default()
+    };
+    Dependencies::new(
+        ledger,
+        Vec::new(),
+        StoreSet::new(opener, options),
+        quorum,
+        rand::make_rng(),
+        Arc::new(move || Duration::from_micros(clock.read().0)),
+    )
 }
 
-struct Link {
-    cluster: Arc<Cluster>,
+pub(super) struct Link {
+    pub cluster: Arc<Cluster>,
     process: Process,
-    target: Host,
+    pub target: Host,
 }
 
 /// A process keeps the ledger that it opened at its start.
 struct LedgerLink(Arc<Link>, MemoryLedger);
-
-struct StoreLink(Arc<Link>, MemoryBackend);
 
 /// A link with the index of its replica.
 struct EnclaveLink(Arc<Link>, usize);
 
 impl Link {
     /// Runs `effect` at the target, and records `request` with the output in the trace.
-    async fn send_request<T: Debug + Send + 'static, E: Display + Send + 'static>(
+    pub async fn send_request<T: Debug + Send + 'static, E: Display + Send + 'static>(
         &self,
         request: String,
         effect: impl Future<Output = Result<T, E>> + Send + 'static,
@@ -135,7 +120,7 @@ impl Link {
         self.process.send_request(target, traced_effect).await
     }
 
-    fn has_fault(&self, fault: HostFault) -> bool {
+    pub fn has_fault(&self, fault: HostFault) -> bool {
         self.cluster.network.has_fault(self.target, fault)
     }
 }
@@ -240,62 +225,6 @@ impl Ledger for LedgerLink {
         let ledger = self.1.clone();
         self.call_ledger("maintain".into(), async move { ledger.maintain().await })
             .await
-    }
-}
-
-impl StoreLink {
-    async fn call_store<T: Debug + Send + 'static>(
-        &self,
-        request: String,
-        effect: impl Future<Output = Result<T, BackendError>> + Send + 'static,
-    ) -> Result<T, BackendError> {
-        (timeout(STORE_TIMEOUT, self.0.send_request(request, effect)).await)
-            .map_err(|_| BackendError::Timeout(STORE_TIMEOUT))?
-            .map_err(|error| BackendError::Failed(error.to_string()))?
-    }
-}
-
-#[async_trait]
-impl Backend for StoreLink {
-    fn get_name(&self) -> String {
-        self.1.get_name()
-    }
-
-    async fn put(&self, name: &BlobName, content: Bytes) -> Result<(), BackendError> {
-        let (link, store, name) = (self.0.clone(), self.1.clone(), name.clone());
-        let request = format!("put {name}");
-        let effect = async move {
-            if link.has_fault(HostFault::FullDisk) {
-                return Err(BackendError::Failed(FULL_DISK_MESSAGE.into()));
-            }
-            (link.cluster.network.run_work(link.target, Work::StoreWrite)).await;
-            store.put(&name, content).await?;
-            link.cluster.network.wait_for_disk(link.target).await;
-            Ok(())
-        };
-        self.call_store(request, effect).await
-    }
-
-    async fn get(&self, name: &BlobName) -> Result<Bytes, BackendError> {
-        let (store, name) = (self.1.clone(), name.clone());
-        self.call_store(format!("get {name}"), async move { store.get(&name).await })
-            .await
-    }
-
-    async fn list(&self, directory: &str) -> Result<Vec<BlobName>, BackendError> {
-        let (store, directory) = (self.1.clone(), directory.to_owned());
-        self.call_store(format!("list {directory}"), async move {
-            store.list(&directory).await
-        })
-        .await
-    }
-
-    async fn delete(&self, name: &BlobName) -> Result<(), BackendError> {
-        let (store, name) = (self.1.clone(), name.clone());
-        self.call_store(format!("delete {name}"), async move {
-            store.delete(&name).await
-        })
-        .await
     }
 }
 

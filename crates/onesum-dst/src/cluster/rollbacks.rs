@@ -42,6 +42,10 @@ impl Rollbacks {
             || (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_ledger())
     }
 
+    pub fn includes_stores(&self) -> bool {
+        (self.rollbacks.lock().iter()).any(|rollback| rollback.scope.includes_stores())
+    }
+
     /// Whether the ledger may have lost records of `round`.
     pub fn may_have_lost_log(&self, round: RoundNumber) -> bool {
         self.list_scopes(round)

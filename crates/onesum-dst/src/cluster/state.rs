@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use onesum_admin::Admin;
-use onesum_aggregator::RoundControl;
+use onesum_admin::{Admin, PlannedStore, StoragePlan};
+use onesum_aggregator::{DEFAULT_RETAINED_ROUNDS, RoundControl};
 use onesum_protocol::{
     DeviceId, EpochChain, ModelDigest, OWNER_THRESHOLD, REPLICA_COUNT, RoundNumber, SigningKey,
     Trust,
@@ -15,17 +15,21 @@ use onesum_quorum::Quorum;
 use onesum_quorum::testing::TestReplicas;
 use onesum_sim::EventLog;
 use onesum_sim::history::Clock;
+use onesum_state::Dependencies;
 use onesum_storage::testing::{MemoryBackend, MemoryLedger};
+use onesum_storage::{ClusterId, StoreId, StoreOptions, StoreSet, VolumeOpener};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use url::Url;
 
+use super::ledger_reader::LedgerReader;
 use super::process::Listener;
 use super::replica::ReplicaHost;
 use super::rollbacks::Rollbacks;
+use super::{build_store_address, build_zone, find_store_host};
 use crate::network::{Host, Network};
-use crate::plan::{GroupPlan, STORE_COUNT};
+use crate::plan::{GroupPlan, STORE_HOST_COUNT, ZONE_COUNT};
 use crate::timeline::Timeline;
 use crate::trace;
 
@@ -51,7 +55,10 @@ pub struct Cluster {
     ledger: Mutex<MemoryLedger>,
     /// An aggregator that opens another ledger when it starts, with that ledger.
     pub ledger_fork: Mutex<Option<(Host, MemoryLedger)>>,
-    pub stores: [MemoryBackend; STORE_COUNT],
+    /// The disk of each store host.
+    pub stores: [MemoryBackend; STORE_HOST_COUNT],
+    /// Held while an operator works on the stores, so that no other takes a disk for lost.
+    pub store_maintenance: tokio::sync::Mutex<()>,
     pub replicas: [ReplicaHost; REPLICA_COUNT],
     /// The listener of each aggregator that takes new requests.
     pub(super) listeners: Vec<Mutex<Option<Listener>>>,
@@ -67,6 +74,7 @@ pub struct Cluster {
     pub revoked_devices: Mutex<Vec<DeviceId>>,
     /// From the last byte of each upload to its receipt.
     pub receipt_waits: Mutex<Vec<Range<Instant>>>,
+    pub receipt_sent: Notify,
     /// Without the messages of watches.
     pub(super) ledger_request_count: AtomicU64,
     last_round: watch::Sender<RoundNumber>,
@@ -107,7 +115,8 @@ impl Cluster {
             network: Network::default(),
             ledger: Mutex::default(),
             ledger_fork: Mutex::default(),
-            stores: std::array::from_fn(|index| MemoryBackend::new(format!("store-{index}"))),
+            stores: std::array::from_fn(|index| MemoryBackend::new(format!("disk-{index}"))),
+            store_maintenance: Default::default(),
             replicas: std::array::from_fn(|index| ReplicaHost::new(index, replicas[index].clone())),
             listeners: (0..plan.aggregator_count)
                 .map(|_| Mutex::default())
@@ -120,6 +129,7 @@ impl Cluster {
             has_rebooted: AtomicBool::default(),
             revoked_devices: Mutex::default(),
             receipt_waits: Mutex::default(),
+            receipt_sent: Notify::new(),
             ledger_request_count: AtomicU64::default(),
             last_round: watch::Sender::new(RoundNumber::FIRST),
         }
@@ -135,10 +145,32 @@ impl Cluster {
         self.get_trust().task.parameters().first_round
     }
 
+    /// Runs `onesum format` with the plan that `onesum init` wrote. The ledger and the first disks must be empty.
+    pub async fn format_storage(&self) {
+        trace::record_event("the operator formats the storage");
+        let plan_store = |index| PlannedStore {
+            name: StoreId(index as u16),
+            address: build_store_address(index),
+            zone: build_zone(index),
+            is_archive: index < ZONE_COUNT,
+        };
+        let plan = StoragePlan {
+            round_seconds: self.plan.round_duration.as_secs() as u32,
+            retained_rounds: DEFAULT_RETAINED_ROUNDS,
+            stores: (0..self.plan.store_count).map(plan_store).collect(),
+        };
+        let cluster_id = ClusterId::generate(&mut rand::rng());
+        if let Err(error) = self.connect_local_admin().format(&plan, cluster_id).await {
+            trace::record_violation(format!("cannot format empty storage: {error}"));
+        }
+        self.observe_open_round(&self.get_ledger()).await;
+    }
+
     /// Begins the next epoch, as `onesum recover` does. The authority's file holds `known_epochs`.
+    /// The aggregators relay the generation of the ratchet.
     pub async fn recover(&self, known_epochs: &EpochChain, absent_replica: Option<u8>) {
         trace::record_event("the operator recovers the task");
-        let admin = self.get_admin();
+        let admin = self.connect_local_admin();
         let signing = admin.sign_recovery(
             self.owner_keys.each_ref(),
             known_epochs,
@@ -146,12 +178,17 @@ impl Cluster {
             absent_replica,
         );
         let trust = signing.await.expect("the owner keys are the trust file's");
-        let permit = admin.permit_generation(&trust.task).await;
-        permit.expect("the memory ledger does not fail");
-        let result = admin
-            .begin_epoch(&trust.task.to_chain(), self.plan.round_duration)
-            .await;
-        result.expect("the memory ledger does not fail");
+        for (index, replica) in (0..).zip(&self.replicas) {
+            if Some(index) != absent_replica {
+                replica.get_original().permit_epoch(&trust.task);
+            }
+        }
+        let map = admin.begin_recovery(None, &trust.task.to_chain()).await;
+        for &id in map.expect("the memory ledger does not fail").stores.keys() {
+            if let Err(error) = admin.adopt_store(id, None).await {
+                trace::record_violation(format!("the recovery lost a store: {error}"));
+            }
+        }
         *self.latest_trust.lock() = Arc::new(trust);
         self.timeline.lock().forget_rounds();
         self.observe_open_round(&self.get_ledger()).await;
@@ -170,14 +207,42 @@ impl Cluster {
         *self.ledger.lock() = ledger;
     }
 
-    /// Returns a connection to the ledger that no fault affects.
-    pub fn get_admin(&self) -> Admin {
-        self.connect_admin(&self.get_ledger())
+    pub fn read_ledger(&self) -> LedgerReader<'_> {
+        self.open_reader(&self.get_ledger())
     }
 
-    /// Returns an operator's connection to `ledger`, which can be a snapshot or a fork.
-    pub fn connect_admin(&self, ledger: &MemoryLedger) -> Admin {
-        Admin::new(Arc::new(ledger.clone()), (*self.trust_file).clone())
+    /// `ledger` can be a snapshot or a fork.
+    pub fn open_reader(&self, ledger: &MemoryLedger) -> LedgerReader<'_> {
+        LedgerReader {
+            ledger: ledger.clone(),
+            trust_file: &self.trust_file,
+        }
+    }
+
+    /// Returns an operator's connection that takes no time, and that no fault affects.
+    fn connect_local_admin(&self) -> Admin {
+        let (disks, clock) = (self.stores.clone(), self.clock);
+        let opener = VolumeOpener::from_fn(move |address| {
+            Ok(Arc::new(disks[find_store_host(address)].clone()))
+        });
+        let dependencies = Dependencies::new(
+            Arc::new(self.get_ledger()),
+            Vec::new(),
+            StoreSet::new(opener, StoreOptions::default()),
+            self.connect_local_quorum(),
+            rand::make_rng(),
+            Arc::new(move || Duration::from_micros(clock.read().0)),
+        );
+        Admin::new(
+            dependencies,
+            (*self.trust_file).clone(),
+            self.receipt_key.clone(),
+        )
+    }
+
+    fn connect_local_quorum(&self) -> Quorum {
+        let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
+        Quorum::with_links((*self.get_trust()).clone(), links)
     }
 
     /// Returns the ledger that the aggregator `host` opens if it starts now.
@@ -203,42 +268,29 @@ impl Cluster {
             .await;
     }
 
-    /// Closes `round` if it is open, as `onesum close` does.
-    pub async fn close_round(&self, round: RoundNumber) {
-        trace::record_event(format_args!("the operator closes round {round}"));
-        self.timeline.lock().permit_early_close(round);
-        let result = self
-            .get_admin()
-            .close_round(round, self.plan.round_duration)
-            .await;
-        result.expect("the memory ledger does not fail");
-        self.observe_open_round(&self.get_ledger()).await;
-    }
-
     /// Closes `round` with no time remaining, so that the next round has the usual duration.
     pub async fn close_at_deadline(&self, round: RoundNumber) {
-        let admin = self.get_admin();
-        let result = admin.set_remaining_time(round, Duration::ZERO).await;
+        self.timeline.lock().permit_early_close(round);
+        let admin = self.connect_local_admin();
+        let ledger = (admin.verify_ledger().await).expect("the prefix has no faults");
+        let control = RoundControl::new(Arc::new(self.get_ledger()), (*self.trust_file).clone());
+        let result = control.set_remaining_time(round, Duration::ZERO).await;
         result.expect("the memory ledger does not fail");
-        self.close_round(round).await;
+        (ledger.close_round(round).await).expect("the memory ledger does not fail");
+        self.observe_open_round(&self.get_ledger()).await;
     }
 
     /// Starts to send the open round's members to the replicas. The aggregators send the last ones
     /// only with their next probe, which every seed of the group would repeat.
     pub async fn feed_replicas(&self, model: ModelDigest) {
-        let (round, max_clients) = (
-            self.get_last_round(),
-            self.trust_file.task.parameters().max_clients,
-        );
-        let members = self.get_admin().read_members(round, max_clients).await;
-        let members = members.expect("the memory ledger does not fail");
-        let links = (self.replicas.each_ref()).map(|replica| replica.get_original() as _);
-        Quorum::with_links((*self.get_trust()).clone(), links).feed_entries(round, model, &members);
+        let round = self.get_last_round();
+        let members = self.read_ledger().read_members(round).await;
+        (self.connect_local_quorum()).feed_entries(round, model, &members);
     }
 
     /// Must follow every write to the ledger, so that the timeline has the exact time of each close.
     pub(super) async fn observe_open_round(&self, ledger: &MemoryLedger) {
-        if let Ok(round) = self.connect_admin(ledger).read_open_round().await
+        if let Some(round) = self.open_reader(ledger).read_open_round().await
             && self
                 .timeline
                 .lock()

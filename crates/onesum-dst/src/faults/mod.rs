@@ -4,6 +4,7 @@ mod replicas;
 mod revert;
 mod revocation;
 mod rival;
+mod script;
 mod storage;
 mod total_loss;
 
@@ -18,9 +19,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::rival::run_rival_proposer;
 use self::storage::{StorageSnapshot, restore_store};
-pub use self::total_loss::Backup;
 use crate::cluster::Cluster;
 use crate::network::{Host, HostFault, Rule, RuleGuard, sleep_randomly};
+use crate::operator::close_round;
 use crate::plan::{Fault, FaultKind, Trigger};
 use crate::trace;
 
@@ -86,7 +87,7 @@ impl<'a> FaultInjector<'a> {
             FaultKind::OperatorClose => {
                 self.wait_for_start(fault).await;
                 cluster.early_close_count.fetch_add(1, Ordering::Relaxed);
-                cluster.close_round(cluster.get_last_round()).await;
+                let _refused = close_round(cluster, cluster.get_last_round()).await;
             }
             FaultKind::StoreRollback {
                 store_index,
@@ -153,6 +154,10 @@ impl<'a> FaultInjector<'a> {
                     true => self.replace_ledger(host, snapshot, duration).await,
                     false => self.fork_ledger(host, snapshot, duration).await,
                 }
+            }
+            FaultKind::OperatorScript(ref script) => {
+                self.wait_for_start(fault).await;
+                self.run_script(script).await;
             }
             FaultKind::LostRevocation(restore) => {
                 self.wait_for_start(fault).await;
@@ -253,6 +258,7 @@ fn classify_fault(kind: &FaultKind) -> String {
             is_adopted: true, ..
         } => "replace ledger".into(),
         FaultKind::ForkedLedger { .. } => "fork ledger".into(),
+        FaultKind::OperatorScript(_) => "operator_script".into(),
         FaultKind::LostRevocation(_) => "rollback revocation".into(),
     }
 }

@@ -13,15 +13,15 @@ use tokio::time::sleep;
 use super::FaultInjector;
 use crate::cluster::{Cluster, Rollback};
 use crate::network::{Host, HostFault, Rule};
-use crate::plan::{Restore, STORE_COUNT, SiteLoss, StorageScope, list_stores};
+use crate::plan::{Restore, STORE_HOST_COUNT, SiteLoss, StorageScope, list_store_hosts};
 use crate::trace;
 
 /// The shortest stop that a process notices.
-const MIN_DOWNTIME: Duration = Duration::from_millis(1);
+pub(super) const MIN_DOWNTIME: Duration = Duration::from_millis(1);
 
 pub(super) struct StorageSnapshot {
     ledger: MemoryLedger,
-    stores: [MemoryBackend; STORE_COUNT],
+    stores: [MemoryBackend; STORE_HOST_COUNT],
 }
 
 impl StorageSnapshot {
@@ -188,12 +188,10 @@ impl FaultInjector<'_> {
         current: &MemoryLedger,
         restored: &MemoryLedger,
     ) -> Vec<RoundNumber> {
-        let max_clients = self.cluster.trust_file.task.parameters().max_clients;
         let read_log = async |ledger, round| {
-            let admin = self.cluster.connect_admin(ledger);
-            let is_closed = (admin.read_open_round().await).is_ok_and(|open| open > round);
-            let members = admin.read_members(round, max_clients).await;
-            (members.expect("the memory ledger does not fail"), is_closed)
+            let reader = self.cluster.open_reader(ledger);
+            let is_closed = reader.read_open_round().await > Some(round);
+            (reader.read_members(round).await, is_closed)
         };
         let mut lost_rounds = Vec::new();
         for round in list_rounds(&self.list_affected_rounds(None)) {
@@ -239,7 +237,7 @@ fn copy_ledger(snapshot: Option<StorageSnapshot>) -> MemoryLedger {
 }
 
 fn list_storage_hosts(scope: StorageScope) -> Vec<Host> {
-    let stores = scope.includes_stores().then(list_stores);
+    let stores = scope.includes_stores().then(list_store_hosts);
     let ledger = scope.includes_ledger().then_some(Host::Ledger);
     stores.into_iter().flatten().chain(ledger).collect()
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Trigger;
+use super::{Action, Script, Trigger};
 use crate::network::{Host, Rule};
 
 #[derive(Clone, Debug)]
@@ -60,6 +60,7 @@ pub enum FaultKind {
     },
     /// The operator revokes devices, the ledger is restored to before that, and the devices upload.
     LostRevocation(Restore),
+    OperatorScript(Script),
 }
 
 /// Storage is restored to its state at the fault's start, and replicas lose their state meanwhile.
@@ -102,6 +103,9 @@ impl FaultKind {
         match self {
             Self::StorageRollback { restore, .. } | Self::SiteLoss(SiteLoss { restore, .. }) => {
                 restore.scope.includes_stores()
+            }
+            Self::OperatorScript(script) => {
+                (script.actions.iter()).any(|action| matches!(action, Action::LoseStorage))
             }
             _ => false,
         }

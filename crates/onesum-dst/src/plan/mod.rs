@@ -3,6 +3,7 @@
 //! Consecutive seeds form a group, which shares a deployment and a prefix: the time until the
 //! *main round* has its first members. Each seed continues from there with its own phones and faults.
 
+mod actions;
 mod disaster;
 mod fault;
 mod overload;
@@ -19,13 +20,20 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 
+pub use self::actions::{Action, Script, WrongDisk};
 pub use self::disaster::{Disaster, DisasterKind, EpochStart};
 pub use self::fault::{Fault, FaultKind, ReplicaDisk, Restore, SiteLoss, StorageScope};
 pub use self::overload::OVERLOAD_START;
 pub use self::phones::{PhonePlan, SecondUpload};
 use crate::network::{Host, draw_log_uniform};
 
-pub const STORE_COUNT: usize = 3;
+/// Store host `i` is in zone `i % ZONE_COUNT`, as are aggregator `i` and replica `i`.
+pub const ZONE_COUNT: usize = 3;
+/// The hosts on which a store can run: the most initial ones, and enough spare ones in each zone.
+pub const STORE_HOST_COUNT: usize = (2 + actions::MAX_ACTION_COUNT) * ZONE_COUNT;
+/// The groups from this one on also have operators' scripts, and six stores. Drawing those for the earlier
+/// groups would change the plans of the seeds that find the mutations.
+const FIRST_OPERATOR_GROUP: u64 = 24;
 const GROUP_SIZE: u64 = 50;
 const PHONES_PER_SEED: Range<usize> = 16..32;
 const BURSTS_PER_SEED: Range<usize> = 1..3;
@@ -51,6 +59,9 @@ pub struct GroupPlan {
     /// Whether the trainer assigns a model to each round of the prefix.
     pub has_models: bool,
     pub norm_bound: Option<u64>,
+    /// The stores of the first map, which are on the first hosts. The first three are the archive.
+    pub store_count: usize,
+    pub has_operator_scripts: bool,
 }
 
 /// What follows the prefix.
@@ -99,6 +110,12 @@ pub enum Profile {
     CrashLoop,
     /// Phones arrive at three times the capacity of one aggregator or of the replicas.
     Overload,
+    /// The operator adds, removes, moves, replaces and backs up stores. No round may abort.
+    StoreChanges,
+    /// A zone is destroyed directly after a receipt. No round may abort.
+    ZoneLoss,
+    /// The ledger is lost after changes of the stores, alone or with every store.
+    LostChanges,
 }
 
 /// When something happens.
@@ -121,8 +138,8 @@ pub fn split_into_groups(seeds: Range<u64>) -> impl Iterator<Item = Range<u64>> 
     })
 }
 
-pub fn list_stores() -> Vec<Host> {
-    (0..STORE_COUNT).map(Host::Store).collect()
+pub fn list_store_hosts() -> Vec<Host> {
+    (0..STORE_HOST_COUNT).map(Host::Store).collect()
 }
 
 pub fn list_replicas() -> Vec<Host> {
@@ -143,6 +160,7 @@ impl GroupPlan {
         let [finished_round_count, pending_round_count] =
             [&[(0, 9), (1, 1)][..], &[(0, 1), (1, 12), (2, 7)]]
                 .map(|counts| u64::from(has_prefix) * choose_weighted(rng, counts));
+        let has_operator_scripts = group_index >= FIRST_OPERATOR_GROUP;
         Self {
             max_clients: u16::MAX.into(),
             has_prefix,
@@ -154,6 +172,8 @@ impl GroupPlan {
             initial_member_count: choose_weighted(rng, &member_counts),
             has_models: rng.random_bool(0.5),
             norm_bound: rng.random_bool(0.5).then_some(1 << 20),
+            store_count: ZONE_COUNT * (1 + usize::from(has_operator_scripts && rng.random())),
+            has_operator_scripts,
         }
     }
 
@@ -174,6 +194,8 @@ impl GroupPlan {
             initial_member_count: 0,
             has_models: false,
             norm_bound: None,
+            store_count: ZONE_COUNT,
+            has_operator_scripts: false,
         }
     }
 
@@ -193,6 +215,10 @@ impl GroupPlan {
         RoundNumber::FIRST.advance_by(self.finished_round_count)
     }
 
+    pub fn list_stores(&self) -> Vec<Host> {
+        (0..self.store_count).map(Host::Store).collect()
+    }
+
     pub fn list_aggregators(&self) -> Vec<Host> {
         (0..self.aggregator_count).map(Host::Aggregator).collect()
     }
@@ -210,6 +236,7 @@ impl Trigger {
 impl SeedPlan {
     pub fn draw(group: GroupPlan, seed: u64) -> Self {
         let mut rng = derive_rng(seed, "seed plan", &[]);
+        let script_weight = u32::from(group.has_operator_scripts);
         let profiles = [
             (Profile::Tolerated, 12),
             (Profile::PermanentFailure, 4),
@@ -233,6 +260,9 @@ impl SeedPlan {
                 u32::from(group.aggregator_count > 1 && group.has_prefix),
             ),
             (Profile::Overload, u32::from(group.has_prefix)),
+            (Profile::StoreChanges, 16 * script_weight),
+            (Profile::ZoneLoss, 6 * script_weight),
+            (Profile::LostChanges, 8 * script_weight),
         ];
         let profile = choose_weighted(&mut rng, &profiles);
         let mut planner = Planner { group, rng };
@@ -261,6 +291,12 @@ impl SeedPlan {
         for fault in &faults {
             if let FaultKind::SiteLoss(_) | FaultKind::ForkedLedger { .. } = fault.kind {
                 phones.extend(planner.draw_quick_phones(fault.start));
+            }
+            if let FaultKind::OperatorScript(script) = &fault.kind {
+                for _ in 0..2 * script.actions.len() {
+                    let delay = draw_log_uniform(&mut planner.rng, 1.0..30_000.0);
+                    phones.extend(planner.draw_quick_phones(fault.start.add_delay(delay)));
+                }
             }
         }
         Self {

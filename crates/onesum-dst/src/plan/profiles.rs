@@ -8,8 +8,8 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 use super::{
-    Fault, FaultKind, Planner, Profile, ReplicaDisk, Restore, STORE_COUNT, SiteLoss, StorageScope,
-    Trigger, choose_weighted, list_replicas, list_stores,
+    Fault, FaultKind, Planner, Profile, ReplicaDisk, Restore, SiteLoss, StorageScope, Trigger,
+    choose_weighted, list_replicas,
 };
 use crate::network::{Host, HostFault, LinkFault, Rule, draw_log_uniform};
 
@@ -17,7 +17,7 @@ impl Planner {
     pub(super) fn draw_faults(&mut self, profile: Profile) -> Vec<Fault> {
         let (transient_counts, mut faults) = match profile {
             Profile::Tolerated | Profile::Disaster => {
-                let store_index = self.rng.random_range(0..STORE_COUNT);
+                let store_index = self.rng.random_range(0..self.group.store_count);
                 let draw_fault = |planner: &mut Self| planner.draw_disk_fault(store_index);
                 (2..8, self.draw_list(0..4, draw_fault))
             }
@@ -26,6 +26,9 @@ impl Planner {
             Profile::SiteLoss => (0..2, vec![self.draw_site_loss()]),
             Profile::ForkedLedger => (0..4, self.draw_forked_ledger()),
             Profile::StorageLoss => (0..5, self.draw_list(1..3, Self::draw_storage_rollback)),
+            Profile::StoreChanges => (0..4, vec![self.draw_store_changes()]),
+            Profile::ZoneLoss => (0..3, vec![self.draw_zone_loss()]),
+            Profile::LostChanges => (0..3, vec![self.draw_lost_changes()]),
             Profile::LostAssignment => return vec![self.draw_assignment_rollback()],
             Profile::UnseenRestore => return vec![self.draw_unseen_restore()],
             Profile::LostRevocation => return vec![self.draw_revocation_rollback()],
@@ -53,7 +56,7 @@ impl Planner {
     fn draw_permanent_failures(&mut self) -> Vec<Fault> {
         use HostFault::{Crash, FullDisk, Pause};
         let [lost_index, moved_index, ..] = self.shuffle_replicas();
-        let store = self.choose(&list_stores());
+        let store = self.choose(&self.group.list_stores());
         let mut rules = Vec::new();
         let loses_replica = self.rng.random_bool(0.7);
         if loses_replica {
@@ -69,7 +72,7 @@ impl Planner {
             rules.push(Rule::Hosts(self.choose(&[Crash, Pause]), hosts));
         }
         if rules.is_empty() || self.rng.random_bool(0.2) {
-            let hosts = self.draw_subset(&[list_stores(), list_replicas()].concat());
+            let hosts = self.draw_subset(&[self.group.list_stores(), list_replicas()].concat());
             let latency = draw_log_uniform(&mut self.rng, 10.0..200.0);
             rules.push(Rule::SlowDisks(latency, hosts));
         }
@@ -277,7 +280,7 @@ impl Planner {
                 replica_indexes: indexes,
                 other_hosts: [
                     self.group.list_aggregators(),
-                    list_stores(),
+                    self.group.list_stores(),
                     vec![Host::Ledger],
                 ]
                 .concat(),
@@ -310,7 +313,11 @@ impl Planner {
     /// Draws a fault that loses no disk.
     pub(super) fn draw_transient_fault(&mut self) -> FaultKind {
         let aggregators = self.group.list_aggregators();
-        let dependencies = [vec![Host::Ledger], list_stores(), list_replicas()];
+        let dependencies = [
+            vec![Host::Ledger],
+            self.group.list_stores(),
+            list_replicas(),
+        ];
         let role = dependencies[choose_weighted(&mut self.rng, &[(0, 3), (1, 2), (2, 3)])].clone();
         let (some_aggregators, some_of_role) =
             (self.draw_subset(&aggregators), self.draw_subset(&role));

@@ -15,9 +15,9 @@ use super::gap_checker::{GapChecker, Revert};
 use super::{FAULT_PHASE_TIMEOUT, RECOVERY_TIMEOUT, Simulation, apply_timeout};
 use crate::client::create_client;
 use crate::devices::{LongLivedDevice, WitnessDelivery};
-use crate::faults::{Backup, FaultInjector};
+use crate::faults::FaultInjector;
 use crate::network::{Host, HostFault, Rule};
-use crate::operator::wait_for_halt;
+use crate::operator::{Backup, wait_for_halt};
 use crate::plan::{Disaster, DisasterKind, PhonePlan, SeedPlan, Trigger};
 use crate::trace;
 
@@ -154,8 +154,7 @@ impl Simulation {
 
     /// Returns once `onesum restore` has succeeded.
     async fn repeat_restore(&self, backup: &Backup) {
-        while let Err(error) = backup.restore_storage(&self.cluster).await {
-            trace::record_event(format_args!("the restore failed: {error}"));
+        while backup.restore(&self.cluster).await.replica_error.is_some() {
             sleep(Duration::from_secs(1)).await;
         }
         trace::add_count("backups restored", 1);
@@ -171,11 +170,8 @@ impl Simulation {
     ) -> Revert {
         let cluster = &self.cluster;
         injector.wait_for_trigger(snapshot).await;
-        let ledger = onesum_migrate::read_snapshot(&cluster.get_admin(), &cluster.trust_file).await;
-        let ledger = ledger
-            .ok()
-            .flatten()
-            .expect("the prefix has written the ledger");
+        let head = cluster.read_ledger().read_head().await;
+        let head = head.expect("the prefix has written the ledger");
         let (snapshot, round) = (injector.snapshot_deployment(), cluster.get_last_round());
         // This member is missing after the revert, so that a second outcome differs from the first.
         self.phones.run_phone(PhonePlan::RELIABLE).await;
@@ -187,7 +183,7 @@ impl Simulation {
         injector.revert_deployment(snapshot, reboots_hosts).await;
         sleep(witness_delay).await;
 
-        let is_open = async || cluster.get_admin().read_open_round().await.ok() == Some(round);
+        let is_open = async || cluster.read_ledger().read_open_round().await == Some(round);
         let device = device.restart();
         let delivery = tokio::select! {
             delivery = timeout(RECOVERY_TIMEOUT, device.wait_for_delivery()) => delivery.ok(),
@@ -202,7 +198,7 @@ impl Simulation {
         Revert {
             time,
             delivery,
-            first_removed_round: ledger.pending_round,
+            first_removed_round: head.pending_round(),
             reboots_hosts,
         }
     }

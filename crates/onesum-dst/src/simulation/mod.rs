@@ -18,14 +18,14 @@ use onesum_sim::history::Event;
 use onesum_sim::{EventLog, Scenario};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, supervise_aggregator};
 use crate::devices::LongLivedDevice;
 use crate::faults::FaultInjector;
 use crate::network::{Host, HostFault, Rule, RuleGuard};
 use crate::observer::Observer;
-use crate::operator::run_operator;
+use crate::operator::{close_round, run_operator};
 use crate::phones::Phones;
 use crate::plan::{GroupPlan, PhonePlan, Profile, SeedPlan, Trigger, list_replicas};
 use crate::trace;
@@ -69,6 +69,7 @@ impl Simulation {
         trace::record_event(format_args!("{plan:?}"));
         let (history, events) = EventLog::create_channel();
         let cluster = Arc::new(Cluster::new(plan, history));
+        cluster.format_storage().await;
         for index in 0..plan.aggregator_count {
             tokio::spawn(supervise_aggregator(cluster.clone(), index));
         }
@@ -185,7 +186,12 @@ impl Simulation {
         apply_timeout(step, self.get_round_timeout(), clients).await?;
 
         let last_round = (self.phones.find_last_round()).expect("a phone has a receipt");
-        self.cluster.close_round(last_round).await;
+        apply_timeout(
+            "`onesum close`",
+            RECOVERY_TIMEOUT,
+            self.close_round(last_round),
+        )
+        .await?;
         for round in (self.cluster.get_first_round().0..=last_round.0)
             .rev()
             .map(RoundNumber)
@@ -239,6 +245,12 @@ impl Simulation {
             self.cluster.wait_for_close(round),
         )
         .await
+    }
+
+    async fn close_round(&self, round: RoundNumber) {
+        while close_round(&self.cluster, round).await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 
     fn get_round_timeout(&self) -> Duration {
