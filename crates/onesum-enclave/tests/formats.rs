@@ -69,6 +69,7 @@ fn decoders_accept_only_canonical_encodings() {
         HostFrame::Provision(provision),
         HostFrame::Identity(identity),
         HostFrame::Request(7, vec![1; 9]),
+        HostFrame::Permit(Some(Digest::default())),
     ]);
     fuzz_decoder(&[
         EnclaveFrame::LoadProvision,
@@ -250,9 +251,9 @@ fn no_format_changes_without_its_version() {
     assert_eq!(
         actual,
         [
-            "enclave call 5: fb4b63ae",
-            "enclave reply 5: e8583aae",
-            "host frame 2: da484b8c",
+            "enclave call 6: 8cc95dff",
+            "enclave reply 6: ab3f206b",
+            "host frame 3: 7dc072f8",
             "enclave frame 2: 79ece281"
         ]
     );

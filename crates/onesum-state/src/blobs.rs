@@ -1,6 +1,6 @@
 //! Where each kind of blob is kept. A blob's name is its directory and its digest.
 
-use onesum_protocol::{Digest, RoundNumber, Task};
+use onesum_protocol::{Digest, ModelDigest, RoundNumber, Task};
 use onesum_storage::{BlobName, CheckpointLocation, Holders};
 
 use crate::ledger::{Checkpoint, Head, ProcessId, RangeRecord};
@@ -33,15 +33,6 @@ pub fn build_checkpoint_directory(round: RoundNumber, process: ProcessId, attemp
         "{}/{process}-{attempt}",
         build_round_directory(CHECKPOINTS, round)
     )
-}
-
-/// Reads the attempt back from the name of a checkpoint, if `process` wrote it.
-pub fn parse_attempt(name: &BlobName, process: ProcessId) -> Option<u64> {
-    let (writer, attempt) = name.directory.rsplit('/').next()?.rsplit_once('-')?;
-    attempt
-        .parse()
-        .ok()
-        .filter(|_| writer == process.to_string())
 }
 
 pub fn locate_checkpoint(round: RoundNumber, checkpoint: Checkpoint) -> CheckpointLocation {
@@ -81,6 +72,12 @@ pub fn build_result_name(round: RoundNumber, digest: Digest) -> BlobName {
     }
 }
 
+/// A segment of a blob's directory is too short for the whole digest, so it has the first 224 bits.
+pub fn build_model_directory(round: RoundNumber, digest: ModelDigest) -> String {
+    let round_directory = build_round_directory(RESULTS, round);
+    format!("{round_directory}/model-{:.56}", digest.to_string())
+}
+
 pub fn build_outcome_group_directory(group_index: u64) -> String {
     format!("{OUTCOMES}/{group_index}")
 }
@@ -118,5 +115,5 @@ pub fn list_archive_directories(pending_round: RoundNumber) -> impl Iterator<Ite
 /// A store that cannot delete still lists the results that the others have deleted.
 pub fn needs_repair(head: &Head, name: &BlobName) -> bool {
     !name.directory.starts_with(RESULTS)
-        || parse_round(name).is_none_or(|round| !head.get_recorded_retention().is_expired(round))
+        || parse_round(name).is_none_or(|round| !head.retention.is_expired(round))
 }

@@ -113,8 +113,8 @@ async fn no_upload_starts_once_the_announced_time_has_run_out() {
 #[tokio::test(flavor = "multi_thread")]
 async fn early_closes_move_no_announced_deadline_earlier_and_lengthen_a_round_within_a_bound() {
     let cluster = Cluster::new(2);
-    let (node, admin) = (cluster.start_node().await, cluster.connect_admin());
-    let round_duration = cluster.settings.round_duration;
+    let (node, ledger) = (cluster.start_node().await, cluster.verify_ledger().await);
+    let round_duration = cluster.read_head().await.get_round_duration();
     let mut announced_deadlines = BTreeMap::new();
     for round in (1..=DESCRIPTOR_LOOKAHEAD + 3).map(RoundNumber) {
         let (requested_at, rounds) = wait_for_value(async || {
@@ -139,6 +139,6 @@ async fn early_closes_move_no_announced_deadline_earlier_and_lengthen_a_round_wi
                 .or_insert(deadline);
             *latest = deadline.max(*latest);
         }
-        admin.close_round(round, round_duration).await.unwrap();
+        ledger.close_round(round).await.unwrap();
     }
 }

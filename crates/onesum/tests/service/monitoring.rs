@@ -80,12 +80,16 @@ async fn alert_rules_and_the_manual_name_the_metrics_that_are_served() {
 #[tokio::test(flavor = "multi_thread")]
 async fn status_lists_closed_rounds_without_an_outcome() {
     let mut service = Service::start(build_options(Backend::Local)).await;
-    service.kill_nodes(&ENCLAVES[2..]);
+    service.kill_nodes(&AGGREGATORS);
     service.run_operator_command("close 1");
     service.run_operator_command("close 2");
+    service.kill_nodes(&ENCLAVES[2..]);
+    service.cluster.start(AGGREGATORS[0]).unwrap();
     let expected = "round 2     closed, no outcome yet\nround 1     closed, no outcome yet\n";
     wait_until("the status lists both rounds", || {
-        service.run_client_command("status").contains(expected)
+        service
+            .run_client_command("status --retry-seconds 120")
+            .contains(expected)
     });
 }
 
@@ -140,6 +144,7 @@ async fn status_page_follows_a_live_cluster() {
     browser.wait_for_text("#model", "none");
     browser.wait_for_text("#quorum.good", "3 of 4");
     browser.wait_for_text("#replicas", " MB");
+    browser.wait_for_text("#map", "cluster map version 1");
     browser.wait_for_text("#stores tr:nth-child(2) .bad", "unavailable");
     let plot_height =
         browser.evaluate_script("document.querySelector('#history').getBBox().height");

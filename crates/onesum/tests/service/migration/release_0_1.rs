@@ -8,7 +8,7 @@ use onesum_client::read_key_file;
 use onesum_protocol::{AbortReason, Digest, RoundNumber, Trust};
 
 use super::*;
-use crate::harness::{FLOOR, empty_directory, run_etcdctl};
+use crate::harness::{CONFIG_ARGUMENT, FLOOR, empty_directory, run_etcdctl};
 use crate::support::get_mode;
 
 /// Rounds 1 and 2 are published, and round 3 is open without receipts.
@@ -90,6 +90,40 @@ async fn abandoned_round_is_a_gap_and_is_never_released() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn abandoned_round_on_a_separate_host_ends_with_a_recovery() {
+    let workspace = extract_deployment(&["v1/cluster"], "task");
+    separate_ceremony(&workspace);
+    let _nodes = start_storage_nodes(&workspace, "task");
+    let output = workspace.expect_success("migrate ceremony --abandon-unfinished-rounds");
+    assert!(output.contains("only after `onesum recover`"), "{output}");
+    copy_directory(&workspace, "ceremony/hosts/a", "task");
+    let mut service = start_replicas(workspace).await;
+    let workspace = &service.workspace;
+    let epochs_path = "ceremony/authority/epochs.bin";
+    let read_epochs = || fs::read(workspace.resolve(epochs_path)).unwrap();
+    let first_epochs = read_epochs();
+    let mut recovery = spawn_command(workspace, "recover ceremony");
+    wait_until("the epoch is signed", || read_epochs() != first_epochs);
+    for name in ENCLAVES {
+        workspace.expect_success(&format!(
+            "permit {epochs_path} --config task/{name}/config.toml"
+        ));
+    }
+    assert!(recovery.0.wait().unwrap().success());
+    for index in 0..3 {
+        let port = workspace.get_base_port() + 7 + index;
+        service.run_operator_command(&format!(
+            "set-store {index} --address https://127.0.0.1:{port}"
+        ));
+    }
+    service.start_node(AGGREGATORS[0]).await;
+    assert_result(&service, 1, CLUSTER_ROUND_1_SUM).await;
+    service.run_client_command(
+        "submit updates/3-0.npy --round 2000001 --device devices/0.json --receipt new.receipt",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unused_deployment_begins_version_2_with_round_1() {
     let workspace = extract_deployment(&["v1/first-round"], "task-unused");
     workspace.expect_success("migrate task");
@@ -123,6 +157,7 @@ async fn version_1_backup_restores_results_and_revocations() {
     let workspace = extract_deployment(&FINISHED_LOCAL, "task");
     workspace.expect_success("migrate task");
     empty_directory(&workspace.resolve("task/storage"));
+    workspace.expect_success(&format!("format {CONFIG_ARGUMENT}"));
     let service = start_service(workspace).await;
     service.run_operator_command("restore backup");
     assert_result(&service, 1, LOCAL_ROUND_1_SUM).await;
@@ -133,12 +168,7 @@ async fn version_1_backup_restores_results_and_revocations() {
 async fn separate_host_runs_with_the_files_that_migrate_names() {
     let workspace = extract_deployment(&FINISHED_CLUSTER, "task");
     separate_ceremony(&workspace);
-    let nodes = (start_etcd_members(&workspace), start_stores(&workspace));
-    let output = workspace.expect_success("migrate ceremony");
-    let repeated_output = workspace.expect_success("migrate ceremony");
-    assert!(repeated_output.contains("up to date"), "{repeated_output}");
-    drop(nodes);
-    copy_host_files(&workspace, &output, "ceremony/hosts/a/", "task/");
+    migrate_separate_host(&workspace);
     let service = start_service(workspace).await;
     assert_result(&service, 2, ROUND_2_SUM).await;
     service.fill_round(3, 1).await;
@@ -330,18 +360,19 @@ fn ledger_from_before_a_published_round_is_refused_on_separate_hosts() {
     }
     restore_etcd_snapshot(&directory);
     separate_ceremony(&workspace);
-    let _nodes = (start_etcd_members(&workspace), start_stores(&workspace));
+    let _nodes = start_storage_nodes(&workspace, "task");
     onesum_testing::wait_until("the receipts of round 2 are deleted", || {
         run_etcdctl(&directory, "etcd-0", "del --prefix onesum/rounds/2/log/").is_ok()
     });
+    let expected = list_files(&workspace.resolve("ceremony/hosts"));
     workspace.expect_failure("migrate ceremony", 1, "the last version 1 round is unknown");
-    assert!(!workspace.resolve("ceremony/hosts").exists());
+    assert_eq!(list_files(&workspace.resolve("ceremony/hosts")), expected);
 }
 
 async fn check_migrated_deployment(archives: &[&str], round_1_sum: Sum) {
     let workspace = extract_deployment(archives, "task");
     workspace.expect_failure("up task", 1, "onesum migrate");
-    workspace.expect_success("migrate task");
+    migrate_one_host(&workspace);
     let service = start_service(workspace).await;
     let workspace = &service.workspace;
     assert_result(&service, 1, round_1_sum).await;
