@@ -17,10 +17,9 @@ pub(crate) struct Buffer<T> {
 }
 
 impl<T: Pod> Buffer<T> {
-    /// Allocates `length` zeros, which must fill whole cache lines.
+    /// Allocates `length` zeros.
     pub fn new(length: usize) -> Self {
         let size = length * size_of::<T>();
-        assert!(size.is_multiple_of(CACHE_LINE_SIZE));
         let mut bytes = vec![0; size + CACHE_LINE_SIZE];
         let padding_size = bytes.as_ptr().addr().wrapping_neg() % CACHE_LINE_SIZE;
         bytes.truncate(padding_size + size);

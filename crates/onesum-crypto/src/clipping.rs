@@ -206,7 +206,7 @@ pub(crate) fn widen_values<T: Copy + Into<i64>>(values: &[T], output: &mut [i64]
     }
 }
 
-fn sum_squares(values: &[i32]) -> u128 {
+pub(crate) fn sum_squares(values: &[i32]) -> u128 {
     dispatch!(|_simd| sum_squared_magnitudes(values.iter().map(|value| value.unsigned_abs())))
 }
 

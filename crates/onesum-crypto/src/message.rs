@@ -208,7 +208,7 @@ impl<'a> Decoder<'a> {
 }
 
 #[inline(always)]
-fn add_scaled(sums: &mut [u64; TILE_LENGTH], values: &Tile, factor: u32) {
+pub(crate) fn add_scaled(sums: &mut [u64; TILE_LENGTH], values: &Tile, factor: u32) {
     for (sum, value) in sums.iter_mut().zip(values) {
         *sum += u64::from(*value) * u64::from(factor);
     }
@@ -216,9 +216,9 @@ fn add_scaled(sums: &mut [u64; TILE_LENGTH], values: &Tile, factor: u32) {
 
 /// The bits of one slot, or of the noise. The width is at most 64.
 #[derive(Clone, Copy)]
-struct Field {
-    start: u32,
-    width: u32,
+pub(crate) struct Field {
+    pub start: u32,
+    pub width: u32,
 }
 
 fn list_fields(layout: &Layout) -> Vec<Field> {
@@ -234,7 +234,7 @@ fn list_fields(layout: &Layout) -> Vec<Field> {
 }
 
 impl Field {
-    fn sign_position(self) -> u32 {
+    pub fn sign_position(self) -> u32 {
         self.start + self.width - 1
     }
 
@@ -253,7 +253,7 @@ impl Field {
     }
 
     #[inline(always)]
-    fn insert_values(self, values: &Segment, digits: &mut [Tile]) {
+    pub fn insert_values(self, values: &Segment, digits: &mut [Tile]) {
         let bias = 1_u64 << (self.width - 1);
         for (index, digit_offset, field_offset) in self.list_overlaps() {
             for (digit, value) in digits[index].iter_mut().zip(values) {
@@ -266,7 +266,7 @@ impl Field {
 
     /// `values` must be zero before.
     #[inline(always)]
-    fn extract_values(self, digits: &[Tile], values: &mut Segment) {
+    pub fn extract_values(self, digits: &[Tile], values: &mut Segment) {
         for (index, digit_offset, field_offset) in self.list_overlaps() {
             for (digit, value) in digits[index].iter().zip(values.iter_mut()) {
                 *value |= i64::from(digit >> digit_offset) << field_offset;

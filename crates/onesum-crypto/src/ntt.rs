@@ -16,33 +16,34 @@ use crate::simd::{MAX_LANES, Simd, dispatch};
 
 /// Transforms coefficients below 4q into evaluations below 4q.
 pub(crate) fn transform_forward(prime: Prime, values: &mut [u32]) {
-    let twiddles = Twiddles::get(prime);
-    dispatch!(|simd| run_forward(Modulus::new(simd, prime), twiddles, values));
+    Twiddles::get(prime).transform_forward(values);
 }
 
 /// Transforms evaluations below 2q into n times the coefficients, below q.
 pub(crate) fn transform_inverse(prime: Prime, values: &mut [u32]) {
-    let twiddles = Twiddles::get(prime);
-    dispatch!(|simd| run_inverse(Modulus::new(simd, prime), twiddles, values));
+    Twiddles::get(prime).transform_inverse(values);
 }
 
 /// Index i holds `root^bit_reverse(i)`. A smaller degree uses a prefix.
-struct Twiddles {
+pub(crate) struct Twiddles {
+    prime: Prime,
     values: Buffer<u32>,
     quotients: Buffer<u32>,
 }
 
 impl Twiddles {
-    fn get(prime: Prime) -> &'static Self {
+    /// `prime` is one of [`crate::prime::PRIMES`].
+    pub fn get(prime: Prime) -> &'static Self {
         static TABLES: [OnceBox<Twiddles>; PRIME_COUNT] = [const { OnceBox::new() }; PRIME_COUNT];
-        TABLES[prime.index].get_or_init(|| Box::new(Self::compute(prime)))
+        TABLES[prime.index].get_or_init(|| Box::new(Self::compute(prime, MAX_DEGREE)))
     }
 
-    fn compute(prime: Prime) -> Self {
-        let mut values = Buffer::new(MAX_DEGREE);
+    /// The root of `prime` has the order `2 * degree`.
+    pub fn compute(prime: Prime, degree: usize) -> Self {
+        let mut values = Buffer::new(degree);
         values[0] = 1;
-        for length in (0..MAX_DEGREE.ilog2()).map(|level| 1 << level) {
-            let step = prime.raise_to_power(prime.root, (MAX_DEGREE / length / 2) as u32);
+        for length in (0..degree.ilog2()).map(|level| 1 << level) {
+            let step = prime.raise_to_power(prime.root, (degree / length / 2) as u32);
             values.copy_within(..length, length);
             // Padding to a whole vector only scales zeros.
             scale_residues(prime, &mut values[length..][..length.max(MAX_LANES)], step);
@@ -53,7 +54,21 @@ impl Twiddles {
         for remainder in quotients.iter_mut() {
             *remainder = remainder.wrapping_mul(prime.inverse).wrapping_neg();
         }
-        Self { values, quotients }
+        Self {
+            prime,
+            values,
+            quotients,
+        }
+    }
+
+    /// See [`transform_forward`].
+    pub fn transform_forward(&self, values: &mut [u32]) {
+        dispatch!(|simd| run_forward(Modulus::new(simd, self.prime), self, values));
+    }
+
+    /// See [`transform_inverse`].
+    pub fn transform_inverse(&self, values: &mut [u32]) {
+        dispatch!(|simd| run_inverse(Modulus::new(simd, self.prime), self, values));
     }
 }
 

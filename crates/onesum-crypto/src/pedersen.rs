@@ -163,15 +163,17 @@ pub(crate) fn derive_generator(index: usize) -> RistrettoPoint {
 
 const GENERATOR_COUNT: usize = MAX_SCALAR_COUNT + 1;
 
+/// Written by `scripts/derive_constants.py`.
+pub(crate) static ENCODED_GENERATORS: &[u8; 32 * GENERATOR_COUNT] =
+    include_bytes!("generators.bin");
+
 /// Returns an embedded generator, decompressing it on first use.
 pub(crate) fn get_generator(index: usize) -> &'static RistrettoPoint {
-    /// Written by `scripts/derive_constants.py`.
-    static COMPRESSED: &[u8; 32 * GENERATOR_COUNT] = include_bytes!("generators.bin");
     static POINTS: [OnceBox<RistrettoPoint>; GENERATOR_COUNT] =
         [const { OnceBox::new() }; GENERATOR_COUNT];
 
     POINTS[index].get_or_init(|| {
-        let point = CompressedRistretto(COMPRESSED.as_chunks().0[index]).decompress();
+        let point = CompressedRistretto(ENCODED_GENERATORS.as_chunks().0[index]).decompress();
         Box::new(point.expect("a test checks every embedded generator"))
     })
 }

@@ -37,7 +37,7 @@ pub(crate) struct Prime {
 }
 
 impl Prime {
-    const fn new(index: usize, value: u32, root: u32) -> Self {
+    pub const fn new(index: usize, value: u32, root: u32) -> Self {
         // The odd residues modulo 2^32 form a group of order 2^31.
         let inverse = value.wrapping_pow((1 << 31) - 1);
         Self {

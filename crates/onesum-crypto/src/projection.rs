@@ -58,34 +58,47 @@ pub(crate) fn project_update(
 }
 
 /// Projects the first `row_count` rows of `message` in constant time, and leaves the others zero.
-///
-/// For each band it adds each column to the bucket of its entries, and then combines the buckets.
-/// That takes one addition for five entries, and no multiplication. See journal/projection.md.
 pub(crate) fn project_rows(
     layout: &Layout,
-    mut matrix: Keystream,
+    matrix: Keystream,
     message: &dyn Message,
     row_count: usize,
 ) -> Buffer<Projection> {
-    let mut stripes = vec![[[0; TILE_LENGTH]; BAND_COUNT]; layout.stripe_count()];
+    let mut projections = Buffer::<Projection>::new(layout.value_row_count() + layout.block_count);
+    write_projections(
+        layout.stripe_count(),
+        matrix,
+        &|row_index, stripe_index, segment| {
+            message.read_segment(layout, row_index, stripe_index, segment)
+        },
+        &mut projections[..row_count],
+    );
+    projections
+}
+
+/// Projects one row for each of `projections`. `read_segment` takes a row's and a stripe's index.
+///
+/// For each band it adds each column to the bucket of its entries, and then combines the buckets.
+/// That takes one addition for five entries, and no multiplication. See journal/projection.md.
+pub(crate) fn write_projections(
+    stripe_count: usize,
+    mut matrix: Keystream,
+    read_segment: &dyn Fn(usize, usize, &mut Segment),
+    projections: &mut [Projection],
+) {
+    let mut stripes = vec![[[0; TILE_LENGTH]; BAND_COUNT]; stripe_count];
     let mut patterns: MatrixStripe = [[0; TILE_LENGTH]; GROUP_COUNT];
     for indices in &mut stripes {
         matrix.fill(&mut patterns);
         dispatch!(|_simd| convert_patterns(&patterns, indices));
     }
-    let mut projections = Buffer::<Projection>::new(layout.value_row_count() + layout.block_count);
-    let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(layout.stripe_count());
+    let mut columns = Buffer::<[Lanes; TILE_LENGTH]>::new(stripe_count);
     let mut buckets = Buffer::<[Buckets; BANDS_PER_PASS]>::new(1);
     let mut segment = [0; TILE_LENGTH];
-    for (batch_index, projections) in projections[..row_count].chunks_mut(LANE_COUNT).enumerate() {
+    for (batch_index, projections) in projections.chunks_mut(LANE_COUNT).enumerate() {
         for (stripe_index, columns) in columns.iter_mut().enumerate() {
             for lane in 0..projections.len() {
-                message.read_segment(
-                    layout,
-                    batch_index * LANE_COUNT + lane,
-                    stripe_index,
-                    &mut segment,
-                );
+                read_segment(batch_index * LANE_COUNT + lane, stripe_index, &mut segment);
                 for (column, value) in columns.iter_mut().zip(&segment) {
                     column[lane] = *value;
                 }
@@ -93,7 +106,6 @@ pub(crate) fn project_rows(
         }
         dispatch!(|_simd| project_columns(&stripes, &columns, &mut buckets[0], projections));
     }
-    projections
 }
 
 /// The 21 bits above this position hold any projection of honest noise.

@@ -18,7 +18,11 @@ pub(crate) fn sample_polynomial(
     values: &mut [u32],
 ) {
     let nonce = (block_index * PRIME_COUNT + prime.index) as u64;
-    let mut keystream = Keystream::new(label, input, nonce);
+    sample_residues(Keystream::new(label, input, nonce), prime, values);
+}
+
+/// Samples `values` uniformly below 4q, by rejection.
+pub(crate) fn sample_residues(mut keystream: Keystream, prime: Prime, values: &mut [u32]) {
     keystream.fill(values);
     dispatch!(|_simd| resample_rejected(&mut keystream, 4 * prime.value, values));
 }
@@ -42,7 +46,7 @@ fn count_centered_bits(words: &[[u64; 2]], samples: &mut [i8]) {
     }
 }
 
-/// Under 0.3% of the values are rejected, so one vector comparison clears most chunks.
+/// Under 1.3% of the values are rejected, so one vector comparison clears most chunks.
 #[inline(always)]
 fn resample_rejected(keystream: &mut Keystream, bound: u32, values: &mut [u32]) {
     for chunk in values.as_chunks_mut::<16>().0 {
