@@ -5,17 +5,17 @@ Needs the `blake3` package. Fails if the source differs; `--write` regenerates g
 
 import argparse
 import re
-from itertools import count, islice
-from math import isqrt, prod
+from itertools import count
+from math import prod
 from pathlib import Path
 
 from blake3 import blake3
+from format3_layouts import list_primes
 from layouts import HASH_BITS, PRIMES
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/onesum-crypto/src"
 
 KEY_DEGREE = 16384
-PRIME_COUNT = 10
 HASH_FRACTION_BITS = 128
 MULTIPLIER_BITS = 58
 GENERATOR_COUNT = 4097
@@ -35,31 +35,21 @@ def require(condition: bool, message: str) -> None:
         raise SystemExit(f"error: {message}")
 
 
-def find_primes() -> list[int]:
-    """Returns the largest primes below 2^30 that have a root of unity of order 2 * KEY_DEGREE."""
-    candidates = range(2**30 + 1 - 2 * KEY_DEGREE, 0, -2 * KEY_DEGREE)
-    primes = (
-        n for n in candidates if all(n % divisor for divisor in range(2, isqrt(n) + 1))
-    )
-    return list(islice(primes, PRIME_COUNT))
+def find_root(prime: int, degree: int) -> int:
+    """Returns the smallest element of order 2 * degree."""
+    return next(root for root in count(2) if pow(root, degree, prime) == prime - 1)
 
 
-def find_root(prime: int) -> int:
-    """Returns the smallest element of order 2 * KEY_DEGREE."""
-    return next(root for root in count(2) if pow(root, KEY_DEGREE, prime) == prime - 1)
-
-
-def check_prime_table(primes: list[int]) -> None:
-    expected = [(prime, find_root(prime)) for prime in primes]
-    source = (SOURCE_DIRECTORY / "prime.rs").read_text()
+def check_prime_table(file_name: str, degree: int) -> None:
+    expected = [(prime, find_root(prime, degree)) for prime in list_primes(degree)]
+    source = (SOURCE_DIRECTORY / file_name).read_text()
     rows = re.findall(r"Prime::new\(\d+, ([\d_]+), ([\d_]+)\)", source)
     require(
         [(int(prime), int(root)) for prime, root in rows] == expected,
-        "prime.rs differs",
+        f"{file_name} differs",
     )
-    require(list(PRIMES) == primes, "layouts.py differs")
     for prime, root in expected:
-        print(f"prime {prime}, root {root}")
+        print(f"degree {degree}, prime {prime}, root {root}")
 
 
 def check_rounding_error(
@@ -184,8 +174,10 @@ def main() -> None:
         "--write", action="store_true", help="regenerate generators.bin"
     )
     arguments = parser.parse_args()
-    primes = find_primes()
-    check_prime_table(primes)
+    primes = list_primes(KEY_DEGREE)
+    require(list(PRIMES) == primes, "layouts.py differs")
+    check_prime_table("prime.rs", KEY_DEGREE)
+    check_prime_table("format3/ring.rs", 2 * KEY_DEGREE)
     check_rounding_error(primes, HASH_FRACTION_BITS, HASH_BITS)
     check_hash_bounds(primes)
     check_generators(arguments.write)

@@ -56,17 +56,21 @@ def estimate_sis(degree: int, modulus_bits: int, bound_bits: int) -> int:
     return find_block_size(is_sufficient)
 
 
+def estimate_ring_lwe(degree: int, modulus_bits: int) -> int:
+    """Returns the bits of Ring-LWE with deviation 1."""
+    # A uniform distribution of this width has deviation 1.
+    width_bits = log2(12) / 2
+    return round(0.292 * estimate_lwr(degree, modulus_bits, width_bits, width_bits))
+
+
 @cache
 def estimate_security(prime_count: int) -> tuple[int, int]:
     """Returns the bits of Ring-LWE with deviation 1, and of Ring-SIS with norm below the modulus."""
     modulus_bits = 30 * prime_count
-    # A uniform distribution of this width has deviation 1.
-    width_bits = log2(12) / 2
-    lwe_size = estimate_lwr(DEGREE, modulus_bits, width_bits, width_bits)
     sis_size = find_block_size(
         lambda size: compute_slope(size) <= modulus_bits / (4 * DEGREE)
     )
-    return round(0.292 * lwe_size), round(0.292 * sis_size)
+    return estimate_ring_lwe(DEGREE, modulus_bits), round(0.292 * sis_size)
 
 
 def main() -> None:

@@ -2,7 +2,8 @@
 //!
 //! It marks the seed, the update and the challenge as undefined for Valgrind's Memcheck, which then
 //! reports each branch, memory address and freed heap block that depends on them. It needs Linux on
-//! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command.
+//! x86_64, and Valgrind hides AVX-512. `docs/cryptography.md` has the command. The argument
+//! `format3` checks that format instead, with the command in `spec/upload-format-3.md`.
 
 use std::alloc::{self, GlobalAlloc, System};
 use std::hint::black_box;
@@ -19,7 +20,13 @@ fn main() {
         "run this program under valgrind, on x86_64"
     );
     testing::DECLASSIFIER.get_or_init(|| mark_public);
+    testing::CLASSIFIER.get_or_init(|| mark_secret);
     for backend in Backend::list_supported() {
+        #[cfg(feature = "format3")]
+        if std::env::args().any(|argument| argument == "format3") {
+            backend.run_scoped(check_format3);
+            continue;
+        }
         for (dimension, norm_bound) in TASKS {
             let report_count =
                 count_reports(|| backend.run_scoped(|| run_upload(dimension, norm_bound)));
@@ -77,6 +84,73 @@ fn run_upload(dimension: usize, norm_bound: Option<u64>) {
         .expect("the tag is valid");
     let upload = validator.finalize().expect("the body is intact");
     upload.check_reply(&reply).expect("the proof is valid");
+}
+
+/// The row commitments of format 3 may use the update as addresses, and only in `sum_buckets`.
+/// `secret_flow.supp` suppresses exactly those reports.
+#[cfg(feature = "format3")]
+fn check_format3() {
+    use format3::*;
+
+    let value_range = ValueRange::Integers {
+        value_bits: 32,
+        norm_bound: None,
+    };
+    let task = Task {
+        dimension: 4_000,
+        max_clients: 40_000,
+        value_range,
+    };
+    let options = LayoutOptions {
+        degree: Degree::N16384,
+        ..LayoutOptions::default()
+    };
+    let layout = format3::Layout::new(&task, &options).expect("the task is valid");
+    assert!(
+        !layout.body_size().is_multiple_of(960),
+        "the layout has syndromes"
+    );
+    let round = Round::new(&layout, 4, &[0; 32], &[0; 32]).expect("seed_count is valid");
+    let keys = [0, 1, 2, 3].map(|index| RoundSecretKey::derive(&[index; 32]));
+    let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
+    let table = CommitmentTable::new(&layout);
+    let (mut values, mut randomness) = (vec![1 << 30; task.dimension], [1; 32]);
+    mark_secret(&mut values);
+    mark_secret(&mut randomness);
+
+    let report_count = count_reports(|| {
+        let update =
+            CommittedUpdate::new(&table, &values, &[], &randomness).expect("the update is valid");
+        let attempt = UploadAttempt::new(&round, &round_keys, b"", &update, &randomness, 0)
+            .expect("the keys are valid");
+        let mut body = vec![0; layout.body_size()];
+        let proof = attempt
+            .prepare_upload(&mut body)
+            .expect("this attempt needs no restart");
+
+        let mut validator = BodyValidator::new(&proof).expect("randomness is available");
+        validator.update(&body);
+        validator.finalize().expect("the body is valid");
+
+        let seeds =
+            CheckedSeeds::open_envelope(&proof.to_header(), 0, &keys[0], &attempt.envelopes()[0])
+                .expect("the envelope is valid");
+        let checker = SeedChecker::new(&round).expect("randomness is available");
+        checker
+            .check_seeds(&ExpandedProof::new(proof), &seeds)
+            .expect("the seeds are valid");
+        black_box(seeds.forward_seeds(1, &keys[1].to_public_key()))
+            .expect("the recipient is valid");
+        let mut sum = ReplicaSum::new(&round, 0).expect("the index is valid");
+        sum.add_seeds(&seeds).expect("the seeds are this replica's");
+        black_box(sum.to_bytes());
+    });
+    mark_public(&mut values);
+    println!(
+        "{}, format 3: {report_count} reports",
+        Backend::get_current().name()
+    );
+    assert_eq!(report_count, 0);
 }
 
 fn mark_public<T>(values: &mut [T]) {

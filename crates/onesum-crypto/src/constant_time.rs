@@ -11,6 +11,16 @@ pub(crate) fn declassify<T: bytemuck::Pod>(values: &mut [T]) {
     }
 }
 
+/// Marks `values`, which the crate drew or decrypted, as secret. Only that example observes it.
+#[cfg(feature = "format3")]
+#[cfg_attr(not(feature = "testing"), expect(unused_variables))]
+pub(crate) fn classify(values: &mut [u8]) {
+    #[cfg(feature = "testing")]
+    if let Some(classifier) = crate::testing::CLASSIFIER.get() {
+        classifier(values);
+    }
+}
+
 /// Makes a condition public, so that the caller may branch on it.
 pub(crate) fn declassify_choice(choice: Choice) -> bool {
     let mut bytes = [choice.unwrap_u8()];

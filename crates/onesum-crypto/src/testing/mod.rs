@@ -21,6 +21,9 @@ use crate::{
 /// If set, it receives each value that derives from a secret at the moment that it becomes public.
 pub static DECLASSIFIER: OnceLock<fn(&mut [u8])> = OnceLock::new();
 
+/// If set, it receives each secret that the crate draws or decrypts by itself.
+pub static CLASSIFIER: OnceLock<fn(&mut [u8])> = OnceLock::new();
+
 /// A defect of a device. Its upload has correct digests and a correct tag, and is always refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

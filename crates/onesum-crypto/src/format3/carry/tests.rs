@@ -1,0 +1,157 @@
+use rand::prelude::*;
+
+use super::check_matrix::split_digits;
+use super::*;
+use crate::tile::TILE_LENGTH;
+
+const RUN_LENGTH: usize = 25_088;
+const SLOT_BITS: u32 = 22;
+const SYNDROME_LENGTH: usize = 545;
+const SUM_BOUND: i64 = 3 * 40_000 * 408;
+
+/// Reduces `sum` to centered digits, and returns the corrected digits with the carries' weight.
+fn decode_sum(sum: &[i32]) -> Option<(Vec<i32>, usize)> {
+    let shift = i32::BITS - SLOT_BITS;
+    let digits = Vec::from_iter(sum.iter().map(|value| i64::from(value << shift >> shift)));
+    let carries = find_carries(&digits, SLOT_BITS, &compute_syndrome(sum, SYNDROME_LENGTH))?;
+    let values = digits
+        .iter()
+        .zip(&carries)
+        .map(|(digit, carry)| *digit as i32 + (carry << SLOT_BITS));
+    Some((
+        values.collect(),
+        carries
+            .iter()
+            .map(|carry| carry.unsigned_abs() as usize)
+            .sum(),
+    ))
+}
+
+#[test]
+fn syndrome_matches_its_definition() {
+    let mut run: Vec<i64> = StdRng::seed_from_u64(1)
+        .random_iter()
+        .take(CODE_LENGTH)
+        .collect();
+    run[..2].copy_from_slice(&[i64::MIN, i64::MAX]);
+    for (symbol, index) in compute_syndrome(&run, 20).iter().copied().zip(0..) {
+        let point = i128::from(CODE_PRIME.raise_to_power(3, 2 * index + 1));
+        let expected = (run.iter().rev()).fold(0, |sum, value| {
+            CODE_PRIME.reduce(i128::from(sum) * point + i128::from(*value))
+        });
+        assert_eq!(symbol, expected, "index {index}");
+    }
+}
+
+#[test]
+fn digits_recombine_for_every_symbol() {
+    for start in (0..MODULUS).step_by(TILE_LENGTH) {
+        let symbols = std::array::from_fn(|index| (start + index as u32) % MODULUS);
+        let mut rows = [[0; TILE_LENGTH]; 3];
+        split_digits(&symbols, &mut rows);
+        assert!(rows.as_flattened().iter().all(|digit| digit.abs() <= 20));
+        for (index, symbol) in symbols.into_iter().enumerate() {
+            let value = (rows.iter().rev()).fold(0, |sum, row| 41 * sum + i128::from(row[index]));
+            assert!(
+                value.abs() <= 32_768 && CODE_PRIME.reduce(value) == symbol,
+                "symbol {symbol}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sums_at_the_norm_bound_decode_exactly() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for nonzero_count in (1..600)
+        .step_by(17)
+        .chain([SYNDROME_LENGTH + 1, RUN_LENGTH])
+    {
+        let magnitude = (SUM_BOUND.pow(2) / nonzero_count as i64).isqrt() as i32;
+        let mut sum = vec![0; RUN_LENGTH];
+        sum[..nonzero_count].fill_with(|| if rng.random() { magnitude } else { -magnitude });
+        sum.shuffle(&mut rng);
+        let (decoded, weight) = decode_sum(&sum).unwrap();
+        assert!(decoded == sum, "nonzero_count {nonzero_count}");
+        assert!(nonzero_count != SYNDROME_LENGTH || weight == SYNDROME_LENGTH);
+    }
+}
+
+#[test]
+fn structured_carries_decode_exactly() {
+    for (stride, sign) in [
+        (1, 1),
+        (1, -1),
+        (32, 1),
+        (64, -1),
+        (128, 1),
+        (4096, -1),
+        (RUN_LENGTH - 1, 1),
+    ] {
+        let mut sum = vec![0; RUN_LENGTH];
+        for (value, index) in sum
+            .iter_mut()
+            .step_by(stride)
+            .take(SYNDROME_LENGTH)
+            .zip(0..)
+        {
+            *value = i32::pow(sign, index) * ((1 << (SLOT_BITS - 1)) + 1);
+        }
+        assert!(
+            decode_sum(&sum).unwrap().0 == sum,
+            "stride {stride}, sign {sign}"
+        );
+    }
+}
+
+#[test]
+fn one_carry_beyond_the_syndrome_length_is_refused() {
+    let mut sum = vec![0; RUN_LENGTH];
+    sum[..=SYNDROME_LENGTH].fill(1 << (SLOT_BITS - 1));
+    assert!(
+        sum.iter()
+            .map(|value| i64::from(*value).pow(2))
+            .sum::<i64>()
+            > SUM_BOUND.pow(2)
+    );
+    assert_eq!(decode_sum(&sum), None);
+}
+
+#[test]
+fn check_words_recombine_to_the_combined_syndrome() {
+    let mut run: Vec<i32> = StdRng::seed_from_u64(3)
+        .random_iter()
+        .take(RUN_LENGTH - 7)
+        .collect();
+    run[..2].copy_from_slice(&[i32::MIN, i32::MAX]);
+    let combinations = Combinations::sample(Keystream::new("test", &[], 0), SYNDROME_LENGTH);
+    let words = CheckMatrix::new(&combinations, RUN_LENGTH / TILE_LENGTH).project_run(&run);
+    let recombined = words
+        .as_chunks()
+        .0
+        .iter()
+        .map(|[low, middle, high]| CODE_PRIME.reduce((low + 41 * middle + 1681 * high).into()));
+    assert_eq!(
+        Vec::from_iter(recombined),
+        combinations.combine_symbols(&compute_syndrome(&run, SYNDROME_LENGTH))
+    );
+}
+
+#[test]
+fn symbols_have_one_encoding() {
+    let symbols = [0, 1, 65_535, 65_536, 256, 0, 0, 0, 65_536];
+    let (mut bytes, mut decoded) = ([0; compute_encoded_size(9)], [0; 9]);
+    encode_symbols(&symbols, &mut bytes);
+    assert_eq!(
+        hex::encode(bytes),
+        "00000100ffff000000010000000000000000".to_owned() + "0801"
+    );
+    assert!(decode_symbols(&bytes, &mut decoded));
+    assert_eq!(decoded, symbols);
+    // The symbol 65,537, and a bit after the last symbol.
+    for index in [18, 19] {
+        let mut altered = bytes;
+        altered[index] |= 2;
+        assert!(!decode_symbols(&altered, &mut decoded));
+    }
+}

@@ -1,0 +1,59 @@
+//! The digests that fix an upload before its first challenge. They outlive the proof.
+
+use super::errors::Rejection;
+use super::round::UploadId;
+use crate::keystream::derive_digest;
+
+/// The digests of an upload's seeds, of its body and of its row commitments.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub(super) id: UploadId,
+    pub(super) seed_digests: Vec<[u8; 32]>,
+    pub(super) body_digest: [u8; 32],
+    pub(super) commitments_digest: [u8; 32],
+}
+
+impl Header {
+    /// Decodes a stored header, and requires it to be the one whose digest the device signed.
+    pub fn from_bytes(
+        id: &UploadId,
+        bytes: &[u8],
+        signed_digest: &[u8; 32],
+    ) -> Result<Self, Rejection> {
+        let ([seed_digests @ .., body_digest, commitments_digest], []) = bytes.as_chunks() else {
+            return Err(Rejection::Damaged);
+        };
+        let header = Self {
+            id: *id,
+            seed_digests: seed_digests.to_vec(),
+            body_digest: *body_digest,
+            commitments_digest: *commitments_digest,
+        };
+        let is_signed =
+            seed_digests.len() == id.round.seed_count && header.compute_digest() == *signed_digest;
+        is_signed.then_some(header).ok_or(Rejection::Damaged)
+    }
+
+    /// Encodes the header, in `32 * (seed_count + 2)` bytes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [
+            self.seed_digests.as_flattened(),
+            &self.body_digest,
+            &self.commitments_digest,
+        ]
+        .concat()
+    }
+
+    /// Returns the digest that the device's entry signs. It covers the [`UploadId`].
+    pub fn compute_digest(&self) -> [u8; 32] {
+        derive_digest("onesum v3 header", &[&self.id.digest, &self.to_bytes()])
+    }
+}
+
+pub(super) fn create_body_hasher() -> blake3::Hasher {
+    blake3::Hasher::new_derive_key("onesum v3 body")
+}
+
+pub(super) fn compute_commitments_digest(commitments: &[u8]) -> [u8; 32] {
+    derive_digest("onesum v3 row commitments", &[commitments])
+}

@@ -1,0 +1,143 @@
+//! Upload format 3: Pedersen commitments to the plain update, a public proof of its norm, and seeds
+//! that are split among the replicas. The service does not use it yet.
+//!
+//! | Role | Steps |
+//! |---|---|
+//! | Everyone | [`Layout`] for each task, [`Round`], [`UploadId`] |
+//! | Device | [`CommitmentTable`], [`CommittedUpdate`], [`UploadAttempt`] |
+//! | Aggregator | [`Proof`], [`BodyValidator`], [`MaskedSum`] |
+//! | Replica, before a receipt | [`CheckedSeeds`], [`ExpandedProof`], [`SeedChecker`], [`BatchVerifier`] or [`RowSums::add_member`] |
+//! | Replica, for a release | [`Header::from_bytes`], [`CheckedSeeds`], [`ReplicaSum`] |
+//! | Verifier | [`verify_result`]; [`ResultIndex`] for a sample; [`verify_fraud_proof`] |
+//! | Load generator | [`CommittedUpdate::from_pool`], [`BodyGenerator`] |
+//!
+//! `spec/upload-format-3.md` defines every byte, the symbols that the comments use, and the rules
+//! that the caller must add.
+//!
+//! ```
+//! use onesum_crypto::format3::*;
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let value_range = ValueRange::Integers { value_bits: 32, norm_bound: None };
+//! let task = Task { dimension: 2, max_clients: 1000, value_range };
+//! let layout = Layout::new(&task, &LayoutOptions::default())?;
+//! let round = Round::new(&layout, 4, &[1; 32], &[2; 32])?;
+//! // Real key material and randomness are secret and random.
+//! let keys = [0, 1, 2, 3].map(|index| RoundSecretKey::derive(&[index; 32]));
+//! let round_keys = keys.each_ref().map(|key| Some(key.to_public_key()));
+//!
+//! // The device.
+//! let table = CommitmentTable::new(&layout);
+//! let update = CommittedUpdate::new(&table, &[i32::MIN, 7], &[], &[3; 32])?;
+//! let attempt = UploadAttempt::new(&round, &round_keys, b"device", &update, &[3; 32], 0)?;
+//! let mut body = vec![0; layout.body_size()];
+//! let (envelopes, proof) = (attempt.envelopes(), attempt.prepare_upload(&mut body)?.to_bytes());
+//!
+//! // The aggregator.
+//! let id = UploadId::new(&round, b"device", &compute_envelopes_digest(envelopes));
+//! let proof = Proof::from_bytes(&id, &proof)?;
+//! let mut validator = BodyValidator::new(&proof)?;
+//! validator.update(&body);
+//! validator.finalize()?;
+//! let mut sum = MaskedSum::new(&round);
+//! sum.add_bodies(&[&body])?;
+//!
+//! // Each replica checks its seeds and verifies the proof. Later it releases its sum.
+//! let (header, proof) = (proof.to_header(), ExpandedProof::new(proof));
+//! let mut verifier = BatchVerifier::new(&round)?;
+//! verifier.add_proof(&proof);
+//! let verdict = verifier.finalize();
+//! assert!(verdict.invalid_indexes.is_empty());
+//! let mut releases = Vec::new();
+//! for index in [1, 3] {
+//!     let seeds = CheckedSeeds::open_envelope(&header, index, &keys[index], &envelopes[index])?;
+//!     SeedChecker::new(&round)?.check_seeds(&proof, &seeds)?;
+//!     let mut release = ReplicaSum::new(&round, index)?;
+//!     release.add_seeds(&seeds)?;
+//!     releases.push(release);
+//! }
+//!
+//! let result = sum.unmask(&releases, 1, &verdict.row_sums)?;
+//! assert_eq!(verify_result(&layout, &result.certified, &result.bytes)?.values, [i32::MIN.into(), 7]);
+//! # Ok(())
+//! # }
+//! ```
+
+mod attempt;
+mod body;
+mod carry;
+mod challenges;
+mod claim;
+mod envelope;
+mod errors;
+mod group;
+mod header;
+mod layout;
+mod link;
+mod masked_sum;
+mod opened_sum;
+mod packing;
+mod proof;
+mod prover;
+mod range;
+mod release;
+mod result;
+mod rice;
+mod ring;
+mod round;
+mod row_sums;
+mod rows;
+mod seed_check;
+mod seeds;
+mod shares;
+mod sumcheck;
+#[cfg(test)]
+mod tests;
+mod update;
+mod validator;
+mod verifier;
+mod words;
+
+pub use attempt::UploadAttempt;
+pub use body::BodyGenerator;
+pub use envelope::{RoundPublicKey, RoundSecretKey, compute_envelopes_digest};
+pub use errors::{LayoutError, RandomnessError, Rejection, SeedError, UpdateError};
+pub use header::Header;
+pub use layout::{Layout, LayoutOptions, Task, ValueRange};
+pub use masked_sum::{MaskedSum, UnmaskError, UnmaskedResult};
+pub use proof::Proof;
+pub use release::ReplicaSum;
+pub use result::{
+    CertifiedResult, Fraud, ResultError, ResultIndex, VerifiedSum, verify_fraud_proof,
+    verify_result,
+};
+pub use ring::Degree;
+pub use round::{Round, UploadId};
+pub use row_sums::RowSums;
+pub use seed_check::SeedChecker;
+pub use seeds::CheckedSeeds;
+pub use update::{CommitmentTable, CommittedUpdate};
+pub use validator::BodyValidator;
+pub use verifier::{BatchVerdict, BatchVerifier, ExpandedProof};
+
+use zeroize::Zeroizing;
+
+use crate::buffer::Buffer;
+use crate::constant_time::classify;
+
+/// Collects secret `items` into memory that is erased on drop, without an intermediate allocation.
+fn collect_buffer<T: bytemuck::Pod>(items: impl ExactSizeIterator<Item = T>) -> Buffer<T> {
+    let mut buffer = Buffer::new(items.len());
+    for (element, item) in buffer.iter_mut().zip(items) {
+        *element = item;
+    }
+    buffer
+}
+
+/// Private weights come from here and never from a caller, who might pass on a value of the aggregator's.
+fn draw_randomness() -> Result<Zeroizing<[u8; 32]>, RandomnessError> {
+    let mut randomness = Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *randomness).map_err(RandomnessError)?;
+    classify(&mut *randomness);
+    Ok(randomness)
+}

@@ -1,0 +1,331 @@
+//! The device's proof, from its body to its claim.
+//!
+//! Invariant: no branch or address depends on a seed or the update, except through the proof, the
+//! body and the decision to restart, which are public.
+
+use bytemuck::bytes_of_mut;
+use subtle::Choice;
+
+use super::attempt::UploadAttempt;
+use super::body::BodyGenerator;
+use super::carry::{CHECK_WORD_COUNT, CheckMatrix, DIGIT_FACTORS};
+use super::challenges::{Challenges, FingerprintWeights, Matrices};
+use super::claim::Claim;
+use super::collect_buffer;
+use super::group::scalars::{Row, Words, add_wrapping, convert_integer, sample_row, to_scalar};
+use super::group::{Point, encode_points};
+use super::header::create_body_hasher;
+use super::link::{
+    Columns, GAMMA_COUNT, INTEGER_BIAS, add_packed_integers, compute_syndrome_shares, project_masks,
+};
+use super::proof::Proof;
+use super::range::{sample_range_pads, write_range_values};
+use super::seeds::compute_seed_digests;
+use super::shares::{Share, ShareSum};
+use super::sumcheck::prove_claim;
+use super::update::{CommitmentTable, CommittedUpdate};
+use super::words::{GAP_LENGTH, RANGE_COUNT, WordGroup, WordLayout};
+use crate::buffer::Buffer;
+use crate::constant_time::{compute_square_root, declassify, is_less};
+use crate::keystream::Keystream;
+use crate::projection::{PROJECTION_LENGTH, Projection, write_projections};
+
+/// The prover's intermediate values, in order. Tests alter them to build invalid uploads.
+#[cfg_attr(not(test), expect(dead_code))]
+pub(super) enum Step<'a> {
+    Secrets {
+        total: &'a mut ShareSum,
+        noise: &'a mut [i16],
+    },
+    Body(&'a mut [u8]),
+    /// The entries of the word rows, without their gaps.
+    Words(&'a mut [i64], &'a Matrices),
+    /// The same, with their gaps.
+    Gaps(&'a mut [i64]),
+    AuxiliaryRows {
+        rows: &'a mut [Row],
+        points: &'a mut [Point],
+    },
+    LinkValues(&'a mut Proof),
+    Fingerprints(&'a mut Proof, &'a FingerprintWeights),
+    FoldedRows {
+        rows: &'a mut [Row],
+        weights: &'a [u128],
+    },
+}
+
+/// Writes `body`, and returns the proof and whether the two may be sent.
+pub(super) fn run_prover(
+    attempt: &UploadAttempt,
+    body: &mut [u8],
+    observe_step: &mut dyn FnMut(Step),
+) -> (Proof, Choice) {
+    let (id, update) = (&attempt.id, attempt.update);
+    let (layout, table) = (&id.round.layout, update.table);
+    assert_eq!(
+        body.len(),
+        layout.body_size(),
+        "the length of body is not body_size"
+    );
+    let (mut proof, mut randomness) = (
+        Proof::allocate(id),
+        attempt.expand_private_seed("onesum v3 proof randomness"),
+    );
+
+    let shares = Vec::from_iter(
+        (attempt.seeds.iter().enumerate()).map(|(index, seed)| Share::new(id, index, seed)),
+    );
+    let mut total = ShareSum::new(layout);
+    shares
+        .iter()
+        .for_each(|share| total.add_sum(&share.released));
+    let mut message = attempt.attach_noise(total);
+    observe_step(Step::Secrets {
+        total: &mut message.total,
+        noise: &mut message.noise,
+    });
+    message.write_part(0, body);
+    observe_step(Step::Body(body));
+    let mut points = update.points.clone();
+    table
+        .blinding_base
+        .add_products(&mut points, &message.total.blindings);
+    proof.seed_digests = compute_seed_digests(id, &attempt.seeds);
+    proof.body_digest = create_body_hasher().update(body).finalize().into();
+    proof.row_commitments = encode_points(&points);
+
+    let matrices = Matrices::derive(&proof.to_header());
+    let (check_matrix, groups) = (
+        matrices.build_check_matrix(),
+        WordLayout::new(layout).list_groups(),
+    );
+    let mut entries = compute_words(&message, &matrices, check_matrix.as_ref());
+    observe_step(Step::Words(&mut entries, &matrices));
+    let mut is_sendable = write_gaps(&groups, &mut entries);
+    observe_step(Step::Gaps(&mut entries));
+    let range_pads = sample_range_pads(&mut randomness, layout.row_length);
+    let (mut rows, mut points) =
+        commit_auxiliary_rows(table, &groups, &entries, &range_pads, &mut randomness);
+    observe_step(Step::AuxiliaryRows {
+        rows: &mut rows,
+        points: &mut points,
+    });
+    let pad_blinding = sample_row(&mut randomness, 1);
+    let pad_sum = shares
+        .iter()
+        .map(|share| to_scalar(share.fingerprint_pad[0]))
+        .sum();
+    proof.auxiliary_commitments = encode_points(&points);
+    proof
+        .auxiliary_commitments
+        .extend(table.commit_values([pad_sum], &pad_blinding));
+
+    let challenges = Challenges::derive(&proof);
+    let columns = Columns::new(layout, &challenges);
+    is_sendable &= write_range_values(&challenges, &entries, &range_pads, &mut proof.range_values);
+    declassify(bytes_of_mut(&mut proof.range_values));
+    write_masked_integers(&challenges, &shares, &entries, &mut proof);
+    write_shares(&challenges, &columns, &shares, &mut proof);
+    observe_step(Step::LinkValues(&mut proof));
+
+    let weights = FingerprintWeights::derive(&proof, &challenges);
+    proof.fingerprints = shares
+        .iter()
+        .map(|share| share.compute_fingerprint(&weights))
+        .collect();
+    declassify(&mut proof.fingerprints);
+    observe_step(Step::Fingerprints(&mut proof, &weights));
+
+    rows.splice(
+        0..0,
+        fold_update(
+            update,
+            &message.total.blindings,
+            &challenges.packed_run_weights,
+        ),
+    );
+    observe_step(Step::FoldedRows {
+        rows: &mut rows,
+        weights: &challenges.packed_run_weights,
+    });
+    let claim = Claim::derive(
+        &proof,
+        &challenges,
+        &weights,
+        &columns,
+        check_matrix.as_ref(),
+    );
+    prove_claim(
+        table,
+        &claim,
+        rows,
+        to_scalar(pad_blinding[0]),
+        &mut randomness,
+        &mut proof,
+    );
+    (proof, is_sendable)
+}
+
+/// Returns the entries of the word rows, with zeros for the gaps.
+fn compute_words(
+    message: &BodyGenerator,
+    matrices: &Matrices,
+    check_matrix: Option<&CheckMatrix>,
+) -> Buffer<i64> {
+    let layout = &message.round.layout;
+    let (words, mut projections) = (
+        WordLayout::new(layout),
+        Buffer::<Projection>::new(layout.projected_run_count()),
+    );
+    write_projections(
+        layout.stripe_count(),
+        matrices.open_projection_matrix(),
+        &|run_index, stripe_index, segment| message.read_segment(run_index, stripe_index, segment),
+        &mut projections,
+    );
+    let mut entries = Buffer::new(words.word_row_count() * layout.row_length);
+    for (run_index, projection) in projections.iter().enumerate() {
+        let entries = &mut entries[words.locate_run(run_index)..];
+        entries[..PROJECTION_LENGTH].copy_from_slice(projection);
+        if let Some((matrix, run)) = check_matrix.zip(message.runs.get(run_index)) {
+            entries[words.check_offset..][..CHECK_WORD_COUNT]
+                .copy_from_slice(&matrix.project_run(run));
+        }
+    }
+    entries
+}
+
+/// Fills each group up to its threshold, and returns whether none exceeds it.
+pub(super) fn write_gaps(groups: &[WordGroup], entries: &mut [i64]) -> Choice {
+    let mut are_bounded = Choice::from(1);
+    for group in groups {
+        let squared_norm = entries[group.words.clone()]
+            .iter()
+            .map(|word| i128::from(*word).pow(2).cast_unsigned())
+            .sum();
+        let is_bounded = !is_less(group.threshold, squared_norm);
+        let mut gap =
+            group.threshold.wrapping_sub(squared_norm) * u128::from(is_bounded.unwrap_u8());
+        for entry in &mut entries[group.words.end..][..GAP_LENGTH] {
+            let root = compute_square_root(gap);
+            (*entry, gap) = (root.cast_signed(), gap - u128::from(root).pow(2));
+        }
+        are_bounded &= is_bounded;
+    }
+    are_bounded
+}
+
+/// Returns the word rows and the rows of range pads, each with its blinding last, and their commitments.
+fn commit_auxiliary_rows(
+    table: &CommitmentTable,
+    groups: &[WordGroup],
+    entries: &[i64],
+    range_pads: &[Words],
+    randomness: &mut Keystream,
+) -> (Vec<Row>, Buffer<Point>) {
+    let row_length = table.layout.row_length;
+    let max_threshold = groups
+        .iter()
+        .map(|group| group.threshold)
+        .fold(0, u128::max);
+    let word_points = table
+        .columns
+        .multiply_integer_rows(entries, max_threshold.isqrt());
+    let mut points = Buffer::new(word_points.len() + range_pads.len() / row_length);
+    points[..word_points.len()].copy_from_slice(&word_points);
+    for (point, pads) in points[word_points.len()..]
+        .iter_mut()
+        .zip(range_pads[..RANGE_COUNT].chunks(row_length))
+    {
+        *point = table.columns.multiply_scalars(pads);
+    }
+    let blindings = sample_row(randomness, points.len());
+    table.blinding_base.add_products(&mut points, &blindings);
+    let words = collect_buffer(entries.iter().map(|entry| convert_integer((*entry).into())));
+    let append_blinding = |(values, blinding): (&[Words], &Words)| {
+        let mut row = Row::new(row_length + 1);
+        row[..row_length].copy_from_slice(values);
+        row[row_length] = *blinding;
+        row
+    };
+    let rows = words
+        .chunks(row_length)
+        .chain(range_pads.chunks(row_length));
+    (
+        rows.zip(blindings.iter()).map(append_blinding).collect(),
+        points,
+    )
+}
+
+/// Writes `w`.
+fn write_masked_integers(
+    challenges: &Challenges,
+    shares: &[Share],
+    entries: &[i64],
+    proof: &mut Proof,
+) {
+    let layout = proof.id.round.layout;
+    let words = WordLayout::new(&layout);
+    let projection_forms = (0..layout.projected_run_count() * GAMMA_COUNT).map(|index| {
+        (
+            &challenges.gammas[index % GAMMA_COUNT][..],
+            words.locate_run(index / GAMMA_COUNT),
+        )
+    });
+    let check_forms = (0..layout.coded_run_count()).flat_map(|run_index| {
+        let start = words.locate_run(run_index) + words.check_offset;
+        (start..start + CHECK_WORD_COUNT)
+            .step_by(DIGIT_FACTORS.len())
+            .map(|start| (&DIGIT_FACTORS[..], start))
+    });
+    for (index, (weights, start)) in projection_forms.chain(check_forms).enumerate() {
+        let product: i128 = weights
+            .iter()
+            .zip(&entries[start..])
+            .map(|(weight, word)| i128::from(*weight) * i128::from(*word))
+            .sum();
+        let [low, high] = bytemuck::cast(product + INTEGER_BIAS);
+        proof.masked_integers[index] = shares.iter().fold([low, high, 0], |sum, share| {
+            add_wrapping(sum, share.masks[index])
+        });
+    }
+    declassify(&mut proof.masked_integers);
+}
+
+/// Writes `t_j` and `s_j`.
+fn write_shares(challenges: &Challenges, columns: &Columns, shares: &[Share], proof: &mut Proof) {
+    let round = proof.id.round;
+    let (layout, combinations) = (&round.layout, challenges.matrices.sample_combinations());
+    let keys = Vec::from_iter(shares.iter().map(|share| &*share.released.key));
+    proof
+        .link_shares
+        .copy_from_slice(&project_masks(&round, columns, &keys));
+    proof.syndrome_shares.clear();
+    for (share, residues) in shares
+        .iter()
+        .zip(proof.link_shares.chunks_mut(layout.tiles_per_stripe()))
+    {
+        add_packed_integers(layout, &share.masks, 0, -1, residues);
+        proof
+            .syndrome_shares
+            .extend_from_slice(&compute_syndrome_shares(layout, &combinations, share));
+    }
+    declassify(&mut proof.link_shares);
+    declassify(&mut proof.syndrome_shares);
+}
+
+/// Returns the rows of the combination of the packed runs, each with its blinding last.
+fn fold_update(update: &CommittedUpdate, blindings: &[Words], weights: &[u128]) -> Vec<Row> {
+    let layout = &update.table.layout;
+    let fold_rows = |first_index| {
+        let terms = (first_index..).step_by(layout.rows_per_run()).zip(weights);
+        layout.fold_rows(terms.map(|(index, weight)| {
+            (
+                layout.get_row_slots(&update.runs, index),
+                blindings[index],
+                *weight,
+            )
+        }))
+    };
+    (0..layout.rows_per_run()).map(fold_rows).collect()
+}

@@ -1,0 +1,127 @@
+//! What all parties to a round agree on, and the identity of one upload in it.
+
+use super::envelope::compute_envelope_size;
+use super::errors::{LayoutError, SeedError};
+use super::layout::Layout;
+use super::proof::compute_proof_size;
+use crate::keystream::{Keystream, derive_digest};
+use crate::prime::Prime;
+use crate::sampling::sample_residues;
+
+/// The public parameters of one round. Every polynomial, envelope and proof is bound to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Round {
+    pub(super) layout: Layout,
+    pub(super) seed_count: usize,
+    pub(super) digest: [u8; 32],
+}
+
+impl Round {
+    /// `seed_count` is the descriptor's number of replicas, 4 or 6.
+    pub fn new(
+        layout: &Layout,
+        seed_count: usize,
+        descriptor_digest: &[u8; 32],
+        model_digest: &[u8; 32],
+    ) -> Result<Self, LayoutError> {
+        if !matches!(seed_count, 4 | 6) {
+            return Err(LayoutError::SeedCount(seed_count));
+        }
+        let parameters = layout.list_parameters();
+        let parts = [
+            descriptor_digest,
+            model_digest,
+            &[seed_count as u8][..],
+            bytemuck::bytes_of(&parameters),
+        ];
+        Ok(Self {
+            layout: *layout,
+            seed_count,
+            digest: derive_digest("onesum v3 round", &parts),
+        })
+    }
+
+    /// The task's layout.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The number of seeds in an upload.
+    pub fn seed_count(&self) -> usize {
+        self.seed_count
+    }
+
+    /// The size of an encoded [`super::Proof`] in bytes.
+    pub fn proof_size(&self) -> usize {
+        compute_proof_size(&self.layout, self.seed_count)
+    }
+
+    /// The size in bytes of an envelope from a device.
+    pub fn envelope_size(&self) -> usize {
+        compute_envelope_size(self.seed_count - 1)
+    }
+
+    /// The size in bytes of an envelope for each replica, a proof and a body.
+    pub fn upload_size(&self) -> usize {
+        self.seed_count * self.envelope_size() + self.proof_size() + self.layout.body_size()
+    }
+
+    /// An index at or above `seed_count` would exclude no seed, and so receive all of them.
+    pub(super) fn check_replica_index(&self, replica_index: usize) -> Result<(), SeedError> {
+        let seed_count = self.seed_count;
+        (replica_index < seed_count)
+            .then_some(())
+            .ok_or(SeedError::ReplicaIndex {
+                replica_index,
+                seed_count,
+            })
+    }
+
+    /// Lists, in ascending order, the indexes of the seeds that each of `holders` has.
+    pub(super) fn list_seed_indexes<const COUNT: usize>(
+        &self,
+        holders: [usize; COUNT],
+    ) -> impl Iterator<Item = usize> + use<COUNT> {
+        (0..self.seed_count).filter(move |index| !holders.contains(index))
+    }
+
+    /// Writes the evaluations of `a_b`, below 4q.
+    pub(super) fn sample_mask_polynomial(
+        &self,
+        block_index: usize,
+        prime: Prime,
+        values: &mut [u32],
+    ) {
+        let nonce = (block_index * self.layout.prime_count + prime.index) as u64;
+        sample_residues(
+            Keystream::new("onesum v3 mask polynomial", &self.digest, nonce),
+            prime,
+            values,
+        );
+    }
+}
+
+/// Identifies a round, a device and the envelopes of its seeds. Every seed is expanded with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UploadId {
+    pub(super) round: Round,
+    /// Covers the round and the device.
+    pub(super) member_digest: [u8; 32],
+    pub(super) digest: [u8; 32],
+}
+
+impl UploadId {
+    /// `envelopes_digest` is [`super::compute_envelopes_digest`] of the device's envelopes.
+    pub fn new(round: &Round, device_id: &[u8], envelopes_digest: &[u8; 32]) -> Self {
+        let member_digest = compute_member_digest(round, device_id);
+        Self {
+            round: *round,
+            member_digest,
+            digest: derive_digest("onesum v3 upload id", &[&member_digest, envelopes_digest]),
+        }
+    }
+}
+
+pub(super) fn compute_member_digest(round: &Round, device_id: &[u8]) -> [u8; 32] {
+    derive_digest("onesum v3 member", &[&round.digest, device_id])
+}

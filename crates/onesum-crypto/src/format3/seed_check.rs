@@ -1,0 +1,220 @@
+//! A signer's check that its seeds give the proof's fingerprints, link shares and syndrome shares.
+//!
+//! Any two signers cover every seed. It runs in constant time, except through its verdict.
+
+use subtle::{Choice, ConstantTimeEq};
+
+use super::errors::{RandomnessError, Rejection};
+use super::link::{
+    Columns, FOLD_COUNT, GAMMA_COUNT, LinkResidues, add_packed_integers, compute_syndrome_shares,
+    write_biased_combination,
+};
+use super::ring::sum_products;
+use super::round::Round;
+use super::seeds::CheckedSeeds;
+use super::shares::Share;
+use super::verifier::ExpandedProof;
+use super::{collect_buffer, draw_randomness};
+use crate::buffer::Buffer;
+use crate::constant_time::declassify_choice;
+use crate::keystream::Keystream;
+use crate::modular::add_products;
+use crate::prime::Prime;
+use crate::simd::dispatch;
+use crate::tile::{TILE_LENGTH, Tile};
+
+/// Makes a coefficient of one seed's key nonnegative.
+const KEY_BIAS: u32 = 64;
+
+/// One replica's private weights for link shares. They serve a whole round, and take
+/// `8 * P * N` bytes: 4.7 MB for 2,000,000 int32 values.
+///
+/// A false link share passes with probability `(3 / q)^2`, below 2^-56.
+pub struct SeedChecker {
+    round: Round,
+    folds: [Fold; FOLD_COUNT],
+}
+
+struct Fold {
+    gamma_weights: Buffer<u32>,
+    block_weights: Buffer<u32>,
+    /// For each seed that the replica holds.
+    seed_weights: Buffer<u32>,
+    /// The scaled evaluations of `sum(block_weights[b] * a_b)`, by prime.
+    polynomials: Buffer<u32>,
+}
+
+impl SeedChecker {
+    /// Draws the weights, which never leave this value.
+    pub fn new(round: &Round) -> Result<Self, RandomnessError> {
+        Ok(Self::with_randomness(round, &*draw_randomness()?))
+    }
+
+    pub(super) fn with_randomness(round: &Round, randomness: &[u8; 32]) -> Self {
+        let (layout, length) = (&round.layout, round.layout.degree.coefficient_count());
+        let mut keystream = Keystream::new("onesum v3 replica challenge", randomness, 0);
+        let mut folds = [(); FOLD_COUNT].map(|()| {
+            let [gamma_weights, block_weights, seed_weights] =
+                [GAMMA_COUNT, layout.block_count, round.seed_count - 1]
+                    .map(|count| layout.degree.sample_weights(&mut keystream, count));
+            Fold {
+                gamma_weights,
+                block_weights,
+                seed_weights,
+                polynomials: Buffer::new(layout.prime_count * length),
+            }
+        });
+        let (mut block, mut factors) = (Buffer::new(length), Buffer::new(length));
+        for &prime in layout.primes() {
+            let range = prime.index * length..(prime.index + 1) * length;
+            for block_index in 0..layout.block_count {
+                round.sample_mask_polynomial(block_index, prime, &mut block);
+                for fold in &mut folds {
+                    factors.fill(
+                        prime.reduce_secret(i128::from(fold.block_weights[block_index]) << 32),
+                    );
+                    add_products(
+                        prime,
+                        &mut fold.polynomials[range.clone()],
+                        &block,
+                        &factors,
+                    );
+                }
+            }
+            for fold in &mut folds {
+                layout
+                    .degree
+                    .scale_evaluations(prime, &mut fold.polynomials[range.clone()]);
+            }
+        }
+        Self {
+            round: *round,
+            folds,
+        }
+    }
+
+    /// Checks `seeds` against `proof`. It returns [`Rejection::Damaged`] if the two belong to
+    /// different uploads, or to another round.
+    pub fn check_seeds(
+        &self,
+        proof: &ExpandedProof,
+        seeds: &CheckedSeeds,
+    ) -> Result<(), Rejection> {
+        let ExpandedProof {
+            proof,
+            challenges,
+            weights,
+            columns,
+        } = proof;
+        if proof.id.round != self.round || seeds.header != proof.to_header() {
+            return Err(Rejection::Damaged);
+        }
+        let (layout, combinations) = (
+            &self.round.layout,
+            challenges.matrices.sample_combinations(),
+        );
+        let (link_length, held_count) = (layout.tiles_per_stripe(), self.round.seed_count - 1);
+        let mut key_tiles =
+            Buffer::<Tile>::new(held_count * layout.degree.coefficient_count() / TILE_LENGTH);
+        let mut claims = Buffer::<LinkResidues>::new(held_count * link_length);
+        for (position, ((seed_index, seed), claims)) in seeds
+            .list_seeds()
+            .zip(claims.chunks_mut(link_length))
+            .enumerate()
+        {
+            let share = Share::new(&proof.id, seed_index, seed);
+            if !declassify_choice(
+                share
+                    .compute_fingerprint(weights)
+                    .ct_eq(&proof.fingerprints[seed_index]),
+            ) {
+                return Err(Rejection::Fingerprint(seed_index));
+            }
+            let syndrome_shares = compute_syndrome_shares(layout, &combinations, &share);
+            let claimed_shares =
+                proof.syndrome_shares[seed_index * syndrome_shares.len()..].as_flattened();
+            let differences = syndrome_shares
+                .as_flattened()
+                .iter()
+                .zip(claimed_shares)
+                .fold(0, |bits, (left, right)| bits | (left ^ right));
+            if !declassify_choice(differences.ct_eq(&0)) {
+                return Err(Rejection::SyndromeShares(seed_index));
+            }
+            claims.copy_from_slice(&proof.link_shares[seed_index * link_length..][..link_length]);
+            add_packed_integers(layout, &share.masks, 0, 1, claims);
+            let tiles = key_tiles[position..].iter_mut().step_by(held_count);
+            dispatch!(|_simd| for (tile, coefficients) in
+                tiles.zip(share.released.key.as_chunks::<TILE_LENGTH>().0)
+            {
+                for (biased, coefficient) in tile.iter_mut().zip(coefficients) {
+                    *biased = KEY_BIAS.wrapping_add_signed(*coefficient);
+                }
+            });
+        }
+        declassify_choice(self.are_projections_correct(columns, &key_tiles, &claims))
+            .then_some(())
+            .ok_or(Rejection::LinkShares)
+    }
+
+    /// Whether each of `claims` is `<c_i, a_b * k_j>`. `key_tiles` are by stripe and then by seed.
+    fn are_projections_correct(
+        &self,
+        columns: &Columns,
+        key_tiles: &[Tile],
+        claims: &[LinkResidues],
+    ) -> Choice {
+        let (layout, length) = (
+            &self.round.layout,
+            self.round.layout.degree.coefficient_count(),
+        );
+        let (mut mask, mut combined_columns) =
+            (Buffer::new(length), Buffer::new(layout.run_length()));
+        let mut differences = 0;
+        for fold in &self.folds {
+            let seed_weights =
+                collect_buffer(fold.seed_weights.iter().map(|weight| i128::from(*weight)));
+            for (&prime, polynomial) in layout.primes().iter().zip(fold.polynomials.chunks(length))
+            {
+                write_biased_combination(prime, key_tiles, KEY_BIAS, &seed_weights, &mut mask);
+                layout
+                    .degree
+                    .get_twiddles(prime)
+                    .transform_forward(&mut mask);
+                layout
+                    .degree
+                    .multiply_polynomials(prime, &mut mask, polynomial);
+                columns.write_residues(prime, &fold.gamma_weights, &mut combined_columns);
+                let [product] = sum_products([&mask], &combined_columns);
+                differences |= prime.reduce_secret(product - fold.combine_claims(prime, claims));
+            }
+        }
+        differences.ct_eq(&0)
+    }
+}
+
+impl Fold {
+    /// Returns the weighted sum of the `claims` modulo `prime`, which is below 2^63.
+    fn combine_claims(&self, prime: Prime, claims: &[LinkResidues]) -> i128 {
+        let weigh_block = |(residues, block_weight): (&LinkResidues, &u32)| {
+            let terms = residues.iter().zip(self.gamma_weights.iter());
+            i128::from(
+                terms
+                    .map(|(residue, weight)| u64::from(*residue) * u64::from(*weight))
+                    .sum::<u64>(),
+            ) * i128::from(*block_weight)
+        };
+        let weigh_seed = |(claims, seed_weight): (&[LinkResidues], &u32)| {
+            let blocks = claims[prime.index * self.block_weights.len()..]
+                .iter()
+                .zip(self.block_weights.iter());
+            i128::from(prime.reduce_secret(blocks.map(weigh_block).sum()))
+                * i128::from(*seed_weight)
+        };
+        claims
+            .chunks(claims.len() / self.seed_weights.len())
+            .zip(self.seed_weights.iter())
+            .map(weigh_seed)
+            .sum()
+    }
+}

@@ -1,0 +1,10 @@
+//! Whole uploads and rounds. Each invalid upload breaks one rule, and only that rule's check refuses it.
+
+mod batches;
+mod harness;
+mod layouts;
+mod links;
+mod proofs;
+mod results;
+mod rounds;
+mod seeds;
